@@ -1,0 +1,1 @@
+//! The `homestate-consensus` crate.

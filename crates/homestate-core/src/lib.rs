@@ -1,1 +1,25 @@
-//! The `homestate-core` crate.
+//! The state machines and formats of homestate, with no I/O, clock or randomness of their own.
+//!
+//! Devices, servers and the simulator run this same code. Everything in a household is an item in
+//! one causal log: user data, and the [`system`] items that hold policy, membership, escrow
+//! counters and decisions. Storage is reached through the traits in [`view`] and [`log`].
+
+pub mod batch;
+pub mod contract;
+pub mod error;
+pub mod id;
+pub mod item;
+pub mod knowledge;
+pub mod limits;
+pub mod log;
+pub mod membership;
+pub mod record;
+pub mod request;
+pub mod system;
+pub mod token;
+pub mod view;
+pub mod wire;
+
+pub use error::{Error, Result};
+pub use id::{ActorId, DeviceId, EpochId, HouseholdId, Position, Principal, Role, Version};
+pub use knowledge::{Cursor, Knowledge};

@@ -1,0 +1,167 @@
+//! The key column: everything about a write except its version and its value.
+//!
+//! A row is the key length, the detail length, the value length, the key and the detail, so a scan
+//! skips a row after three integers. The detail is the flags, the read position and timestamp
+//! (relative to the first row's) and the superseded versions.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Operation, WriteHeader, varint};
+use crate::{ActorId, DeviceId, Position, Version, system::is_system_key};
+
+const OPERATION_MASK: u8 = 0b11;
+const CONTINUES_TRANSACTION: u8 = 0b100;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyColumn {
+    row_count: u32,
+    has_system_key: bool,
+    base_read_position: Position,
+    base_timestamp_ms: i64,
+    /// The actors of the superseded versions.
+    actors: Vec<ActorId>,
+    rows: Bytes,
+}
+
+impl KeyColumn {
+    pub fn get_row_count(&self) -> usize {
+        self.row_count as usize
+    }
+
+    pub fn get_encoded_bytes(&self) -> usize {
+        14 + self.actors.len() * 8 + self.rows.len()
+    }
+
+    pub fn has_system_key(&self) -> bool {
+        self.has_system_key
+    }
+
+    /// Returns `false` only if no key starts with `prefix`. It is a SIMD substring search, several
+    /// times faster than decoding the rows.
+    pub fn may_contain(&self, prefix: &str) -> bool {
+        (self.has_system_key || !is_system_key(prefix)) && memchr::memmem::find(&self.rows, prefix.as_bytes()).is_some()
+    }
+
+    pub(super) fn decode(&self) -> KeyDecoder<'_> {
+        KeyDecoder { column: self, input: &self.rows, index: 0, value_offset: 0 }
+    }
+}
+
+pub(super) struct Row<'a> {
+    pub index: usize,
+    key: &'a [u8],
+    detail: &'a [u8],
+    value_range: std::ops::Range<usize>,
+}
+
+pub(super) struct KeyDecoder<'a> {
+    column: &'a KeyColumn,
+    input: &'a [u8],
+    index: usize,
+    value_offset: usize,
+}
+
+impl<'a> KeyDecoder<'a> {
+    #[inline]
+    pub fn find_row(&mut self, is_match: &mut impl FnMut(&[u8]) -> bool) -> Option<Row<'a>> {
+        loop {
+            let key_length = varint::read_length(&mut self.input)?;
+            let detail_length = varint::read_length(&mut self.input)?;
+            let value_start = self.value_offset;
+            self.value_offset = value_start.checked_add(varint::read_length(&mut self.input)?)?;
+            let key = self.input.split_off(..key_length)?;
+            let detail = self.input.split_off(..detail_length)?;
+            self.index += 1;
+            if is_match(key) {
+                return Some(Row { index: self.index - 1, key, detail, value_range: value_start..self.value_offset });
+            }
+        }
+    }
+
+    #[inline]
+    pub fn decode_entry(&self, row: Row<'a>, version: Version, device: DeviceId) -> Option<Entry<'a>> {
+        let mut detail = row.detail;
+        let flags = *detail.split_off_first()?;
+        let operation = match flags & OPERATION_MASK {
+            0 => Operation::Put,
+            1 => Operation::Delete,
+            2 => Operation::Retire,
+            _ => return None,
+        };
+        let mut header = WriteHeader {
+            version,
+            device,
+            operation,
+            key: std::str::from_utf8(row.key).ok()?,
+            supersedes: Default::default(),
+            read_position: varint::read_delta(&mut detail, self.column.base_read_position)?,
+            timestamp_ms: varint::read_delta(&mut detail, self.column.base_timestamp_ms as u64)? as i64,
+            ends_transaction: flags & CONTINUES_TRANSACTION == 0,
+        };
+        while !detail.is_empty() {
+            let actor = *self.column.actors.get(varint::read_length(&mut detail)?)?;
+            header.supersedes.push(Version { actor, sequence: varint::read_unsigned(&mut detail)? });
+        }
+        Some(Entry { index: row.index, header, value_range: row.value_range })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct KeyEncoder {
+    column: KeyColumn,
+    actor_indexes: FxHashMap<ActorId, u64>,
+    rows: Vec<u8>,
+    detail: Vec<u8>,
+    last_flags_offset: usize,
+}
+
+impl KeyEncoder {
+    pub fn push(&mut self, header: &WriteHeader<'_>, value_length: usize) {
+        let column = &mut self.column;
+        if column.row_count == 0 {
+            (column.base_read_position, column.base_timestamp_ms) = (header.read_position, header.timestamp_ms);
+        }
+        column.row_count += 1;
+        column.has_system_key |= is_system_key(header.key);
+
+        self.detail.clear();
+        self.detail.push(header.operation as u8 | if header.ends_transaction { 0 } else { CONTINUES_TRANSACTION });
+        varint::write_delta(&mut self.detail, header.read_position, column.base_read_position);
+        varint::write_delta(&mut self.detail, header.timestamp_ms as u64, column.base_timestamp_ms as u64);
+        for version in &header.supersedes {
+            let actor_index = *self.actor_indexes.entry(version.actor).or_insert_with(|| {
+                column.actors.push(version.actor);
+                column.actors.len() as u64 - 1
+            });
+            varint::write_unsigned(&mut self.detail, actor_index);
+            varint::write_unsigned(&mut self.detail, version.sequence);
+        }
+
+        for length in [header.key.len(), self.detail.len(), value_length] {
+            varint::write_unsigned(&mut self.rows, length as u64);
+        }
+        self.rows.extend_from_slice(header.key.as_bytes());
+        self.last_flags_offset = self.rows.len();
+        self.rows.extend_from_slice(&self.detail);
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.column.get_row_count()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn end_transaction(&mut self) {
+        if let Some(flags) = self.rows.get_mut(self.last_flags_offset) {
+            *flags &= !CONTINUES_TRANSACTION;
+        }
+    }
+
+    pub fn finish(self) -> KeyColumn {
+        KeyColumn { rows: self.rows.into(), ..self.column }
+    }
+}

@@ -1,0 +1,104 @@
+//! The value column: the concatenated values of a batch, compressed together.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::build_error;
+use crate::{Result, limits::MAX_BATCH_VALUE_BYTES};
+
+const COMPRESSION_LEVEL: i32 = 3;
+/// Below this size compression saves less than it costs.
+const MIN_COMPRESSED_INPUT_BYTES: usize = 1024;
+/// A larger scratch buffer is freed after use.
+const MAX_SCRATCH_BYTES: usize = 1 << 20;
+
+// A zstd context takes longer to create than a small batch takes to code, so each thread keeps one.
+thread_local! {
+    static COMPRESSOR: Cell<Option<Compressor<'static>>> = const { Cell::new(None) };
+    static DECOMPRESSOR: Cell<Option<Decompressor<'static>>> = const { Cell::new(None) };
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ValueColumn {
+    raw_length: u32,
+    /// One zstd frame, or the values themselves if its length equals `raw_length`.
+    bytes: Bytes,
+}
+
+impl ValueColumn {
+    pub(super) fn compress(values: Vec<u8>) -> Self {
+        let raw_length = u32::try_from(values.len()).expect("a batch holds less than 4 GiB of values");
+        let compress = || {
+            let mut compressor = COMPRESSOR.take().or_else(|| Compressor::new(COMPRESSION_LEVEL).ok())?;
+            let compressed = compressor.compress(&values).ok();
+            COMPRESSOR.set(Some(compressor));
+            compressed.filter(|compressed| compressed.len() < values.len())
+        };
+        let compressed = (values.len() >= MIN_COMPRESSED_INPUT_BYTES).then(compress).flatten();
+        Self { raw_length, bytes: compressed.unwrap_or(values).into_boxed_slice().into() }
+    }
+
+    /// Rebuilds a column from [`Self::get_raw_length`] and [`Self::get_stored_bytes`].
+    pub fn from_parts(raw_length: u32, stored_bytes: Bytes) -> Self {
+        Self { raw_length, bytes: stored_bytes }
+    }
+
+    pub fn get_raw_length(&self) -> u32 {
+        self.raw_length
+    }
+
+    pub fn get_stored_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn get_encoded_bytes(&self) -> usize {
+        4 + self.bytes.len()
+    }
+
+    pub fn decompress(&self) -> Result<Bytes> {
+        if !self.is_compressed() {
+            return Ok(self.bytes.clone());
+        }
+        let mut values = Vec::new();
+        self.decompress_into(&mut values)?;
+        Ok(values.into())
+    }
+
+    /// Calls `read` with the decompressed values, without allocating.
+    pub fn with_decompressed<T>(&self, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
+        if !self.is_compressed() {
+            return Ok(read(&self.bytes));
+        }
+        let mut values = SCRATCH.take();
+        let result = self.decompress_into(&mut values).map(|()| read(&values));
+        if values.capacity() <= MAX_SCRATCH_BYTES {
+            SCRATCH.set(values);
+        }
+        result
+    }
+
+    fn is_compressed(&self) -> bool {
+        self.bytes.len() != self.raw_length as usize
+    }
+
+    fn decompress_into(&self, values: &mut Vec<u8>) -> Result<()> {
+        let raw_length = self.raw_length as usize;
+        if raw_length > MAX_BATCH_VALUE_BYTES {
+            return Err(build_error(&format!("{raw_length} bytes of values exceed {MAX_BATCH_VALUE_BYTES}")));
+        }
+        values.clear();
+        values.reserve_exact(raw_length);
+        let mut decompressor = DECOMPRESSOR.take().unwrap_or_default();
+        let result = decompressor.decompress_to_buffer(&self.bytes, values);
+        DECOMPRESSOR.set(Some(decompressor));
+        match result {
+            Ok(length) if length == raw_length => Ok(()),
+            Ok(length) => Err(build_error(&format!("values have {length} bytes, expected {raw_length}"))),
+            Err(error) => Err(build_error(&format!("values do not decompress: {error}"))),
+        }
+    }
+}

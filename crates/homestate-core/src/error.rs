@@ -1,0 +1,33 @@
+//! The error type of the core. Refusals of actions are typed outcomes, not errors.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The caller's input is invalid or past a limit. Nothing was changed.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The principal may not make this request. Nothing was changed.
+    #[error("permission denied: {0}")]
+    PermissionDenied(String),
+    /// The request names something that does not exist.
+    #[error("not found: {0}")]
+    NotFound(String),
+    /// Received or stored bytes do not decode.
+    #[error("malformed data: {0}")]
+    Malformed(String),
+    /// The other side sent a well-formed message that the protocol does not allow.
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+    /// The store behind a trait failed.
+    #[error("storage failure: {0}")]
+    Storage(String),
+}
+
+impl From<postcard::Error> for Error {
+    fn from(error: postcard::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}

@@ -1,0 +1,197 @@
+//! Identifiers. Each is hexadecimal text in JSON and fixed-width bytes in binary formats.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::Error;
+
+/// An index in a household's log, assigned by the authority. The first write is at 1.
+pub type Position = u64;
+
+fn build_parse_error(type_name: &str, text: &str) -> Error {
+    Error::InvalidInput(format!("{text:?} is not a valid {type_name}"))
+}
+
+/// Serializes as `Display` text in human-readable formats and as `$binary` otherwise.
+macro_rules! implement_serde {
+    ($name:ident, $binary:ty, $encode:expr, $decode:expr) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    let encode: fn(&Self) -> $binary = $encode;
+                    encode(self).serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+                } else {
+                    <$binary>::deserialize(deserializer).map($decode)
+                }
+            }
+        }
+    };
+}
+
+macro_rules! define_random_id {
+    ($(#[$attribute:meta])* $name:ident, $description:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:016x}", self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = Error;
+
+            fn from_str(text: &str) -> Result<Self, Error> {
+                match u64::from_str_radix(text, 16) {
+                    Ok(value) if text.len() == 16 => Ok(Self(value)),
+                    _ => Err(build_parse_error($description, text)),
+                }
+            }
+        }
+
+        implement_serde!($name, [u8; 8], |id| id.0.to_le_bytes(), |bytes| Self(u64::from_le_bytes(bytes)));
+    };
+}
+
+define_random_id!(
+    /// An enrolled device, or [`DeviceId::CLOUD`].
+    DeviceId,
+    "device id (16 hexadecimal digits)"
+);
+define_random_id!(
+    /// A writer. A store takes a new random actor at its first write after each open.
+    ActorId,
+    "actor id"
+);
+define_random_id!(
+    /// A span of the log that one leader appended. The empty log has epoch 0.
+    EpochId,
+    "epoch id"
+);
+
+impl DeviceId {
+    /// The authority itself and the assistant's cloud service.
+    pub const CLOUD: Self = Self(0);
+}
+
+/// A household. The id contains its shard number, so routing needs no directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct HouseholdId {
+    pub shard: u32,
+    pub suffix: u64,
+}
+
+impl fmt::Display for HouseholdId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.shard, self.suffix)
+    }
+}
+
+impl FromStr for HouseholdId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (shard, suffix) = text.split_once('-')?;
+            Some(Self { shard: shard.parse().ok()?, suffix: u64::from_str_radix(suffix, 16).ok()? })
+        };
+        parse().ok_or_else(|| build_parse_error("household id", text))
+    }
+}
+
+implement_serde!(HouseholdId, (u32, [u8; 8]), |id| (id.shard, id.suffix.to_le_bytes()), |(shard, suffix)| Self {
+    shard,
+    suffix: u64::from_le_bytes(suffix)
+});
+
+/// The identity of one write. An actor's sequences start at 1 and have no gaps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Version {
+    pub actor: ActorId,
+    pub sequence: u64,
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.actor, self.sequence)
+    }
+}
+
+impl FromStr for Version {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (actor, sequence) = text.split_once(':')?;
+            Some(Self { actor: actor.parse().ok()?, sequence: sequence.parse().ok()? })
+        };
+        parse().ok_or_else(|| build_parse_error("version", text))
+    }
+}
+
+implement_serde!(Version, (ActorId, u64), |version| (version.actor, version.sequence), |(actor, sequence)| Self {
+    actor,
+    sequence
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Owner,
+    Member,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Owner => "owner",
+            Self::Member => "member",
+        })
+    }
+}
+
+impl FromStr for Role {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        match text {
+            "owner" => Ok(Self::Owner),
+            "member" => Ok(Self::Member),
+            _ => Err(build_parse_error("role (owner or member)", text)),
+        }
+    }
+}
+
+/// An authenticated caller within one household.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Principal {
+    pub device: DeviceId,
+    pub member: String,
+    pub role: Role,
+}
+
+impl Principal {
+    /// The cloud service (`Role::Member`) or the operator (`Role::Owner`).
+    pub fn for_cloud(role: Role) -> Self {
+        Self { device: DeviceId::CLOUD, member: "cloud".to_owned(), role }
+    }
+}

@@ -1,0 +1,90 @@
+//! Items as multi-value registers, and the rules for what a new write supersedes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceId, Position, Version};
+
+/// A put or delete that no write on this replica supersedes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LiveVersion {
+    pub version: Version,
+    pub device: DeviceId,
+    /// `None` for a delete.
+    pub value: Option<Bytes>,
+    /// `None` until the authority's log has delivered the write.
+    pub position: Option<Position>,
+    /// The writer's cursor when it read what this put supersedes.
+    pub read_position: Position,
+    /// The writer's wall clock, for display only.
+    pub timestamp_ms: i64,
+}
+
+/// All live versions of one key, tombstones included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Item {
+    pub key: String,
+    /// Sorted by version, so that every replica lists them alike.
+    pub versions: Vec<LiveVersion>,
+}
+
+impl Item {
+    pub fn new(key: impl Into<String>, mut versions: Vec<LiveVersion>) -> Self {
+        versions.sort_unstable_by_key(|live| live.version);
+        Self { key: key.into(), versions }
+    }
+
+    /// Concurrent deletes alone are an absent item.
+    pub fn is_absent(&self) -> bool {
+        self.iter_values().next().is_none()
+    }
+
+    pub fn is_conflict(&self) -> bool {
+        self.versions.len() > 1 && !self.is_absent()
+    }
+
+    /// Iterates over the values of the live puts.
+    pub fn iter_values(&self) -> impl Iterator<Item = &Bytes> {
+        self.versions.iter().filter_map(|live| live.value.as_ref())
+    }
+
+    pub fn get_version_ids(&self) -> Vec<Version> {
+        self.versions.iter().map(|live| live.version).collect()
+    }
+
+    /// Returns the basis of a write by `device` that names no read: the only version or all
+    /// tombstones, and in a conflict only the device's own versions.
+    pub fn get_blind_basis(&self, device: DeviceId, cursor_position: Position) -> Basis {
+        if !self.is_conflict() {
+            return Basis { supersedes: self.get_version_ids(), read_position: cursor_position };
+        }
+        let own_versions = self.versions.iter().filter(|live| live.device == device);
+        let puts = self.versions.iter().filter(|live| live.value.is_some());
+        Basis {
+            supersedes: own_versions.map(|live| live.version).collect(),
+            read_position: puts.map(|live| live.read_position).fold(cursor_position, Position::min),
+        }
+    }
+
+    /// Returns the basis of a write whose caller read `versions` at `read_position`.
+    pub fn get_read_basis(&self, versions: &[Version], read_position: Position, cursor_position: Position) -> Basis {
+        let is_current = self.versions.iter().map(|live| &live.version).eq(versions);
+        Basis { supersedes: versions.to_vec(), read_position: if is_current { cursor_position } else { read_position } }
+    }
+}
+
+/// What the caller of a write had read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Basis {
+    pub supersedes: Vec<Version>,
+    pub read_position: Position,
+}
+
+/// A put or delete that has no version yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PreparedWrite {
+    pub key: String,
+    /// `None` for a delete.
+    pub value: Option<Bytes>,
+    pub basis: Basis,
+}

@@ -1,0 +1,53 @@
+//! Input limits. They are enforced before the local save, never during replication.
+
+use crate::{Error, Result};
+
+pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// Counts keys, values and [`WRITE_OVERHEAD_BYTES`] for each write.
+pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
+pub const WRITE_OVERHEAD_BYTES: usize = 16;
+pub const MAX_READS_PER_ACTION: usize = 10_000;
+pub const MAX_DEVICES_PER_HOUSEHOLD: usize = 64;
+/// Bounds the decompressed values of one batch: one full transaction after a full batch.
+pub const MAX_BATCH_VALUE_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+/// Bounds one encoded [`crate::wire::Message`].
+pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_TRANSACTION_BYTES;
+
+/// Checks a user key: 1 to 1,024 bytes without control characters.
+pub fn validate_key(key: &str) -> Result<()> {
+    if key.is_empty() {
+        return Err(Error::InvalidInput("key is empty".to_owned()));
+    }
+    validate_prefix(key)
+}
+
+/// Checks a user prefix, which may be empty.
+pub fn validate_prefix(prefix: &str) -> Result<()> {
+    validate_size("key", prefix.len(), MAX_KEY_BYTES)?;
+    match prefix.chars().find(|character| character.is_control()) {
+        Some(character) => {
+            Err(Error::InvalidInput(format!("key {prefix:?} contains the control character {character:?}")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Checks the keys, values and total size of one transaction. A delete has no value.
+pub fn validate_transaction<'a>(writes: impl IntoIterator<Item = (&'a str, Option<&'a [u8]>)>) -> Result<()> {
+    let mut total_bytes = 0;
+    for (key, value) in writes {
+        let value_bytes = value.map_or(0, <[u8]>::len);
+        validate_key(key)?;
+        validate_size("value", value_bytes, MAX_VALUE_BYTES)?;
+        total_bytes += key.len() + value_bytes + WRITE_OVERHEAD_BYTES;
+    }
+    validate_size("transaction", total_bytes, MAX_TRANSACTION_BYTES)
+}
+
+fn validate_size(name: &str, byte_count: usize, limit: usize) -> Result<()> {
+    if byte_count > limit {
+        return Err(Error::InvalidInput(format!("{name} is {byte_count} bytes; the limit is {limit} bytes")));
+    }
+    Ok(())
+}

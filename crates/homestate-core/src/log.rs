@@ -1,0 +1,114 @@
+//! The storage interfaces of sync: what a device store and a server store provide.
+
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ActorId, Cursor, DeviceId, Position, Result, Version,
+    batch::Batch,
+    knowledge::{EpochHistory, VersionVector},
+    record::Record,
+    view::ItemView,
+    wire::{CatchUpEnd, LogChunk, StagedCatchUp},
+};
+
+/// An actor's highest sequence among the writes that have a position. It is never compacted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ActorEntry {
+    pub actor: ActorId,
+    pub device: DeviceId,
+    pub sequence: u64,
+    /// At least the position of that write, and at most the head.
+    pub position: Position,
+}
+
+/// The part of a replica's log that has positions.
+///
+/// It is self-contained: a write is dropped only if a write with a position supersedes it.
+pub trait LogSource: ItemView {
+    /// Returns the end of the log.
+    fn get_head(&mut self) -> Result<Cursor>;
+
+    /// Returns the epochs that start at or before the head.
+    fn get_epochs(&mut self) -> Result<EpochHistory>;
+
+    /// Returns a position at or above every dropped write. After it the log has no gaps.
+    fn get_compaction_horizon(&mut self) -> Result<Position>;
+
+    /// Returns the next records that have a position greater than `after`, in order, stopping at
+    /// the first transaction boundary after `max_bytes`. The first record may start at or before
+    /// `after`. The result is empty only if no held write follows `after`.
+    fn read_records(&mut self, after: Position, max_bytes: usize) -> Result<Vec<Record>>;
+
+    /// Returns exactly the positions of the puts and deletes that no write with a position
+    /// supersedes.
+    fn get_live_positions(&mut self) -> Result<RoaringTreemap>;
+
+    /// Returns the actor table entries whose position is greater than `after`.
+    fn get_actor_changes(&mut self, after: Position) -> Result<Vec<ActorEntry>>;
+}
+
+/// A live write without its value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LiveWrite {
+    pub key: String,
+    pub version: Version,
+    pub position: Position,
+}
+
+/// One household's committed log on a server.
+pub trait HouseholdLog: LogSource {
+    /// Returns up to `limit` tombstones of absent items, oldest first, beyond the newest
+    /// max(50,000, live item count). The counts may date from the last compaction, but each
+    /// tombstone is live and its item absent now. Must be cheap when the result is empty.
+    fn find_purgeable_tombstones(&mut self, limit: usize) -> Result<Vec<LiveWrite>>;
+
+    /// Reports whether so much of the log after `after` is superseded that a receiver is better
+    /// served by a staged catch-up of the live writes alone. An estimate; must be cheap.
+    fn is_mostly_superseded(&mut self, after: Position) -> Result<bool>;
+}
+
+/// A device's store, as [`crate::sync::Session`] drives it.
+///
+/// Each mutating method is atomic. The driver makes it durable before it sends the session's next
+/// message or reports progress, and may combine several calls in one disk sync. The session has
+/// checked the preconditions stated here. Several sessions may deliver the same write: a write
+/// whose sequence is at most the actor's highest is a duplicate, which gives the held write its
+/// position if it has none and changes nothing else.
+pub trait Replica: LogSource {
+    /// Returns the next writes without a position that `excluded` does not cover, in the order of
+    /// their arrival here, superseded ones included, stopping at the first transaction boundary
+    /// after `max_raw_bytes`.
+    fn read_unpositioned(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> Result<Option<Batch>>;
+
+    /// Applies writes that have no position. This replica has all their dependencies.
+    fn apply_unpositioned(&mut self, batch: &Batch) -> Result<()>;
+
+    /// Applies the writes and assignments of `chunk` that follow the head, and moves the head to
+    /// `chunk.through`. `chunk.after <= head < chunk.through`. Staged writes at or below the new
+    /// head are discarded, and the whole staged catch-up if the head reaches its end.
+    fn apply_chunk(&mut self, chunk: &LogChunk) -> Result<()>;
+
+    fn get_staged(&mut self) -> Result<Option<StagedCatchUp>>;
+
+    /// Stores `chunk` (writes, assignments and epochs) invisibly, and records `staged` as the new
+    /// state. The chunk may overlap what is staged or visible.
+    fn stage_chunk(&mut self, chunk: &LogChunk, staged: StagedCatchUp) -> Result<()>;
+
+    fn discard_staged(&mut self) -> Result<()>;
+
+    /// Makes the staged catch-up visible and moves the head and the compaction horizon to
+    /// `end.head`, which is above the head and equal to the end of what is staged.
+    ///
+    /// Staged writes are applied unless the actor table, as it was before this call, covers them.
+    /// Afterwards a write with a position is superseded unless `live_positions` has it, and a
+    /// write that `end.actors` covers and that still has no position is dropped.
+    fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> Result<()>;
+
+    /// Handles a restored cloud whose log agrees with this one only through `fork`.
+    ///
+    /// Discards what is staged and moves the head back to `fork`. Every held write after it loses
+    /// its position, and precedes the writes that had none, in its old order. The actor table
+    /// keeps each highest sequence. Compaction may have left gaps in those sequences.
+    fn rewind(&mut self, fork: Position) -> Result<()>;
+}

@@ -1,0 +1,32 @@
+//! Requests to a household's authority, and the context in which it evaluates them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceId, Principal, Version, contract, item::PreparedWrite, membership, view::Transaction};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Contract(contract::Request),
+    Membership(membership::Request),
+    /// One transaction of user writes by a principal that has no replica.
+    Write(Vec<PreparedWrite>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Contract(contract::Response),
+    Membership(membership::Response),
+    Written(Vec<Version>),
+}
+
+/// One atomic step of the authority. If the step returns an error, its writes are discarded.
+///
+/// User writes are attributed to the principal's device, and system writes to the cloud.
+pub struct Context<'a> {
+    pub transaction: &'a mut dyn Transaction,
+    pub principal: &'a Principal,
+    /// The median wall clock of the shard's replicas.
+    pub now_ms: i64,
+    /// The devices that have an open session and have sent their backlog.
+    pub connected_devices: &'a [DeviceId],
+}

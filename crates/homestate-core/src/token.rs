@@ -1,0 +1,242 @@
+//! Read tokens, and the check of whether a set of reads is still current.
+//!
+//! A read is current if the checking replica has no write under its selector that the reader had
+//! not seen. The check scans the changes after the reader's cursor, so its cost does not depend on
+//! the size of the state. For a key, the live versions have the last word.
+
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Knowledge, Result, Version,
+    item::Item,
+    limits,
+    system::{get_purge_horizon, is_system_key},
+    view::ItemView,
+};
+
+/// Starts every token, and names its format version.
+const TOKEN_PREFIX: &str = "r1";
+/// Bounds the keys that [`ReadSet::find_stale_keys`] reports.
+pub const MAX_CHANGED_KEYS: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selector {
+    Key {
+        key: String,
+        /// The live versions read, tombstones included, in order.
+        versions: Vec<Version>,
+        is_absent: bool,
+    },
+    Prefix(String),
+}
+
+/// One declared read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Read {
+    pub selector: Selector,
+    /// The item, or an item under the prefix, was in conflict.
+    pub is_flagged: bool,
+}
+
+impl Read {
+    /// Returns the key or the prefix.
+    pub fn get_name(&self) -> &str {
+        match &self.selector {
+            Selector::Key { key, .. } => key,
+            Selector::Prefix(prefix) => prefix,
+        }
+    }
+}
+
+/// What one `get` or `list` saw. Its text form is opaque and carries a checksum.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReadToken {
+    pub read: Read,
+    pub knowledge: Knowledge,
+}
+
+impl ReadToken {
+    pub fn for_item(item: &Item, knowledge: Knowledge) -> Self {
+        let selector =
+            Selector::Key { key: item.key.clone(), versions: item.get_version_ids(), is_absent: item.is_absent() };
+        Self { read: Read { selector, is_flagged: item.is_conflict() }, knowledge }
+    }
+
+    pub fn for_prefix(prefix: &str, is_flagged: bool, knowledge: Knowledge) -> Self {
+        Self { read: Read { selector: Selector::Prefix(prefix.to_owned()), is_flagged }, knowledge }
+    }
+}
+
+impl fmt::Display for ReadToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = postcard::to_stdvec(&(&self.read, &self.knowledge)).map_err(|_| fmt::Error)?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        write!(formatter, "{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for ReadToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let decode = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(TOKEN_PREFIX)?).ok()?;
+            let (document, checksum) = bytes.split_last_chunk()?;
+            (crc32fast::hash(document) == u32::from_le_bytes(*checksum)).then_some(())?;
+            postcard::from_bytes::<(Read, Knowledge)>(document).ok()
+        };
+        let (read, knowledge) = decode().ok_or_else(|| {
+            Error::InvalidInput(format!(
+                "read token {:?} is damaged; pass the token of a get or list unchanged",
+                text.chars().take(40).collect::<String>()
+            ))
+        })?;
+        limits::validate_prefix(read.get_name())?;
+        Ok(Self { read, knowledge })
+    }
+}
+
+impl Serialize for ReadToken {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for ReadToken {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+/// The keys and prefixes that a scan looks for.
+#[derive(Debug, Default)]
+pub struct SelectorSet<'a> {
+    pub keys: FxHashSet<&'a [u8]>,
+    pub prefixes: Vec<&'a str>,
+}
+
+impl SelectorSet<'_> {
+    /// The empty prefix matches every user key and no system key.
+    pub fn matches(&self, key: &[u8]) -> bool {
+        self.keys.contains(key) || self.prefixes.iter().any(|prefix| is_under_prefix(key, prefix))
+    }
+}
+
+/// Reports whether `key` starts with `prefix`. System keys match only a system prefix.
+pub fn is_under_prefix(key: &[u8], prefix: &str) -> bool {
+    key.starts_with(prefix.as_bytes()) && (is_system_key(prefix) || key.first() != Some(&0))
+}
+
+/// The declared reads of an action, grouped so that each distinct knowledge is stored once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadSet {
+    pub groups: Vec<(Knowledge, Vec<Read>)>,
+}
+
+impl FromIterator<ReadToken> for ReadSet {
+    fn from_iter<I: IntoIterator<Item = ReadToken>>(tokens: I) -> Self {
+        let mut groups: Vec<(Knowledge, Vec<Read>)> = Vec::new();
+        for token in tokens {
+            match groups.iter_mut().rev().find(|(knowledge, _)| *knowledge == token.knowledge) {
+                Some((_, reads)) => reads.push(token.read),
+                None => groups.push((token.knowledge, vec![token.read])),
+            }
+        }
+        Self { groups }
+    }
+}
+
+impl ReadSet {
+    pub fn iter(&self) -> impl Iterator<Item = &Read> {
+        self.groups.iter().flat_map(|(_, reads)| reads)
+    }
+
+    /// Returns, in order, up to [`MAX_CHANGED_KEYS`] keys that changed since they were read. An
+    /// empty result means that every read is current. A prefix that cannot be checked (its cursor
+    /// is below the purge horizon, or `view` lacks what the reader saw) is reported itself.
+    pub fn find_stale_keys(&self, view: &mut (impl ItemView + ?Sized)) -> Result<Vec<String>> {
+        self.find_stale_keys_except(view, &[])
+    }
+
+    /// As [`Self::find_stale_keys`], treating the `ignored` writes as seen by the reader. This is
+    /// the recheck of a committed action, which must ignore the action's own writes.
+    pub fn find_stale_keys_except(
+        &self,
+        view: &mut (impl ItemView + ?Sized),
+        ignored: &[Version],
+    ) -> Result<Vec<String>> {
+        let mut stale_keys = BTreeSet::new();
+        if self.groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let purge_horizon = get_purge_horizon(view)?;
+        for (knowledge, reads) in &self.groups {
+            let is_scannable = knowledge.cursor.position >= purge_horizon && has_seen(view, knowledge)?;
+            let changed_keys =
+                if is_scannable { find_unseen_changes(view, knowledge, reads, ignored)? } else { BTreeSet::new() };
+            for read in reads {
+                match &read.selector {
+                    Selector::Prefix(prefix) if !is_scannable => stale_keys.extend([prefix.clone()]),
+                    Selector::Prefix(prefix) => stale_keys.extend(
+                        changed_keys
+                            .range(prefix.clone()..)
+                            .take_while(|key| key.starts_with(prefix))
+                            .take(MAX_CHANGED_KEYS)
+                            .cloned(),
+                    ),
+                    Selector::Key { key, versions, is_absent } => {
+                        let may_have_changed = !is_scannable || changed_keys.contains(key);
+                        if may_have_changed && !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
+                            stale_keys.insert(key.clone());
+                        }
+                    }
+                }
+            }
+        }
+        Ok(stale_keys.into_iter().take(MAX_CHANGED_KEYS).collect())
+    }
+}
+
+/// Reports whether `view` has every write that `knowledge` covers.
+pub fn has_seen(view: &mut (impl ItemView + ?Sized), knowledge: &Knowledge) -> Result<bool> {
+    for version in knowledge.unpositioned.iter() {
+        if view.get_highest_sequence(version.actor)? < version.sequence {
+            return Ok(false);
+        }
+    }
+    view.contains_cursor(knowledge.cursor)
+}
+
+fn find_unseen_changes(
+    view: &mut (impl ItemView + ?Sized),
+    knowledge: &Knowledge,
+    reads: &[Read],
+    ignored: &[Version],
+) -> Result<BTreeSet<String>> {
+    let mut selectors = SelectorSet::default();
+    for read in reads {
+        match &read.selector {
+            Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),
+            Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
+        }
+    }
+    let mut changed_keys = BTreeSet::new();
+    view.scan_changes(knowledge.cursor.position, &selectors, &mut |key, version| {
+        if !knowledge.unpositioned.contains(version) && !ignored.contains(&version) && !changed_keys.contains(key) {
+            changed_keys.insert(key.to_owned());
+        }
+    })?;
+    Ok(changed_keys)
+}
+
+fn is_item_current(item: &Item, versions: &[Version], was_absent: bool, ignored: &[Version]) -> bool {
+    let mut live_versions = item.versions.iter().map(|live| &live.version);
+    if live_versions.clone().any(|version| ignored.contains(version)) {
+        return live_versions.all(|version| ignored.contains(version) || versions.contains(version));
+    }
+    if was_absent { item.is_absent() } else { live_versions.eq(versions) }
+}

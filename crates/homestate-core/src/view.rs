@@ -1,0 +1,44 @@
+//! The interfaces through which contract, escrow and membership logic reads and writes items.
+
+use crate::{
+    ActorId, Cursor, Knowledge, Position, Result, Version,
+    item::{Item, PreparedWrite},
+    token::SelectorSet,
+};
+
+/// A consistent view of one household's items, on a device or at the authority.
+pub trait ItemView {
+    /// Returns the writes that this view shows. At the authority every write has a position.
+    fn get_knowledge(&mut self) -> Result<Knowledge>;
+
+    /// Reports whether `cursor` is a prefix of this replica's log.
+    fn contains_cursor(&mut self, cursor: Cursor) -> Result<bool>;
+
+    /// Returns the highest sequence seen from `actor`, with or without a position, or 0.
+    fn get_highest_sequence(&mut self, actor: ActorId) -> Result<u64>;
+
+    /// Returns the live versions of `key`, tombstones included.
+    fn get_item(&mut self, key: &str) -> Result<Item>;
+
+    /// Returns, in key order, the first `limit` items under `prefix` that are not absent and whose
+    /// key is greater than `after_key`. System keys match only a system prefix.
+    fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>>;
+
+    /// Calls `visit` for the puts and deletes that match `selectors` and have a position greater
+    /// than `after` or none. Superseded writes may be omitted. The cost follows the writes after
+    /// `after`, never the number of items.
+    fn scan_changes(
+        &mut self,
+        after: Position,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version),
+    ) -> Result<()>;
+}
+
+/// A view whose writes become durable and visible together, or not at all if the caller fails.
+///
+/// Reads see the transaction's own earlier writes.
+pub trait Transaction: ItemView {
+    /// Adds `write` without checking limits or permissions, and returns its version.
+    fn write(&mut self, write: PreparedWrite) -> Result<Version>;
+}

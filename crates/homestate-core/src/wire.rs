@@ -1,0 +1,163 @@
+//! The messages of a sync session. Each is one frame, encoded with `postcard`.
+//!
+//! ```text
+//! device                               authority
+//!   Hello(knowledge)            -->
+//!                               <--    Welcome(head, which of the device's writes it has)
+//!   Writes ...                  -->
+//!                               <--    Log ... (or staged Log ... CatchUpEnd)
+//!                               <--    Seen ... (ahead of Log)
+//!   BacklogEnd, Request ...     -->
+//!                               <--    Response ... (ahead of Log)
+//! ```
+//!
+//! Between two devices, each sends `Hello` and plays both parts, without requests.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cursor, Error, Knowledge, Position, Result,
+    batch::Batch,
+    knowledge::{Epoch, EpochHistory, VersionVector},
+    log::ActorEntry,
+    record::{Assignment, Record},
+    request::{Request, Response},
+};
+
+/// Negotiated in the TLS handshake. Any change to a message or a batch changes it.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Hello(Hello),
+    Welcome(Welcome),
+    /// Replaces `Welcome` if the sender's log does not contain the cursor of `Hello`. The device
+    /// rewinds and sends `Hello` again.
+    Diverged {
+        head: Position,
+        epochs: EpochHistory,
+    },
+    Log(LogChunk),
+    CatchUpEnd(CatchUpEnd),
+    Writes(Writes),
+    /// The sender durably has these writes, whichever device delivered them.
+    Seen(VersionVector),
+    /// The device has sent every write that it held at `Hello`.
+    BacklogEnd,
+    /// Evaluated after every earlier `Writes` of the session.
+    Request {
+        id: u64,
+        request: Request,
+    },
+    /// Confirmed by a quorum.
+    Response {
+        id: u64,
+        result: Result<Response>,
+    },
+    Ping {
+        id: u64,
+    },
+    /// From the authority it is confirmed by a quorum.
+    Pong {
+        id: u64,
+        head: Position,
+    },
+    /// From a node that proxies the session: the address to use for the next connection.
+    LeaderHint {
+        address: String,
+    },
+    Close(CloseReason),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub knowledge: Knowledge,
+    pub staged: Option<StagedCatchUp>,
+    /// Present from a rewind until the cloud has everything that the rewind unpositioned.
+    pub recovery: Option<Recovery>,
+}
+
+/// What a device knows about writes that a restored cloud lost and the device has since dropped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The end of the common prefix of the two logs.
+    pub fork: Position,
+    /// A serialized `RoaringTreemap` of the positions through `fork` that are live on the device.
+    pub live_positions: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// From the authority it is confirmed by a quorum after `Hello` arrived.
+    pub head: Position,
+    /// The sender's highest sequence for each actor that `Hello` listed.
+    pub seen: VersionVector,
+}
+
+/// The progress of a catch-up that is not visible yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StagedCatchUp {
+    pub through: Cursor,
+    /// A staged write was omitted only if a write at or before this position supersedes it, so
+    /// any sender whose log reaches it can finish the catch-up.
+    pub required_head: Position,
+}
+
+/// The log in `(after, through]`, as records and as positions of writes that the receiver holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogChunk {
+    pub after: Cursor,
+    pub through: Cursor,
+    /// Present if superseded writes may be omitted, so that the chunk must be staged. See
+    /// [`StagedCatchUp::required_head`].
+    pub required_head: Option<Position>,
+    /// The epochs that start in the chunk.
+    pub epochs: Vec<Epoch>,
+    /// In position order. The first may start at or before `after`.
+    pub records: Vec<Record>,
+    pub assignments: Vec<Assignment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatchUpEnd {
+    pub head: Cursor,
+    /// A serialized `RoaringTreemap`.
+    pub live_positions: Bytes,
+    /// The changes to the actor table since the receiver's visible cursor.
+    pub actors: Vec<ActorEntry>,
+}
+
+/// Writes that have no position. They depend on `cursor` and on the session's earlier `Writes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Writes {
+    pub cursor: Cursor,
+    pub batch: Batch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum CloseReason {
+    #[error("the server is overloaded; retry after {retry_after_ms} ms")]
+    Overloaded { retry_after_ms: u64 },
+    #[error("the household has no reachable leader")]
+    Unavailable,
+    #[error("this device was removed from the household; its unsent writes can still be exported")]
+    DeviceRemoved,
+    #[error("the household does not exist")]
+    UnknownHousehold,
+    #[error(transparent)]
+    Failed(Error),
+}
+
+pub fn encode_positions(positions: &roaring::RoaringTreemap) -> Bytes {
+    let mut positions = positions.clone();
+    positions.optimize();
+    let mut bytes = Vec::with_capacity(positions.serialized_size());
+    positions.serialize_into(&mut bytes).expect("writing to a vector cannot fail");
+    bytes.into()
+}
+
+pub fn decode_positions(bytes: &[u8]) -> Result<roaring::RoaringTreemap> {
+    roaring::RoaringTreemap::deserialize_from(bytes)
+        .map_err(|error| Error::Malformed(format!("invalid position bitmap: {error}")))
+}

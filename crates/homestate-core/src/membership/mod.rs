@@ -1,21 +1,183 @@
-//! The household record, invites and the device list.
+//! The household record, invites and the device list, as system items.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `\0household` | [`HouseholdRecord`] |
+//! | `\0invite/<secret hash>` | [`InviteRecord`] |
+//! | `\0device/<device id>` | [`DeviceRecord`] |
+//!
+//! Only the authority writes them. Every request is idempotent, so a caller that lost a reply
+//! sends the same request again.
+
+mod records;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Result, request::Context, view::ItemView};
+pub use self::records::{
+    DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, is_membership_key, list_devices,
+    list_invites, list_removed_devices,
+};
+use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
+use crate::{DeviceId, Error, Result, Role, contract, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, system};
+
+const MAX_NAME_BYTES: usize = 256;
+/// Bounds the invites that are neither redeemed nor expired.
+const MAX_OPEN_INVITES: usize = 4 * MAX_DEVICES_PER_HOUSEHOLD;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Request {}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Response {}
-
-/// A request that removes a device also calls `contract::handle_event` with `DeviceRemoved`.
-pub fn handle_request(_context: &mut Context<'_>, request: Request) -> Result<Response> {
-    match request {}
+pub enum Request {
+    /// Operator only. Changes nothing if the household exists. `setup` (the first policy and
+    /// budgets) applies atomically with the creation. The caller has validated `time_zone`.
+    CreateHousehold { name: String, external_id: Option<String>, time_zone: String, setup: Vec<contract::Request> },
+    /// Owner only.
+    CreateInvite { secret_hash: Digest, member: String, role: Role, lifetime_ms: i64 },
+    /// Operator only. Redeems an invite. A retry with the same `key_hash` returns the same device.
+    Enroll { secret_hash: Digest, device: DeviceId, name: String, key_hash: Digest },
+    /// Owner only.
+    RemoveDevice { device: DeviceId },
 }
 
-/// Returns the removed devices. Called when an authority starts and after each membership request.
-pub fn list_removed_devices(_view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
-    Ok(Vec::new())
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Household { record: HouseholdRecord, is_new: bool },
+    Invite(InviteRecord),
+    Device(DeviceRecord),
+}
+
+/// A request that removes a device also calls `contract::handle_event` with `DeviceRemoved`.
+pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
+    if context.principal.role != Role::Owner {
+        return Err(Error::PermissionDenied("only an owner may change the household's membership".to_owned()));
+    }
+    let is_operator_only = matches!(request, Request::CreateHousehold { .. } | Request::Enroll { .. });
+    if is_operator_only && context.principal.device != DeviceId::CLOUD {
+        return Err(Error::PermissionDenied("only the server may create a household or enroll a device".to_owned()));
+    }
+    match request {
+        Request::CreateHousehold { name, external_id, time_zone, setup } => {
+            let record = HouseholdRecord { name, external_id, time_zone, created_at_ms: context.now_ms };
+            create_household(context, record, setup)
+        }
+        Request::CreateInvite { secret_hash, member, role, lifetime_ms } => {
+            let expires_at_ms = context.now_ms.saturating_add(lifetime_ms);
+            create_invite(context, InviteRecord { secret_hash, member, role, expires_at_ms, redeemed_by: None })
+        }
+        Request::Enroll { secret_hash, device, name, key_hash } => {
+            enroll_device(context, &secret_hash, device, name, key_hash).map(Response::Device)
+        }
+        Request::RemoveDevice { device } => remove_device(context, device).map(Response::Device),
+    }
+}
+
+fn create_household(
+    context: &mut Context<'_>,
+    record: HouseholdRecord,
+    setup: Vec<contract::Request>,
+) -> Result<Response> {
+    validate_name("household name", &record.name)?;
+    if let Some(external_id) = &record.external_id {
+        validate_name("external id", external_id)?;
+    }
+    if let Some(existing) = get_household(context.transaction)? {
+        if existing.external_id != record.external_id {
+            return Err(Error::InvalidInput("the household id is in use with another external id".to_owned()));
+        }
+        return Ok(Response::Household { record: existing, is_new: false });
+    }
+    system::write_value(context.transaction, HOUSEHOLD_KEY, &record)?;
+    setup.into_iter().try_for_each(|request| contract::handle_request(context, request).map(drop))?;
+    Ok(Response::Household { record, is_new: true })
+}
+
+fn create_invite(context: &mut Context<'_>, invite: InviteRecord) -> Result<Response> {
+    validate_name("member name", &invite.member)?;
+    if get_household(context.transaction)?.is_none() {
+        return Err(Error::NotFound("the household does not exist".to_owned()));
+    }
+    if let Some(existing) = get_invite(context.transaction, &invite.secret_hash)? {
+        return Ok(Response::Invite(existing));
+    }
+    if invite.expires_at_ms <= context.now_ms {
+        return Err(Error::InvalidInput("the invite's lifetime must be positive".to_owned()));
+    }
+    let mut open_count = 0;
+    for other in list_invites(context.transaction)? {
+        if other.expires_at_ms <= context.now_ms {
+            system::delete_value(context.transaction, &build_invite_key(&other.secret_hash))?;
+        } else if other.redeemed_by.is_none() {
+            open_count += 1;
+        }
+    }
+    if open_count >= MAX_OPEN_INVITES {
+        return Err(Error::InvalidInput(format!("the household has {MAX_OPEN_INVITES} open invites, the limit")));
+    }
+    system::write_value(context.transaction, &build_invite_key(&invite.secret_hash), &invite)?;
+    Ok(Response::Invite(invite))
+}
+
+fn enroll_device(
+    context: &mut Context<'_>,
+    secret_hash: &Digest,
+    device: DeviceId,
+    name: String,
+    key_hash: Digest,
+) -> Result<DeviceRecord> {
+    validate_name("device name", &name)?;
+    let deny = |cause: &str| Err(Error::PermissionDenied(format!("the invite {cause}")));
+    let Some(invite) = get_invite(context.transaction, secret_hash)? else {
+        return deny("is unknown or has expired");
+    };
+    if let Some(redeemer) = invite.redeemed_by {
+        return match get_device(context.transaction, redeemer)? {
+            Some(record) if record.key_hash == key_hash && !record.is_removed() => Ok(record),
+            _ => deny("has already been used"),
+        };
+    }
+    if invite.expires_at_ms <= context.now_ms {
+        return deny("has expired");
+    }
+    let devices = list_devices(context.transaction)?;
+    if devices.iter().filter(|record| !record.is_removed()).count() >= MAX_DEVICES_PER_HOUSEHOLD {
+        return Err(Error::InvalidInput(format!(
+            "the household has {MAX_DEVICES_PER_HOUSEHOLD} devices, the limit; remove one first"
+        )));
+    }
+    if device == DeviceId::CLOUD || devices.iter().any(|record| record.device == device) {
+        return Err(Error::InvalidInput(format!("device id {device} is in use")));
+    }
+    let record = DeviceRecord {
+        device,
+        name,
+        member: invite.member.clone(),
+        role: invite.role,
+        key_hash,
+        enrolled_at_ms: context.now_ms,
+        removed_at_ms: None,
+    };
+    system::write_value(context.transaction, &build_device_key(device), &record)?;
+    let redeemed = InviteRecord { redeemed_by: Some(device), ..invite };
+    system::write_value(context.transaction, &build_invite_key(secret_hash), &redeemed)?;
+    Ok(record)
+}
+
+fn remove_device(context: &mut Context<'_>, device: DeviceId) -> Result<DeviceRecord> {
+    let mut record = get_device(context.transaction, device)?
+        .ok_or_else(|| Error::NotFound(format!("device {device} is not in this household")))?;
+    if !record.is_removed() {
+        record.removed_at_ms = Some(context.now_ms);
+        system::write_value(context.transaction, &build_device_key(device), &record)?;
+        contract::handle_event(context, contract::Event::DeviceRemoved(device))?;
+    }
+    Ok(record)
+}
+
+fn validate_name(description: &str, name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.chars().any(char::is_control) {
+        return Err(Error::InvalidInput(format!(
+            "the {description} must be 1 to {MAX_NAME_BYTES} bytes without control characters"
+        )));
+    }
+    Ok(())
 }

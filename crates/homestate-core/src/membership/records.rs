@@ -1,0 +1,120 @@
+//! The stored membership records, and how versions that a cloud restore made concurrent merge.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{DeviceId, Principal, Result, Role, system, view::ItemView};
+
+pub(super) const HOUSEHOLD_KEY: &str = "\0household";
+const DEVICE_PREFIX: &str = "\0device/";
+const INVITE_PREFIX: &str = "\0invite/";
+
+/// A SHA-256 hash.
+pub type Digest = [u8; 32];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HouseholdRecord {
+    pub name: String,
+    /// The operator's own identifier of the household.
+    pub external_id: Option<String>,
+    /// An IANA time zone name. Budget periods follow it.
+    pub time_zone: String,
+    pub created_at_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InviteRecord {
+    pub secret_hash: Digest,
+    pub member: String,
+    pub role: Role,
+    pub expires_at_ms: i64,
+    pub redeemed_by: Option<DeviceId>,
+}
+
+/// An enrolled device. The record outlives removal, because the device's certificate does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceRecord {
+    pub device: DeviceId,
+    pub name: String,
+    pub member: String,
+    pub role: Role,
+    /// The hash of the public key with which the device enrolled.
+    pub key_hash: Digest,
+    pub enrolled_at_ms: i64,
+    pub removed_at_ms: Option<i64>,
+}
+
+impl DeviceRecord {
+    pub fn is_removed(&self) -> bool {
+        self.removed_at_ms.is_some()
+    }
+
+    pub fn get_principal(&self) -> Principal {
+        Principal { device: self.device, member: self.member.clone(), role: self.role }
+    }
+}
+
+/// Reports whether `key` holds one of this module's records.
+pub fn is_membership_key(key: &str) -> bool {
+    key == HOUSEHOLD_KEY || key.starts_with(DEVICE_PREFIX) || key.starts_with(INVITE_PREFIX)
+}
+
+pub fn get_household(view: &mut (impl ItemView + ?Sized)) -> Result<Option<HouseholdRecord>> {
+    system::read_value(view, HOUSEHOLD_KEY, |left: HouseholdRecord, right| {
+        std::cmp::min_by_key(left, right, |record| record.created_at_ms)
+    })
+}
+
+pub fn get_device(view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Option<DeviceRecord>> {
+    system::read_value(view, &build_device_key(device), merge_devices)
+}
+
+/// Returns every device that has enrolled, removed ones included, in id order.
+pub fn list_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceRecord>> {
+    list_records(view, DEVICE_PREFIX, merge_devices)
+}
+
+/// Returns the removed devices. Called when an authority starts and after each membership request.
+pub fn list_removed_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
+    Ok(list_devices(view)?.into_iter().filter(DeviceRecord::is_removed).map(|record| record.device).collect())
+}
+
+/// Returns the stored invites. An expired one stays until the next invite is created.
+pub fn list_invites(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<InviteRecord>> {
+    list_records(view, INVITE_PREFIX, merge_invites)
+}
+
+pub(super) fn get_invite(view: &mut (impl ItemView + ?Sized), secret_hash: &Digest) -> Result<Option<InviteRecord>> {
+    system::read_value(view, &build_invite_key(secret_hash), merge_invites)
+}
+
+pub(super) fn build_device_key(device: DeviceId) -> String {
+    format!("{DEVICE_PREFIX}{device}")
+}
+
+pub(super) fn build_invite_key(secret_hash: &Digest) -> String {
+    secret_hash.iter().fold(INVITE_PREFIX.to_owned(), |mut key, byte| {
+        write!(key, "{byte:02x}").expect("writing to a string cannot fail");
+        key
+    })
+}
+
+/// A removal wins.
+fn merge_devices(left: DeviceRecord, right: DeviceRecord) -> DeviceRecord {
+    if left.is_removed() { left } else { right }
+}
+
+/// A redemption wins.
+fn merge_invites(left: InviteRecord, right: InviteRecord) -> InviteRecord {
+    if left.redeemed_by.is_some() { left } else { right }
+}
+
+fn list_records<T: DeserializeOwned>(
+    view: &mut (impl ItemView + ?Sized),
+    prefix: &str,
+    merge: fn(T, T) -> T,
+) -> Result<Vec<T>> {
+    let items = view.list_items(prefix, None, usize::MAX)?;
+    items.iter().filter_map(|item| system::decode_item(item, merge).transpose()).collect()
+}

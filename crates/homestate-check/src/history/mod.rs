@@ -1,0 +1,212 @@
+//! The history format: what the clients of one household sent and got back.
+//!
+//! A history is an unordered set of [`Event`]s. Each has an invocation time and a completion
+//! time, and the operation took effect between the two. Times are compared only within a
+//! household and must come from one monotonic clock ([`read_clock_ns`] or a simulator's clock),
+//! never from an injected wall clock. An operation precedes another only if it completed strictly
+//! before the other was invoked.
+//!
+//! Every write, submission, final decision and effect must be recorded. Reads, synchronizations,
+//! connectivity and shares are optional: each one that is recorded makes the check stricter.
+
+mod file;
+
+pub use file::{FORMAT_VERSION, HistoryError, HistoryWriter, list_history_files, read_history};
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies a device store within its household. A restored or replaced store takes a new index.
+pub type DeviceIndex = u32;
+/// Identifies a read within its household. See [`HistoryWriter::record_read`].
+pub type ReadId = u64;
+/// Identifies an action within its household. A resubmission repeats the identifier.
+pub type ActionId = u64;
+/// Identifies a budget within its household.
+pub type BudgetIndex = u32;
+/// The result of [`hash_value`].
+pub type ValueHash = u64;
+
+/// Hashes an item value, or any identifier that is wider than 64 bits.
+pub fn hash_value(value: &[u8]) -> ValueHash {
+    xxhash_rust::xxh3::xxh3_64(value)
+}
+
+/// Reads `CLOCK_MONOTONIC`, which all processes of one machine share.
+pub fn read_clock_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid timespec, and CLOCK_MONOTONIC exists on every supported platform.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// A write's version. The checker only compares versions for equality.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    pub actor: u64,
+    pub sequence: u64,
+}
+
+/// A copy of the household's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Replica {
+    Device(DeviceIndex),
+    /// The authority, through its linearizable API.
+    Cloud,
+    /// One server's copy. Valid only in [`Operation::FinalState`].
+    Server(u32),
+}
+
+/// One operation with its invocation and completion times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub start_ns: u64,
+    pub end_ns: u64,
+    pub operation: Operation,
+}
+
+/// What a client did or observed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// A put, a delete or an atomic group of them, with at most one write per key.
+    Transaction { replica: Replica, writes: Vec<Write>, outcome: WriteOutcome },
+    /// An atomic read. `items` omits absent keys.
+    Read { replica: Replica, id: ReadId, selector: Selector, items: Vec<Item> },
+    /// A local read that returned an error.
+    FailedRead { device: DeviceIndex, error: String },
+    /// A completed synchronization. At `end_ns`, each receiving side holds everything that the
+    /// other side held at `start_ns`.
+    Sync { device: DeviceIndex, peer: Replica, direction: SyncDirection },
+    /// Which links `device` can use from `end_ns` on. Record an enabled link before enabling it
+    /// and a disabled link after disabling it. Before its first record a device has both links.
+    Connectivity { device: DeviceIndex, cloud: bool, peers: bool },
+    /// The store was removed, destroyed or rolled back. It has no final state, and its writes are
+    /// required only if another replica is known to have received them.
+    DeviceRetired { device: DeviceIndex },
+    /// An action was submitted at `start_ns`. Its state is recorded by [`Operation::Reply`].
+    Submit(Box<Action>),
+    /// The submitter knew `state` at `end_ns`. Record the result of every submission, `Held`
+    /// included, and the final decision when it arrives.
+    Reply { action: ActionId, state: ActionState },
+    /// The external recorder, which does not deduplicate, received the action's effect.
+    Effect { action: ActionId },
+    /// `amount` of the action's spend was returned to its budget.
+    Refund { action: ActionId, amount: u64 },
+    /// A budget was created or changed. Amounts are in minor units.
+    SetBudget { budget: BudgetIndex, limit: u64, escrow_cap: u64 },
+    /// A new period of every budget began between `start_ns` and `end_ns`, server clock offsets
+    /// included. Record every boundary that the servers' clocks cross.
+    PeriodBoundary,
+    /// The unspent share that `device` reported. Record one before each escrow submission.
+    /// `is_usable` is false if a staleness bound or the rollback guard forbids spending it.
+    Share { device: DeviceIndex, budget: BudgetIndex, amount: u64, is_usable: bool },
+    /// The household keeps at least `count` tombstones. The default is 50,000.
+    TombstoneRetention { count: u64 },
+    /// All items of a replica after the drain. See [`HistoryWriter::record_final_state`].
+    /// `items` is `None` if another replica's record lists the items of the same `digest`.
+    FinalState { replica: Replica, digest: u128, items: Option<Vec<Item>> },
+}
+
+/// A put or a delete.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    pub key: String,
+    /// `None` for a delete.
+    pub value: Option<ValueHash>,
+    /// `None` if the client was not told. The write is then identified by its key and value, so
+    /// that pair must be unique.
+    pub version: Option<Version>,
+    /// The read whose token the write named.
+    pub replaces: Option<ReadId>,
+}
+
+/// The result of a transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WriteOutcome {
+    Saved,
+    /// An error that changed nothing.
+    Failed(String),
+    /// A crash or power loss interrupted the call. The transaction may or may not exist.
+    Indeterminate,
+}
+
+/// The keys that a read covers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Selector {
+    Key(String),
+    Prefix(String),
+}
+
+/// An item as a read returned it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Item {
+    pub key: String,
+    pub conflict: bool,
+    /// The live versions, each with its value, or `None` for a delete.
+    pub versions: Vec<(Version, Option<ValueHash>)>,
+}
+
+/// The directions in which a synchronization is known to be complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncDirection {
+    Both,
+    /// From `device` to `peer`.
+    Upload,
+    /// From `peer` to `device`.
+    Download,
+}
+
+/// An action's contract class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    Local,
+    Escrow,
+    #[default]
+    Gated,
+}
+
+/// An amount of one budget, in minor units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spend {
+    pub budget: BudgetIndex,
+    pub amount: u64,
+}
+
+/// A submitted action.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Action {
+    pub id: ActionId,
+    pub device: DeviceIndex,
+    pub consistency: Consistency,
+    /// The declared reads.
+    pub reads: Vec<ReadId>,
+    /// The contract says that the caller saw the conflicts in `reads`.
+    pub accepts_conflicts: bool,
+    pub spend: Option<Spend>,
+    /// Applied if the action commits. `version` and `replaces` are normally `None`.
+    pub writes: Vec<Write>,
+    /// Hash of the household-wide idempotency key.
+    pub idempotency_key: Option<u64>,
+    /// The action has an executor that reports to the effect recorder.
+    pub has_executor: bool,
+    /// The client broke the policy, cancelled the action or let it expire, so a refusal with
+    /// [`RefusalReason::Other`] is justified.
+    pub expects_refusal: bool,
+}
+
+/// An action's state as its submitter saw it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ActionState {
+    Held,
+    Committed,
+    Refused(RefusalReason),
+}
+
+/// The reason that a refusal gave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RefusalReason {
+    StaleRead,
+    Conflict,
+    OverBudget,
+    Duplicate,
+    Other(String),
+}

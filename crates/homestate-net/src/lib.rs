@@ -1,1 +1,25 @@
-//! The `homestate-net` crate.
+//! Certificates, mutual TLS, invites and framing.
+//!
+//! A cluster has one [`CertificateAuthority`]. It issues [`Credentials`] to nodes, and certificates
+//! to devices that present an [`Invite`]. A [`Connector`] and an [`Acceptor`] turn any byte stream
+//! into an authenticated TLS 1.3 stream for one [`Protocol`], and [`Framed`] carries messages on it.
+
+mod authority;
+mod credentials;
+pub mod enrollment;
+mod error;
+mod frame;
+mod identity;
+mod invite;
+mod protocol;
+mod tls;
+
+pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S};
+pub use credentials::{Credentials, DeviceKey, TrustRoot};
+pub use error::{Error, Result};
+pub use frame::{Framed, decode_frame};
+pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
+pub use invite::{Invite, InviteSecret};
+pub use protocol::Protocol;
+pub use tls::{Accepted, Acceptor, Connected, Connector, build_https_config, connect_tcp};
+pub use tokio_rustls::TlsStream;

@@ -1,0 +1,272 @@
+//! Frames: a little-endian `u32` length and one `postcard` message.
+//!
+//! Both buffers are released whenever they are empty, so an idle connection holds none. Every
+//! method is cancel safe: progress is kept in [`Framed`], never in a future.
+
+use std::{
+    future::poll_fn,
+    mem::MaybeUninit,
+    pin::{Pin, pin},
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+
+use crate::{Error, Result};
+
+const HEADER_BYTES: usize = 4;
+/// The size of a read while the length of the next frame is unknown.
+const STACK_BUFFER_BYTES: usize = 4 << 10;
+/// The most that is allocated on the strength of a length header alone.
+const MAX_RESERVE_BYTES: usize = 1 << 20;
+
+/// Decodes a frame body and rejects trailing bytes.
+pub fn decode_frame<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
+    match postcard::take_from_bytes(body) {
+        Ok((message, [])) => Ok(message),
+        Ok((_, rest)) => Err(Error::MalformedFrame(format!("{} trailing bytes", rest.len()))),
+        Err(error) => Err(Error::MalformedFrame(error.to_string())),
+    }
+}
+
+/// A stream of frames. The end of the stream is [`Error::Closed`].
+pub struct Framed<S> {
+    stream: S,
+    max_frame_bytes: usize,
+    input: BytesMut,
+    output: Vec<u8>,
+    /// The prefix of `output` that the stream has accepted.
+    written_bytes: usize,
+    needs_flush: bool,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl<S> Framed<S> {
+    pub fn new(stream: S, max_frame_bytes: usize) -> Self {
+        Self {
+            stream,
+            max_frame_bytes: max_frame_bytes.min(u32::MAX as usize),
+            input: BytesMut::new(),
+            output: Vec::new(),
+            written_bytes: 0,
+            needs_flush: false,
+            sent_bytes: 0,
+            received_bytes: 0,
+        }
+    }
+
+    pub fn get_ref(&self) -> &S {
+        &self.stream
+    }
+
+    /// Returns the stream and the bytes that were read past the last frame. Flush first.
+    pub fn into_parts(self) -> (S, Bytes) {
+        (self.stream, self.input.freeze())
+    }
+
+    /// The frame bytes written so far, without TLS overhead.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    /// The frame bytes read so far, without TLS overhead.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    /// The bytes that are queued and not yet written. The caller bounds it.
+    pub fn queued_bytes(&self) -> usize {
+        self.output.len() - self.written_bytes
+    }
+
+    /// Whether every queued frame has been written and flushed.
+    pub fn is_flushed(&self) -> bool {
+        !self.needs_flush
+    }
+
+    /// Encodes `message` into the output buffer.
+    pub fn queue<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<()> {
+        let build_error = |error: postcard::Error| Error::MalformedFrame(error.to_string());
+        self.queue_header(postcard::experimental::serialized_size(message).map_err(build_error)?)?;
+        postcard::to_io(message, &mut self.output).map_err(build_error)?;
+        Ok(())
+    }
+
+    /// Queues a body that is already encoded.
+    pub fn queue_frame(&mut self, body: &[u8]) -> Result<()> {
+        self.queue_header(body.len())?;
+        self.output.extend_from_slice(body);
+        Ok(())
+    }
+
+    fn queue_header(&mut self, body_bytes: usize) -> Result<()> {
+        self.validate_size(body_bytes)?;
+        if self.written_bytes > self.queued_bytes() {
+            self.output.drain(..std::mem::take(&mut self.written_bytes));
+        }
+        self.output.reserve(HEADER_BYTES + body_bytes);
+        self.output.put_u32_le(body_bytes as u32);
+        self.needs_flush = true;
+        Ok(())
+    }
+
+    fn validate_size(&self, byte_count: usize) -> Result<()> {
+        if byte_count > self.max_frame_bytes {
+            return Err(Error::FrameTooLarge { byte_count, limit: self.max_frame_bytes });
+        }
+        Ok(())
+    }
+}
+
+impl<S: AsyncRead + Unpin> Framed<S> {
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        poll_fn(|context| self.poll_receive(context)).await
+    }
+
+    /// Receives a body without decoding or copying it.
+    pub async fn receive_frame(&mut self) -> Result<Bytes> {
+        poll_fn(|context| self.poll_receive_frame(context)).await
+    }
+
+    pub fn poll_receive<T: DeserializeOwned>(&mut self, context: &mut Context<'_>) -> Poll<Result<T>> {
+        Poll::Ready(decode_frame(&ready!(self.poll_receive_frame(context))?))
+    }
+
+    pub fn poll_receive_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
+        loop {
+            let mut missing_bytes = 0;
+            if let Some(header) = self.input.first_chunk::<HEADER_BYTES>() {
+                let body_bytes = u32::from_le_bytes(*header) as usize;
+                self.validate_size(body_bytes)?;
+                missing_bytes = (HEADER_BYTES + body_bytes).saturating_sub(self.input.len());
+                if missing_bytes == 0 {
+                    self.input.advance(HEADER_BYTES);
+                    return Poll::Ready(Ok(if self.input.len() == body_bytes {
+                        std::mem::take(&mut self.input).freeze()
+                    } else {
+                        self.input.split_to(body_bytes).freeze()
+                    }));
+                }
+            }
+            match ready!(self.poll_read_input(context, missing_bytes))? {
+                0 => return Poll::Ready(Err(Error::Closed)),
+                byte_count => self.received_bytes += byte_count as u64,
+            }
+        }
+    }
+
+    /// Reads the rest of a frame directly into `input`, or the start of one through the stack.
+    fn poll_read_input(&mut self, context: &mut Context<'_>, missing_bytes: usize) -> Poll<std::io::Result<usize>> {
+        if missing_bytes > 0 {
+            self.input.reserve(missing_bytes.min(MAX_RESERVE_BYTES));
+            let mut target = (&mut self.input).limit(missing_bytes);
+            return pin!(self.stream.read_buf(&mut target)).poll(context);
+        }
+        let mut storage = [MaybeUninit::uninit(); STACK_BUFFER_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut storage);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+        self.input.extend_from_slice(buffer.filled());
+        Poll::Ready(Ok(buffer.filled().len()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> Framed<S> {
+    pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<()> {
+        self.queue(message)?;
+        self.flush().await
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        if !self.needs_flush {
+            return Poll::Ready(Ok(()));
+        }
+        while self.queued_bytes() > 0 {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.output[self.written_bytes..]))? {
+                0 => return Poll::Ready(Err(Error::Closed)),
+                byte_count => {
+                    self.written_bytes += byte_count;
+                    self.sent_bytes += byte_count as u64;
+                }
+            }
+        }
+        (self.output, self.written_bytes) = (Vec::new(), 0);
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        self.needs_flush = false;
+        Poll::Ready(Ok(()))
+    }
+
+    /// Flushes and closes the sending direction.
+    pub async fn shutdown(&mut self) -> Result<()> {
+        self.flush().await?;
+        Ok(self.stream.shutdown().await?)
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Framed<S> {
+    /// Drives both directions from one task. Returns the next message, or `None` when the queued
+    /// output has just been flushed and there is room for more.
+    pub async fn receive_or_flush<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        poll_fn(|context| {
+            let flush = if self.needs_flush { self.poll_flush(context) } else { Poll::Pending };
+            match flush {
+                Poll::Ready(Ok(())) => Poll::Ready(Ok(None)),
+                // The input may hold the reason for which the remote endpoint closed.
+                Poll::Ready(Err(error)) => match self.poll_receive(context) {
+                    Poll::Ready(result) => Poll::Ready(result.map(Some)),
+                    Poll::Pending => Poll::Ready(Err(error)),
+                },
+                Poll::Pending => self.poll_receive(context).map_ok(Some),
+            }
+        })
+        .await
+    }
+
+    /// Splits into a reader and a writer, which keep the buffered input and output.
+    pub fn split(self) -> (Framed<ReadHalf<S>>, Framed<WriteHalf<S>>) {
+        let Self { max_frame_bytes, input, output, written_bytes, needs_flush, sent_bytes, received_bytes, .. } = self;
+        let (reader, writer) = tokio::io::split(self.stream);
+        (
+            Framed { input, received_bytes, ..Framed::new(reader, max_frame_bytes) },
+            Framed { output, written_bytes, needs_flush, sent_bytes, ..Framed::new(writer, max_frame_bytes) },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn frames_round_trip_and_idle_buffers_are_released() {
+        for pipe_bytes in [3, 5_000, 1 << 20] {
+            let (left, right) = tokio::io::duplex(pipe_bytes);
+            let (mut sender, mut receiver) = (Framed::new(left, 1 << 20), Framed::new(right, 1 << 20));
+            let messages = [0, 1, 4_092, 100_000, 7].map(|length| Bytes::from(vec![length as u8; length]));
+            messages.iter().for_each(|message| sender.queue(message).unwrap());
+            let receive_all = async {
+                for expected in &messages {
+                    assert_eq!(&receiver.receive::<Bytes>().await.unwrap(), expected);
+                }
+            };
+            tokio::join!(sender.flush(), receive_all).0.unwrap();
+            assert_eq!((sender.output.capacity(), receiver.input.capacity()), (0, 0));
+            assert_eq!(sender.sent_bytes(), receiver.received_bytes());
+        }
+    }
+
+    #[tokio::test]
+    async fn invalid_frames_are_errors() {
+        let receive = async |bytes: &[u8]| Framed::new(bytes, 16).receive::<bool>().await.unwrap_err();
+        assert!(matches!(receive(&[17, 0, 0, 0]).await, Error::FrameTooLarge { byte_count: 17, limit: 16 }));
+        assert!(matches!(receive(&[2, 0, 0, 0, 1]).await, Error::Closed));
+        assert!(matches!(receive(&[2, 0, 0, 0, 1, 1]).await, Error::MalformedFrame(_)));
+        assert!(matches!(receive(&[1, 0, 0, 0, 9]).await, Error::MalformedFrame(_)));
+    }
+}

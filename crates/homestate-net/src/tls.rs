@@ -1,0 +1,265 @@
+//! Mutual TLS 1.3 over any byte stream. The caller applies timeouts.
+//!
+//! Only a node reads its clock, and only to refuse an expired certificate outside renewal. Every
+//! other verification uses [`FixedTime`], because a device's clock may be wrong by years.
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use homestate_core::HouseholdId;
+use rustls::{
+    ClientConfig, CommonState, ServerConfig,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{ServerName, UnixTime},
+    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+    time_provider::{DefaultTimeProvider, TimeProvider},
+    version::TLS13,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
+
+use crate::{
+    Credentials, Error, Identity, Protocol, Result, TrustRoot,
+    identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
+};
+
+/// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        ..ring::default_provider()
+    })
+});
+
+/// 1980-01-01, which is within the validity of every certificate that the authority issues.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(315_532_800)))
+    }
+}
+
+/// Opens a TCP connection with Nagle's algorithm disabled.
+pub async fn connect_tcp(address: &str) -> std::io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// The client side of one protocol. Build it once; clones are cheap.
+#[derive(Clone)]
+pub struct Connector {
+    connector: TlsConnector,
+    server_name: ServerName<'static>,
+}
+
+pub struct Connected<S> {
+    pub stream: TlsStream<S>,
+    pub identity: Identity,
+}
+
+impl Connector {
+    /// From a device (`Sync`, or `Enroll` for renewal) or a node (`Proxy`, `Raft`) to any node.
+    pub fn for_node(credentials: &Credentials, protocol: Protocol) -> Result<Self> {
+        Self::new(&credentials.trust_root, Some(credentials), protocol, NODE_SERVER_NAME.to_owned())
+    }
+
+    /// From a device that has only an invite to any node.
+    pub fn for_enrollment(trust_root: &TrustRoot) -> Result<Self> {
+        Self::new(trust_root, None, Protocol::Enroll, NODE_SERVER_NAME.to_owned())
+    }
+
+    /// From a device to another device of its household.
+    pub fn for_peer(credentials: &Credentials) -> Result<Self> {
+        let server_name = format_household_server_name(parse_household(credentials)?);
+        Self::new(&credentials.trust_root, Some(credentials), Protocol::Sync, server_name)
+    }
+
+    fn new(root: &TrustRoot, credentials: Option<&Credentials>, protocol: Protocol, name: String) -> Result<Self> {
+        let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(root.build_store());
+        let mut config = match credentials.map(Credentials::to_rustls) {
+            Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = vec![protocol.to_alpn()];
+        config.resumption = Resumption::disabled();
+        // The name would reveal the household id to the network.
+        config.enable_sni = false;
+        let server_name = ServerName::try_from(name).map_err(|error| Error::InvalidCredentials(error.to_string()))?;
+        Ok(Self { connector: Arc::new(config).into(), server_name })
+    }
+
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
+        let stream = self.connector.connect(self.server_name.clone(), stream).await?;
+        let state = stream.get_ref().1;
+        state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
+        let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
+        Ok(Connected { stream: stream.into(), identity })
+    }
+}
+
+/// The server side. Build it once; clones are cheap.
+#[derive(Clone)]
+pub struct Acceptor {
+    /// The first entry also answers an unknown protocol with an alert.
+    endpoints: Arc<[Endpoint]>,
+    /// Present on a device: the only household that may connect.
+    household: Option<HouseholdId>,
+}
+
+struct Endpoint {
+    protocol: Protocol,
+    config: Arc<ServerConfig>,
+}
+
+pub struct Accepted<S> {
+    pub stream: TlsStream<S>,
+    pub protocol: Protocol,
+    /// A device for `Sync`, a node for `Proxy` and `Raft`, and a device or `None` for `Enroll`.
+    pub identity: Option<Identity>,
+}
+
+impl<S> Accepted<S> {
+    /// The verified DER certificate of the client.
+    pub fn get_certificate(&self) -> Option<&[u8]> {
+        get_remote_certificate(self.stream.get_ref().1)
+    }
+}
+
+impl Acceptor {
+    /// Accepts every protocol on one port.
+    pub fn for_node(credentials: &Credentials) -> Result<Self> {
+        let build_endpoint = |protocol| match protocol {
+            Protocol::Sync => build_endpoint(credentials, protocol, Arc::new(DefaultTimeProvider)),
+            _ => build_endpoint(credentials, protocol, Arc::new(FixedTime)),
+        };
+        Ok(Self { endpoints: Protocol::ALL.into_iter().map(build_endpoint).collect::<Result<_>>()?, household: None })
+    }
+
+    /// Accepts `Sync` from the devices of the same household.
+    pub fn for_peer(credentials: &Credentials) -> Result<Self> {
+        let endpoint = build_endpoint(credentials, Protocol::Sync, Arc::new(FixedTime))?;
+        Ok(Self { endpoints: Arc::new([endpoint]), household: Some(parse_household(credentials)?) })
+    }
+
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Accepted<S>> {
+        // Boxed, so that the handshake state does not stay in the task of an idle connection.
+        Box::pin(self.run_handshake(stream)).await
+    }
+
+    async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Accepted<S>> {
+        let handshake = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
+        let endpoint = handshake
+            .client_hello()
+            .alpn()
+            .into_iter()
+            .flatten()
+            .find_map(|offered| self.endpoints.iter().find(|endpoint| endpoint.config.alpn_protocols[0] == offered))
+            .unwrap_or(&self.endpoints[0]);
+        let stream = handshake.into_stream(endpoint.config.clone()).await?;
+        let state = stream.get_ref().1;
+        state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
+        let identity = parse_remote_identity(state)?;
+        self.authorize_client(endpoint.protocol, identity.as_ref())?;
+        Ok(Accepted { stream: stream.into(), protocol: endpoint.protocol, identity })
+    }
+
+    fn authorize_client(&self, protocol: Protocol, identity: Option<&Identity>) -> Result<()> {
+        match (protocol, identity) {
+            (Protocol::Sync, Some(Identity::Device(device))) => match self.household {
+                Some(expected) if expected != device.household => Err(Error::UntrustedCertificate(format!(
+                    "it belongs to another household ({}, expected {expected})",
+                    device.household
+                ))),
+                _ => Ok(()),
+            },
+            (Protocol::Enroll, None | Some(Identity::Device(_)))
+            | (Protocol::Proxy | Protocol::Raft, Some(Identity::Node(_))) => Ok(()),
+            _ => Err(Error::UntrustedCertificate(format!("{identity:?} may not use protocol {protocol:?}"))),
+        }
+    }
+}
+
+/// A server configuration for HTTPS with a node's certificate. Clients authenticate by token.
+pub fn build_https_config(credentials: &Credentials) -> Result<Arc<ServerConfig>> {
+    let verifier = WebPkiClientVerifier::no_client_auth();
+    build_server_config(credentials, verifier, Arc::new(FixedTime), b"http/1.1".to_vec())
+}
+
+fn build_endpoint(credentials: &Credentials, protocol: Protocol, clock: Arc<dyn TimeProvider>) -> Result<Endpoint> {
+    let roots = Arc::new(credentials.trust_root.build_store());
+    let mut builder = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone()).clear_root_hint_subjects();
+    if protocol == Protocol::Enroll {
+        builder = builder.allow_unauthenticated();
+    }
+    let verifier = builder.build().map_err(|error| Error::InvalidCredentials(error.to_string()))?;
+    Ok(Endpoint { protocol, config: build_server_config(credentials, verifier, clock, protocol.to_alpn())? })
+}
+
+fn build_server_config(
+    credentials: &Credentials,
+    verifier: Arc<dyn ClientCertVerifier>,
+    clock: Arc<dyn TimeProvider>,
+    alpn: Vec<u8>,
+) -> Result<Arc<ServerConfig>> {
+    let (chain, key) = credentials.to_rustls();
+    let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), clock)
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![alpn];
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+fn get_remote_certificate(state: &CommonState) -> Option<&[u8]> {
+    Some(state.peer_certificates()?.first()?.as_ref())
+}
+
+fn parse_remote_identity(state: &CommonState) -> Result<Option<Identity>> {
+    get_remote_certificate(state).map(|certificate| Ok(parse_certificate(certificate)?.identity)).transpose()
+}
+
+fn parse_household(credentials: &Credentials) -> Result<HouseholdId> {
+    match credentials.parse_identity()? {
+        Identity::Device(device) => Ok(device.household),
+        node => Err(Error::InvalidCredentials(format!("expected a device certificate, found {node}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::{DeviceId, Principal, Role};
+
+    use super::*;
+    use crate::{CertificateAuthority, DeviceIdentity};
+
+    #[test]
+    fn peer_acceptor_rejects_a_client_of_another_household() {
+        let build_identity = |suffix| DeviceIdentity {
+            household: HouseholdId { shard: 0, suffix },
+            principal: Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner },
+        };
+        let authority = CertificateAuthority::generate().unwrap();
+        let credentials = authority.issue_device_credentials(&build_identity(1), 1_800_000_000).unwrap();
+        let acceptor = Acceptor::for_peer(&credentials).unwrap();
+        let is_authorized = |identity| acceptor.authorize_client(Protocol::Sync, Some(&identity)).is_ok();
+        assert!(is_authorized(Identity::Device(build_identity(1))));
+        assert!(!is_authorized(Identity::Device(build_identity(2))));
+        assert!(!is_authorized(Identity::Node(1)));
+    }
+}

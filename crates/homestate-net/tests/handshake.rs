@@ -1,0 +1,144 @@
+//! Who may connect to whom, over in-memory streams.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use homestate_core::{DeviceId, HouseholdId, Principal, Role};
+use homestate_net::{enrollment::derive_device_id, *};
+
+const YEAR_S: i64 = 365 * 86_400;
+
+fn get_now_s() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64
+}
+
+fn build_identity(suffix: u64) -> DeviceIdentity {
+    let principal = Principal { device: DeviceId(7), member: "Gisela/Müller".to_owned(), role: Role::Owner };
+    DeviceIdentity { household: HouseholdId { shard: 3, suffix }, principal }
+}
+
+struct Cluster {
+    authority: CertificateAuthority,
+    node: Credentials,
+    acceptor: Acceptor,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let authority = CertificateAuthority::generate().unwrap();
+        let node = authority.issue_node_credentials(1, &[]).unwrap();
+        Self { acceptor: Acceptor::for_node(&node).unwrap(), authority, node }
+    }
+
+    fn issue_device(&self, household_suffix: u64, age_s: i64) -> Credentials {
+        self.authority.issue_device_credentials(&build_identity(household_suffix), get_now_s() - age_s).unwrap()
+    }
+}
+
+/// Returns the identity that each side saw, after one message from the server.
+async fn run_handshake(connector: Result<Connector>, acceptor: &Acceptor) -> (Result<Identity>, Result<Option<Identity>>) {
+    let (client, server) = tokio::io::duplex(64 << 10);
+    let run_client = async {
+        let connected = connector?.connect(client).await?;
+        Framed::new(connected.stream, 16).receive::<bool>().await?;
+        Ok(connected.identity)
+    };
+    let run_server = async {
+        let accepted = acceptor.accept(server).await?;
+        Framed::new(accepted.stream, 16).send(&true).await?;
+        Ok(accepted.identity)
+    };
+    tokio::join!(run_client, run_server)
+}
+
+#[tokio::test]
+async fn device_and_node_authenticate_each_other() {
+    let cluster = Cluster::new();
+    let device = cluster.issue_device(1, 0);
+    let device: Credentials = serde_json::from_str(&serde_json::to_string(&device).unwrap()).unwrap();
+    let (client, server) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
+    assert_eq!(client.unwrap(), Identity::Node(1));
+    assert_eq!(server.unwrap(), Some(Identity::Device(build_identity(1))));
+    assert!(device.certificate.len() < 600 && cluster.node.certificate.len() < 600);
+}
+
+#[tokio::test]
+async fn device_cannot_act_as_a_node() {
+    let cluster = Cluster::new();
+    let device = cluster.issue_device(1, 0);
+    for protocol in [Protocol::Raft, Protocol::Proxy] {
+        let (_, server) = run_handshake(Connector::for_node(&device, protocol), &cluster.acceptor).await;
+        assert!(matches!(server, Err(Error::UntrustedCertificate(_))));
+        let (_, server) = run_handshake(Connector::for_node(&cluster.node, protocol), &cluster.acceptor).await;
+        assert_eq!(server.unwrap(), Some(Identity::Node(1)));
+    }
+    let acceptor = Acceptor::for_node(&device).unwrap();
+    let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &acceptor).await;
+    assert!(matches!(client, Err(Error::UntrustedCertificate(_))));
+}
+
+#[tokio::test]
+async fn peers_must_share_a_household_and_ignore_expiry() {
+    let cluster = Cluster::new();
+    let acceptor = Acceptor::for_peer(&cluster.issue_device(1, 2 * YEAR_S)).unwrap();
+    let (client, server) = run_handshake(Connector::for_peer(&cluster.issue_device(1, YEAR_S)), &acceptor).await;
+    assert!(client.is_ok() && server.is_ok());
+    let (client, _) = run_handshake(Connector::for_peer(&cluster.issue_device(2, 0)), &acceptor).await;
+    assert!(client.unwrap_err().to_string().contains("another household"));
+}
+
+#[tokio::test]
+async fn another_cluster_is_not_trusted() {
+    let device = Cluster::new().issue_device(1, 0);
+    let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &Cluster::new().acceptor).await;
+    assert!(client.unwrap_err().to_string().contains("another cluster"));
+}
+
+#[tokio::test]
+async fn expired_certificate_is_accepted_only_for_renewal() {
+    let cluster = Cluster::new();
+    let mut device = cluster.issue_device(1, 2 * YEAR_S);
+    assert!(device.is_renewal_due(get_now_s()));
+    let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
+    assert!(matches!(client, Err(Error::CertificateExpired)));
+    let (_, server) = run_handshake(Connector::for_node(&device, Protocol::Enroll), &cluster.acceptor).await;
+    assert_eq!(server.unwrap(), Some(Identity::Device(build_identity(1))));
+
+    device.certificate = cluster.authority.renew_device_certificate(&device.certificate, get_now_s()).unwrap();
+    assert!(!device.is_renewal_due(get_now_s()));
+    let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
+    client.unwrap();
+}
+
+#[tokio::test]
+async fn unsupported_protocol_is_reported_on_both_sides() {
+    let cluster = Cluster::new();
+    let acceptor = Acceptor::for_peer(&cluster.issue_device(1, 0)).unwrap();
+    let (client, server) = run_handshake(Connector::for_node(&cluster.node, Protocol::Raft), &acceptor).await;
+    assert!(matches!((client, server), (Err(Error::ProtocolMismatch), Err(Error::ProtocolMismatch))));
+}
+
+#[tokio::test]
+async fn invite_and_signing_request_produce_working_credentials() {
+    let cluster = Cluster::new();
+    let invite = Invite {
+        addresses: vec!["127.0.0.1:7000".to_owned()],
+        trust_root: cluster.authority.trust_root().clone(),
+        household: build_identity(1).household,
+        secret: InviteSecret::generate(),
+    };
+    let text = invite.to_string();
+    assert_eq!(format!(" {}\r\n{}\n", &text[..70], &text[70..]).parse::<Invite>().unwrap(), invite);
+    assert!(matches!(text[..text.len() - 4].parse::<Invite>(), Err(Error::InvalidInvite(_))));
+    let (_, server) = run_handshake(Connector::for_enrollment(&invite.trust_root), &cluster.acceptor).await;
+    assert_eq!(server.unwrap(), None);
+
+    let private_key = DeviceKey::generate().unwrap();
+    let request = private_key.build_signing_request().unwrap();
+    let retried_request = private_key.build_signing_request().unwrap();
+    assert_eq!(derive_device_id(&request).unwrap(), derive_device_id(&retried_request).unwrap());
+    assert!(derive_device_id(&request[1..]).is_err());
+    let certificate = cluster.authority.issue_device_certificate(&request, &build_identity(1), get_now_s()).unwrap();
+    let device = Credentials { trust_root: invite.trust_root, certificate, private_key };
+    let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
+    client.unwrap();
+}

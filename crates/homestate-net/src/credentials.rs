@@ -6,17 +6,18 @@ use rcgen::{CertificateParams, DistinguishedName, KeyPair, PKCS_ECDSA_P256_SHA25
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    DEVICE_CERTIFICATE_LIFETIME_S, Error, Identity, Result,
-    identity::parse_certificate,
-};
+use crate::{DEVICE_CERTIFICATE_LIFETIME_S, Error, Identity, Result, identity::parse_certificate};
 
 pub(crate) mod base64_bytes {
     use base64::{Engine, engine::general_purpose::STANDARD};
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
     pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { STANDARD.encode(bytes).serialize(serializer) } else { bytes.serialize(serializer) }
+        if serializer.is_human_readable() {
+            STANDARD.encode(bytes).serialize(serializer)
+        } else {
+            bytes.serialize(serializer)
+        }
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {

@@ -30,6 +30,7 @@ use crate::{
 };
 
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![

@@ -35,7 +35,10 @@ impl Cluster {
 }
 
 /// Returns the identity that each side saw, after one message from the server.
-async fn run_handshake(connector: Result<Connector>, acceptor: &Acceptor) -> (Result<Identity>, Result<Option<Identity>>) {
+async fn run_handshake(
+    connector: Result<Connector>,
+    acceptor: &Acceptor,
+) -> (Result<Identity>, Result<Option<Identity>>) {
     let (client, server) = tokio::io::duplex(64 << 10);
     let run_client = async {
         let connected = connector?.connect(client).await?;

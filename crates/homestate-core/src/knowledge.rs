@@ -27,6 +27,10 @@ impl VersionVector {
         version.sequence <= self.get_sequence(version.actor)
     }
 
+    pub fn contains_all(&self, other: &Self) -> bool {
+        other.iter().all(|version| self.contains(version))
+    }
+
     /// Raises the actor's sequence to `version.sequence` if it is lower.
     pub fn insert(&mut self, version: Version) {
         let sequence = self.0.entry(version.actor).or_default();
@@ -37,7 +41,7 @@ impl VersionVector {
         self.0.retain(|&actor, &mut sequence| predicate(Version { actor, sequence }));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Version> + '_ {
+    pub fn iter(&self) -> impl Iterator<Item = Version> + Clone + '_ {
         self.0.iter().map(|(&actor, &sequence)| Version { actor, sequence })
     }
 

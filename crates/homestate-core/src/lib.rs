@@ -4,6 +4,7 @@
 //! one causal log: user data, and the [`system`] items that hold policy, membership, escrow
 //! counters and decisions. Storage is reached through the traits in [`view`] and [`log`].
 
+pub mod authority;
 pub mod batch;
 pub mod contract;
 pub mod error;
@@ -13,8 +14,10 @@ pub mod knowledge;
 pub mod limits;
 pub mod log;
 pub mod membership;
+pub mod memory_log;
 pub mod record;
 pub mod request;
+pub mod sync;
 pub mod system;
 pub mod token;
 pub mod view;

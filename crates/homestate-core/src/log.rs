@@ -9,7 +9,7 @@ use crate::{
     knowledge::{EpochHistory, VersionVector},
     record::Record,
     view::ItemView,
-    wire::{CatchUpEnd, LogChunk, StagedCatchUp},
+    wire::{CatchUpEnd, LogChunk, RecoveryActor, StagedCatchUp},
 };
 
 /// An actor's highest sequence among the writes that have a position. It is never compacted.
@@ -111,4 +111,8 @@ pub trait Replica: LogSource {
     /// its position, and precedes the writes that had none, in its old order. The actor table
     /// keeps each highest sequence. Compaction may have left gaps in those sequences.
     fn rewind(&mut self, fork: Position) -> Result<()>;
+
+    /// Returns the whole actor table with the live sequences if [`Self::rewind`] was called, even
+    /// before a restart, and [`Self::finish_catch_up`] has not been since. Cheap otherwise.
+    fn get_recovery(&mut self) -> Result<Option<Vec<RecoveryActor>>>;
 }

@@ -4,8 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EpochId, Error, Position, Result,
-    batch::{Batch, Entry, VersionColumn, varint},
+    EpochId, Error, Position, Result, Version,
+    batch::{Batch, Entry, Operation, VersionColumn, find_entries, varint},
+    item::LiveVersion,
+    token::SelectorSet,
 };
 
 /// The increasing positions of a batch's writes. Compaction leaves gaps between them.
@@ -86,6 +88,34 @@ impl Record {
         self.positions.validate(self.batch.get_write_count())?;
         let mut positions = self.positions.iter();
         self.batch.visit_writes(|entry, value| visit(positions.next().unwrap_or(self.positions.last), entry, value))
+    }
+
+    /// Applies this record's writes to `key` to the live versions of that key.
+    pub fn apply_to_item(&self, key: &str, versions: &mut Vec<LiveVersion>) -> Result<()> {
+        if !self.batch.keys.may_contain(key) {
+            return Ok(());
+        }
+        let mut values = None;
+        for entry in find_entries(&self.batch.versions, &self.batch.keys, |other| other == key.as_bytes()) {
+            entry.header.apply_to(versions, self.positions.get_position(entry.index), || {
+                let values: &Bytes = match &values {
+                    Some(values) => values,
+                    None => values.insert(self.batch.values.decompress()?),
+                };
+                Ok(values.slice(entry.value_range.clone()))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Implements [`crate::view::ItemView::scan_changes`] for this record.
+    pub fn scan_changes(&self, after: Position, selectors: &SelectorSet<'_>, visit: &mut dyn FnMut(&str, Version)) {
+        let skipped_count = self.positions.iter().take_while(|position| *position <= after).count();
+        for entry in find_entries(&self.batch.versions, &self.batch.keys, |key| selectors.matches(key)) {
+            if entry.index >= skipped_count && entry.header.operation != Operation::Retire {
+                visit(entry.header.key, entry.header.version);
+            }
+        }
     }
 
     /// Returns a record of the writes that `is_retained` selects, or `None` if there is none.

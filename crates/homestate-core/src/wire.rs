@@ -8,7 +8,7 @@
 //!                               <--    Log ... (or staged Log ... CatchUpEnd)
 //!                               <--    Seen ... (ahead of Log)
 //!   BacklogEnd, Request ...     -->
-//!                               <--    Response ... (ahead of Log)
+//!                               <--    BacklogConfirmed, Response ... (ahead of Log)
 //! ```
 //!
 //! Between two devices, each sends `Hello` and plays both parts, without requests.
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, Error, Knowledge, Position, Result,
+    ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result,
     batch::Batch,
     knowledge::{Epoch, EpochHistory, VersionVector},
     log::ActorEntry,
@@ -45,6 +45,10 @@ pub enum Message {
     Seen(VersionVector),
     /// The device has sent every write that it held at `Hello`.
     BacklogEnd,
+    /// Answers `BacklogEnd`. The log through `head` has the backlog and all that it caused.
+    BacklogConfirmed {
+        head: Position,
+    },
     /// Evaluated after every earlier `Writes` of the session.
     Request {
         id: u64,
@@ -70,21 +74,40 @@ pub enum Message {
     Close(CloseReason),
 }
 
+impl Message {
+    /// Returns the size of the batches in this message, for scheduling and admission control.
+    pub fn get_bulk_bytes(&self) -> usize {
+        match self {
+            Self::Log(chunk) => chunk.records.iter().map(|record| record.batch.get_encoded_bytes()).sum(),
+            Self::Writes(writes) => writes.batch.get_encoded_bytes(),
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     pub knowledge: Knowledge,
     pub staged: Option<StagedCatchUp>,
-    /// Present from a rewind until the cloud has everything that the rewind unpositioned.
-    pub recovery: Option<Recovery>,
+    /// The requests that follow the backlog. The authority starts the download once it has answered
+    /// them, so that no decision waits behind bulk data on a slow link.
+    pub request_count: u32,
+    /// Present from a rewind until the next finished catch-up: one entry for each actor seen.
+    pub recovery: Option<Vec<RecoveryActor>>,
 }
 
-/// What a device knows about writes that a restored cloud lost and the device has since dropped.
+/// One actor's writes as a device holds them after a rewind.
+///
+/// The device may have dropped superseded writes that the restored cloud lost, so its upload alone
+/// does not tell the cloud which older versions are superseded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recovery {
-    /// The end of the common prefix of the two logs.
-    pub fork: Position,
-    /// A serialized `RoaringTreemap` of the positions through `fork` that are live on the device.
-    pub live_positions: Bytes,
+pub struct RecoveryActor {
+    pub actor: ActorId,
+    pub device: DeviceId,
+    /// The highest sequence seen, with or without a position.
+    pub sequence: u64,
+    /// The sequences of the actor's live puts and deletes, from [`encode_positions`].
+    pub live_sequences: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

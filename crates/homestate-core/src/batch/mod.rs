@@ -120,6 +120,14 @@ impl Batch {
         self.versions.get_write_count()
     }
 
+    /// Counts the writes whose key is not a system key.
+    pub fn count_user_writes(&self) -> usize {
+        if !self.keys.has_system_key() {
+            return self.get_write_count();
+        }
+        find_entries(&self.versions, &self.keys, |key| crate::token::is_under_prefix(key, "")).count()
+    }
+
     /// Returns the approximate size when serialized.
     pub fn get_encoded_bytes(&self) -> usize {
         self.versions.get_encoded_bytes() + self.keys.get_encoded_bytes() + self.values.get_encoded_bytes()
@@ -142,7 +150,7 @@ impl Batch {
                 let value = values.get(entry.value_range.clone()).ok_or_else(|| build_error("a value is truncated"))?;
                 (write_count, value_end) = (write_count + 1, entry.value_range.end);
                 is_complete = entry.header.ends_transaction;
-                if self.keys.has_system_key() < crate::system::is_system_key(entry.header.key) {
+                if !self.keys.has_system_key() && crate::system::is_system_key(entry.header.key) {
                     return Err(build_error("a system key is not declared").into());
                 }
                 visit(entry, value)?;

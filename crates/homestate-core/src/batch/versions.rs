@@ -43,6 +43,18 @@ impl VersionColumn {
         &self.actors
     }
 
+    /// Iterates over the last version of each actor.
+    pub fn iter_last_versions(&self) -> impl Iterator<Item = Version> + '_ {
+        self.actors.iter().map(ActorRange::get_last_version)
+    }
+
+    /// Reports whether some actor's sequences skip a value.
+    pub fn has_gaps(&self) -> bool {
+        let span_sum: u128 =
+            self.actors.iter().map(|range| u128::from(range.last_sequence.abs_diff(range.first_sequence)) + 1).sum();
+        span_sum != u128::from(self.write_count)
+    }
+
     pub fn get_encoded_bytes(&self) -> usize {
         4 + self.actors.len() * 20 + self.runs.len()
     }

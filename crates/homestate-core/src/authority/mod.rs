@@ -1,0 +1,210 @@
+//! The authority of one household: its sequencer and the entry to its commit gate, without I/O.
+//!
+//! It runs on the leader of the household's shard, in rounds, one at a time:
+//!
+//! 1. [`Authority::receive`] queues the sessions' messages.
+//! 2. [`Authority::prepare_round`] evaluates them serially and returns a [`Round`].
+//! 3. The driver commits the round through a quorum, in the term in which it created the
+//!    authority, and makes an append visible in the log.
+//! 4. [`Authority::finish_round`] releases the replies.
+//! 5. The driver calls [`Authority::poll_message`] for each session whose socket has room.
+//!
+//! So every reply is confirmed by a quorum. If any step fails, the driver drops the authority and
+//! closes its sessions. The log must not change during a call.
+
+mod ingest;
+mod maintenance;
+mod overlay;
+mod round;
+mod session;
+
+use std::collections::BTreeMap;
+
+use self::{
+    ingest::MarkerRules,
+    overlay::Overlay,
+    round::Evaluator,
+    session::{Phase, Session},
+};
+use crate::{
+    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract,
+    log::HouseholdLog,
+    membership,
+    record::Append,
+    system,
+    view::ItemView,
+    wire::{CloseReason, Message},
+};
+
+/// Chosen by the driver, and unique within an authority.
+pub type SessionId = u64;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Round {
+    /// Propose this entry.
+    Append(Append),
+    /// Nothing changed: confirm the leadership with a quorum read.
+    Barrier,
+}
+
+/// The system items that every round needs.
+#[derive(Debug)]
+struct Household {
+    marker_rules: MarkerRules,
+    repair_horizon: Position,
+    deadline_ms: Option<i64>,
+}
+
+impl Household {
+    fn load(view: &mut dyn ItemView) -> Result<Self> {
+        Ok(Self {
+            marker_rules: MarkerRules {
+                purge_horizon: system::get_purge_horizon(view)?,
+                removed_devices: membership::list_removed_devices(view)?,
+            },
+            repair_horizon: maintenance::get_repair_horizon(view)?,
+            deadline_ms: contract::get_next_deadline_ms(view)?,
+        })
+    }
+}
+
+#[derive(Debug)]
+pub struct Authority {
+    epoch: EpochId,
+    sessions: BTreeMap<SessionId, Session>,
+    /// Loaded by the first round.
+    household: Option<Household>,
+    is_evaluation_requested: bool,
+    /// The head that the log has once the round in flight has committed.
+    expected_head: Option<Cursor>,
+}
+
+impl Authority {
+    /// `epoch` is random and not 0. It may be reused for the household while the process leads the
+    /// shard in the same term and no round has failed, which keeps the epoch history short.
+    pub fn new(epoch: EpochId) -> Self {
+        Self { epoch, sessions: BTreeMap::new(), household: None, is_evaluation_requested: false, expected_head: None }
+    }
+
+    /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
+    pub fn open_session(&mut self, id: SessionId, principal: Principal) {
+        self.sessions.insert(id, Session::new(principal));
+    }
+
+    pub fn close_session(&mut self, id: SessionId) {
+        self.sessions.remove(&id);
+    }
+
+    /// Queues `message` for a later round. The driver bounds what it queues.
+    pub fn receive(&mut self, id: SessionId, message: Message) {
+        if let Some(session) = self.sessions.get_mut(&id).filter(|session| session.phase != Phase::Closed) {
+            session.inbox.push_back(message);
+        }
+    }
+
+    /// Returns how many of the session's messages no round has taken yet.
+    pub fn get_queued_count(&self, id: SessionId) -> usize {
+        self.sessions.get(&id).map_or(0, |session| session.inbox.len())
+    }
+
+    /// Makes the next round raise [`contract::Event::Timer`].
+    pub fn request_evaluation(&mut self) {
+        self.is_evaluation_requested = true;
+    }
+
+    /// Returns the time at which a round is needed even without a message.
+    pub fn get_deadline_ms(&self) -> Option<i64> {
+        self.household.as_ref()?.deadline_ms
+    }
+
+    /// Reports whether [`Self::prepare_round`] would return a round.
+    pub fn has_work(&self, now_ms: i64) -> bool {
+        self.expected_head.is_none()
+            && (self.is_timer_due(now_ms) || self.sessions.values().any(|session| !session.inbox.is_empty()))
+    }
+
+    /// Evaluates the queued messages. Returns `None` if there is no work or a round is in flight.
+    pub fn prepare_round(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Round>> {
+        if !self.has_work(now_ms) {
+            return Ok(None);
+        }
+        let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
+        if self.household.is_none() {
+            self.household = Some(Household::load(&mut overlay)?);
+        }
+        let is_timer_due = self.is_timer_due(now_ms) && overlay.get_head_position() > 0;
+        self.is_evaluation_requested = false;
+        let connected_devices = self.list_connected_devices();
+        let household = self.household.as_mut().expect("loaded above");
+        let rules = &mut household.marker_rules;
+        rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
+
+        let mut evaluator = Evaluator { overlay, household, connected_devices, upload_bytes: 0 };
+        if is_timer_due {
+            evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;
+        }
+        // Gate requests and live writes go before bulk uploads, which may fill the round.
+        let mut sessions: Vec<_> = self.sessions.values_mut().collect();
+        sessions.sort_by_cached_key(|session| session.inbox.iter().map(Message::get_bulk_bytes).sum::<usize>());
+        for session in &mut sessions {
+            evaluator.evaluate_inbox(session)?;
+        }
+
+        let Evaluator { mut overlay, household, .. } = evaluator;
+        for session in sessions {
+            session.acknowledge_writes(&mut overlay)?;
+            let is_removed = household.marker_rules.removed_devices.contains(&session.principal.device);
+            if is_removed && session.phase != Phase::Closed {
+                session.close(CloseReason::DeviceRemoved);
+            }
+        }
+        if is_timer_due || overlay.has_system_writes() {
+            household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
+        }
+        self.expected_head = Some(overlay.get_knowledge()?.cursor);
+        Ok(Some(overlay.finish().map_or(Round::Barrier, Round::Append)))
+    }
+
+    /// Releases the replies of the round in flight. Fails if `log` does not end where the round
+    /// expected, which means that another leader's entry came first.
+    pub fn finish_round(&mut self, log: &mut dyn HouseholdLog) -> Result<()> {
+        let (expected_head, head) = (self.expected_head.take(), log.get_head()?);
+        if expected_head != Some(head) {
+            return Err(Error::Storage(format!("the log ends at {head:?}, but the round expected {expected_head:?}")));
+        }
+        self.sessions.values_mut().for_each(Session::confirm_replies);
+        Ok(())
+    }
+
+    /// Returns the session's next message: replies first, then the log that it lacks. After
+    /// [`Message::Close`] the driver closes the connection.
+    pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, id: SessionId) -> Result<Option<Message>> {
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(None) };
+        if let Some(message) = session.outbox.pop_front() {
+            return Ok(Some(message));
+        }
+        let (Some(log_sender), Some(household), true) =
+            (&mut session.log_sender, &self.household, session.is_downloading)
+        else {
+            return Ok(None);
+        };
+        let repair_horizon = household.repair_horizon;
+        if log_sender.get_sent_position() < repair_horizon && repair_horizon <= log.get_head()?.position {
+            log_sender.start_staging();
+        }
+        log_sender.poll_message(log)
+    }
+
+    fn is_timer_due(&self, now_ms: i64) -> bool {
+        self.is_evaluation_requested || self.get_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= now_ms)
+    }
+
+    fn list_connected_devices(&self) -> Vec<DeviceId> {
+        let sessions = self.sessions.values().filter(|session| session.phase == Phase::Synchronized);
+        let mut devices: Vec<_> = sessions.map(|session| session.principal.device).collect();
+        devices.retain(|device| *device != DeviceId::CLOUD);
+        devices.sort_unstable();
+        devices.dedup();
+        devices
+    }
+}

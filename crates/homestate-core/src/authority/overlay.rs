@@ -1,0 +1,227 @@
+//! The committed log plus the writes of the round that is being prepared.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    ActorId, Cursor, DeviceId, EpochId, Knowledge, Position, Result, Version,
+    batch::{Batch, BatchBuilder, Operation, WriteHeader, find_entries},
+    item::{Basis, Item, PreparedWrite},
+    log::HouseholdLog,
+    record::{Append, Positions, Record},
+    system::is_system_key,
+    token::{SelectorSet, is_under_prefix},
+    view::{ItemView, Transaction},
+};
+
+/// The authority's writes are split into batches at the first transaction boundary after this.
+const MAX_BATCH_RAW_BYTES: usize = 256 << 10;
+
+/// A write of the authority that is not in a record yet.
+struct PendingWrite {
+    version: Version,
+    device: DeviceId,
+    operation: Operation,
+    key: String,
+    value: Bytes,
+    basis: Basis,
+    ends_transaction: bool,
+}
+
+impl PendingWrite {
+    fn get_header(&self, timestamp_ms: i64) -> WriteHeader<'_> {
+        WriteHeader {
+            version: self.version,
+            device: self.device,
+            operation: self.operation,
+            key: &self.key,
+            supersedes: self.basis.supersedes.as_slice().into(),
+            read_position: self.basis.read_position,
+            timestamp_ms,
+            ends_transaction: self.ends_transaction,
+        }
+    }
+}
+
+pub(super) struct Overlay<'a> {
+    pub log: &'a mut dyn HouseholdLog,
+    pub now_ms: i64,
+    epoch: EpochId,
+    committed_head: Cursor,
+    records: Vec<Record>,
+    /// The position of the last record's last write. `writes` follow it.
+    record_head: Position,
+    writes: Vec<PendingWrite>,
+    sequences: FxHashMap<ActorId, u64>,
+    /// The device to which user writes are attributed.
+    device: DeviceId,
+}
+
+impl<'a> Overlay<'a> {
+    pub fn new(log: &'a mut dyn HouseholdLog, epoch: EpochId, now_ms: i64) -> Result<Self> {
+        let committed_head = log.get_head()?;
+        Ok(Self {
+            log,
+            now_ms,
+            epoch,
+            committed_head,
+            records: Vec::new(),
+            record_head: committed_head.position,
+            writes: Vec::new(),
+            sequences: FxHashMap::default(),
+            device: DeviceId::CLOUD,
+        })
+    }
+
+    pub fn get_head_position(&self) -> Position {
+        self.record_head + self.writes.len() as u64
+    }
+
+    pub fn has_system_writes(&self) -> bool {
+        self.writes.iter().any(|write| is_system_key(&write.key))
+            || self.records.iter().any(|record| record.batch.keys.has_system_key())
+    }
+
+    /// Runs `step` as one transaction on behalf of `device`. An error discards its writes.
+    pub fn run_transaction<T>(&mut self, device: DeviceId, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let write_count = self.writes.len();
+        self.device = device;
+        let result = step(self);
+        if result.is_err() {
+            for write in self.writes.drain(write_count..).rev() {
+                self.sequences.insert(write.version.actor, write.version.sequence - 1);
+            }
+        }
+        self.writes.last_mut().into_iter().for_each(|write| write.ends_transaction = true);
+        result
+    }
+
+    /// Adds a write that supersedes `version` of `key` and is not live itself.
+    pub fn retire(&mut self, key: &str, version: Version) -> Result<()> {
+        let basis = Basis { supersedes: vec![version], read_position: 0 };
+        self.push_write(Operation::Retire, key.to_owned(), Bytes::new(), basis).map(drop)
+    }
+
+    /// Appends a validated batch of writes that the log does not have.
+    pub fn append_batch(&mut self, batch: Batch) {
+        self.seal_writes();
+        self.sequences.extend(batch.versions.iter_last_versions().map(|version| (version.actor, version.sequence)));
+        self.push_record(batch);
+    }
+
+    pub fn finish(mut self) -> Option<Append> {
+        self.seal_writes();
+        (!self.records.is_empty()).then_some(Append { epoch: self.epoch, records: self.records })
+    }
+
+    fn push_write(&mut self, operation: Operation, key: String, value: Bytes, basis: Basis) -> Result<Version> {
+        let device = if is_system_key(&key) { DeviceId::CLOUD } else { self.device };
+        // An actor belongs to one device. Both ids are random, and no epoch survives a restart.
+        let actor = ActorId(self.epoch.0 ^ device.0.rotate_left(29));
+        let version = Version { actor, sequence: self.get_highest_sequence(actor)? + 1 };
+        self.sequences.insert(actor, version.sequence);
+        self.writes.push(PendingWrite { version, device, operation, key, value, basis, ends_transaction: false });
+        Ok(version)
+    }
+
+    fn push_record(&mut self, batch: Batch) {
+        let positions = Positions::new_contiguous(self.record_head + 1, batch.get_write_count());
+        self.record_head = positions.get_last();
+        self.records.push(Record { positions, batch });
+    }
+
+    fn seal_writes(&mut self) {
+        let mut builder = BatchBuilder::default();
+        for write in std::mem::take(&mut self.writes) {
+            builder.push(&write.get_header(self.now_ms), &write.value);
+            if write.ends_transaction && builder.get_raw_bytes() >= MAX_BATCH_RAW_BYTES {
+                self.push_record(std::mem::take(&mut builder).finish());
+            }
+        }
+        if !builder.is_empty() {
+            self.push_record(builder.finish());
+        }
+    }
+
+    fn apply_pending(&self, Item { key, mut versions }: Item) -> Result<Item> {
+        for record in &self.records {
+            record.apply_to_item(&key, &mut versions)?;
+        }
+        for (position, write) in (self.record_head + 1..).zip(&self.writes).filter(|(_, write)| write.key == key) {
+            write.get_header(self.now_ms).apply_to(&mut versions, Some(position), || Ok(write.value.clone()))?;
+        }
+        Ok(Item::new(key, versions))
+    }
+
+    fn find_pending_keys(&self, prefix: &str, after_key: Option<&str>) -> BTreeSet<String> {
+        let is_match = |key: &[u8]| is_under_prefix(key, prefix) && Some(key) > after_key.map(str::as_bytes);
+        let batches = self.records.iter().map(|record| &record.batch).filter(|batch| batch.keys.may_contain(prefix));
+        let record_keys = batches.flat_map(|batch| find_entries(&batch.versions, &batch.keys, is_match));
+        let write_keys = self.writes.iter().map(|write| write.key.as_str()).filter(|key| is_match(key.as_bytes()));
+        record_keys.map(|entry| entry.header.key).chain(write_keys).map(str::to_owned).collect()
+    }
+}
+
+impl ItemView for Overlay<'_> {
+    fn get_knowledge(&mut self) -> Result<Knowledge> {
+        let position = self.get_head_position();
+        let epoch = if position == self.committed_head.position { self.committed_head.epoch } else { self.epoch };
+        Ok(Knowledge { cursor: Cursor { epoch, position }, ..Knowledge::default() })
+    }
+
+    fn contains_cursor(&mut self, cursor: Cursor) -> Result<bool> {
+        if cursor.position <= self.committed_head.position {
+            return self.log.contains_cursor(cursor);
+        }
+        Ok(cursor.epoch == self.epoch && cursor.position <= self.get_head_position())
+    }
+
+    fn get_highest_sequence(&mut self, actor: ActorId) -> Result<u64> {
+        self.sequences.get(&actor).map_or_else(|| self.log.get_highest_sequence(actor), |sequence| Ok(*sequence))
+    }
+
+    fn get_item(&mut self, key: &str) -> Result<Item> {
+        let item = self.log.get_item(key)?;
+        self.apply_pending(item)
+    }
+
+    fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {
+        // Each pending key can remove at most one committed item from the page.
+        let pending_keys = self.find_pending_keys(prefix, after_key);
+        let mut items = self.log.list_items(prefix, after_key, limit.saturating_add(pending_keys.len()))?;
+        items.retain(|item| !pending_keys.contains(&item.key));
+        for key in &pending_keys {
+            items.extend(Some(self.get_item(key)?).filter(|item| !item.is_absent()));
+        }
+        items.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        items.truncate(limit);
+        Ok(items)
+    }
+
+    fn scan_changes(
+        &mut self,
+        after: Position,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version),
+    ) -> Result<()> {
+        if after < self.committed_head.position {
+            self.log.scan_changes(after, selectors, visit)?;
+        }
+        self.records.iter().for_each(|record| record.scan_changes(after, selectors, visit));
+        for (position, write) in (self.record_head + 1..).zip(&self.writes) {
+            if position > after && write.operation != Operation::Retire && selectors.matches(write.key.as_bytes()) {
+                visit(&write.key, write.version);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Transaction for Overlay<'_> {
+    fn write(&mut self, write: PreparedWrite) -> Result<Version> {
+        let operation = if write.value.is_some() { Operation::Put } else { Operation::Delete };
+        self.push_write(operation, write.key, write.value.unwrap_or_default(), write.basis)
+    }
+}

@@ -1,0 +1,165 @@
+//! Evaluates the messages of one round against the log and the round's own writes.
+
+use super::{
+    Household, ingest, maintenance,
+    overlay::Overlay,
+    session::{Phase, Session},
+};
+use crate::{
+    DeviceId, Error, Principal, Result, contract, limits, membership,
+    request::{Context, Request, Response},
+    sync::{LogSender, check_sequences, get_seen},
+    view::ItemView,
+    wire::{CloseReason, Hello, Message, Welcome, Writes},
+};
+
+/// A round takes no further upload once it holds this much, which bounds the wait of a gate entry.
+const MAX_ROUND_UPLOAD_BYTES: usize = 128 << 10;
+
+pub(super) struct Evaluator<'a> {
+    pub overlay: Overlay<'a>,
+    pub household: &'a mut Household,
+    pub connected_devices: Vec<DeviceId>,
+    pub upload_bytes: usize,
+}
+
+impl Evaluator<'_> {
+    /// Evaluates the session's messages in order, as far as the round has room. Only a storage
+    /// failure is an error; any other failure closes the session.
+    pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
+        while let Some(message) = session.inbox.pop_front_if(|message| match message {
+            Message::Writes(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
+            Message::BacklogEnd => session.recovery.is_none() || self.upload_bytes == 0,
+            _ => true,
+        }) {
+            if self.household.marker_rules.removed_devices.contains(&session.principal.device) {
+                return Ok(());
+            }
+            match self.evaluate_message(session, message) {
+                Err(error @ Error::Storage(_)) => return Err(error),
+                Err(error) => session.close(CloseReason::Failed(error)),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_event(&mut self, principal: &Principal, event: contract::Event) -> Result<()> {
+        self.run_step(principal, |context| contract::handle_event(context, event))
+    }
+
+    fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {
+        let is_cloud = session.principal.device == DeviceId::CLOUD;
+        match (session.phase, message) {
+            (Phase::AwaitingHello, Message::Hello(hello)) => self.evaluate_hello(session, hello)?,
+            (Phase::AwaitingHello, _) if !is_cloud => {}
+            (Phase::ReceivingBacklog | Phase::Synchronized, Message::Writes(writes)) => {
+                self.evaluate_writes(session, writes)?;
+            }
+            (Phase::ReceivingBacklog, Message::BacklogEnd) => self.evaluate_backlog_end(session)?,
+            (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, request }) => {
+                let result = self.evaluate_request(&session.principal, request);
+                if let Err(error @ Error::Storage(_)) = result {
+                    return Err(error);
+                }
+                session.awaited_request_count = session.awaited_request_count.saturating_sub(1);
+                session.unconfirmed_replies.push(Message::Response { id, result });
+            }
+            (_, Message::Ping { id }) => {
+                session.unconfirmed_replies.push(Message::Pong { id, head: self.overlay.get_head_position() });
+            }
+            (phase, _) => return Err(Error::Protocol(format!("unexpected message in phase {phase:?}"))),
+        }
+        Ok(())
+    }
+
+    fn evaluate_hello(&mut self, session: &mut Session, hello: Hello) -> Result<()> {
+        let head = self.overlay.get_head_position();
+        if head == 0 {
+            session.close(CloseReason::UnknownHousehold);
+            return Ok(());
+        }
+        if !self.overlay.log.contains_cursor(hello.knowledge.cursor)? {
+            let (head, epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
+            session.unconfirmed_replies.push(Message::Diverged { head, epochs });
+            return self.handle_event(&session.principal, contract::Event::Diverged);
+        }
+        let mut log_sender = LogSender::new(self.overlay.log, &hello)?;
+        if hello.recovery.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
+            log_sender.omit_superseded(self.overlay.log)?;
+        }
+        let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
+        session.unconfirmed_replies.push(Message::Welcome(Welcome { head, seen: seen.clone() }));
+        session.phase = Phase::ReceivingBacklog;
+        session.log_sender = Some(log_sender);
+        session.awaited_request_count = hello.request_count;
+        session.recovery = hello.recovery;
+        (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
+        Ok(())
+    }
+
+    fn evaluate_writes(&mut self, session: &mut Session, Writes { cursor, batch }: Writes) -> Result<()> {
+        if !self.overlay.contains_cursor(cursor)? {
+            // A peer gave the device a log from before a restore. The next `Hello` rewinds it.
+            session.close(CloseReason::Unavailable);
+            return Ok(());
+        }
+        if session.recovery.is_none() {
+            check_sequences(&mut self.overlay, &batch)?;
+        }
+        session.unacknowledged.extend(batch.versions.iter_last_versions());
+        session.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(batch.versions.iter_last_versions()));
+        self.upload_bytes += batch.get_encoded_bytes();
+        let system_keys = ingest::ingest_batch(&mut self.overlay, &self.household.marker_rules, batch)?;
+        if system_keys.is_empty() {
+            return Ok(());
+        }
+        if session.recovery.is_some() {
+            *self.household = Household::load(&mut self.overlay)?;
+        }
+        self.handle_event(&session.principal, contract::Event::SystemWrites(system_keys))
+    }
+
+    fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
+        if let Some(actors) = session.recovery.take() {
+            self.household.repair_horizon = maintenance::repair_log(&mut self.overlay, &actors)?;
+        }
+        session.phase = Phase::Synchronized;
+        let device = session.principal.device;
+        if device != DeviceId::CLOUD {
+            if !self.connected_devices.contains(&device) {
+                self.connected_devices.push(device);
+            }
+            self.handle_event(&session.principal, contract::Event::Synchronized)?;
+        }
+        session.unconfirmed_replies.push(Message::BacklogConfirmed { head: self.overlay.get_head_position() });
+        Ok(())
+    }
+
+    fn evaluate_request(&mut self, principal: &Principal, request: Request) -> Result<Response> {
+        match request {
+            Request::Membership(request) => {
+                let response = self.run_step(principal, |context| membership::handle_request(context, request))?;
+                self.household.marker_rules.removed_devices = membership::list_removed_devices(&mut self.overlay)?;
+                Ok(Response::Membership(response))
+            }
+            _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
+            Request::Contract(request) => {
+                self.run_step(principal, |context| contract::handle_request(context, request)).map(Response::Contract)
+            }
+            Request::Write(writes) => self.run_step(principal, |context| {
+                limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+                contract::check_write_permission(context.transaction, principal, &writes)?;
+                let versions = writes.into_iter().map(|write| context.transaction.write(write));
+                versions.collect::<Result<_>>().map(Response::Written)
+            }),
+        }
+    }
+
+    fn run_step<T>(&mut self, principal: &Principal, step: impl FnOnce(&mut Context<'_>) -> Result<T>) -> Result<T> {
+        let (now_ms, connected_devices) = (self.overlay.now_ms, &self.connected_devices[..]);
+        self.overlay.run_transaction(principal.device, |transaction| {
+            step(&mut Context { transaction, principal, now_ms, connected_devices })
+        })
+    }
+}

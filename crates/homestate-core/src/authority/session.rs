@@ -1,0 +1,85 @@
+//! The authority's state for one connection.
+
+use std::collections::VecDeque;
+
+use crate::{
+    Principal, Result,
+    knowledge::VersionVector,
+    sync::{LogSender, get_seen},
+    view::ItemView,
+    wire::{CloseReason, Message, RecoveryActor},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// Before `Hello`. After `Diverged`, everything up to the next `Hello` is dropped.
+    AwaitingHello,
+    ReceivingBacklog,
+    Synchronized,
+    Closed,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub principal: Principal,
+    pub phase: Phase,
+    pub inbox: VecDeque<Message>,
+    /// Replies that wait for the round in flight to commit.
+    pub unconfirmed_replies: Vec<Message>,
+    pub outbox: VecDeque<Message>,
+    pub log_sender: Option<LogSender>,
+    /// The requests to answer before the download starts.
+    pub awaited_request_count: u32,
+    pub is_downloading: bool,
+    pub recovery: Option<Vec<RecoveryActor>>,
+    /// Writes that the device holds and has not been told that the log has.
+    pub unacknowledged: VersionVector,
+    /// What the device has been told about the actors in `unacknowledged`.
+    pub acknowledged: VersionVector,
+}
+
+impl Session {
+    pub fn new(principal: Principal) -> Self {
+        Self {
+            principal,
+            phase: Phase::AwaitingHello,
+            inbox: VecDeque::new(),
+            unconfirmed_replies: Vec::new(),
+            outbox: VecDeque::new(),
+            log_sender: None,
+            awaited_request_count: 0,
+            is_downloading: false,
+            recovery: None,
+            unacknowledged: VersionVector::default(),
+            acknowledged: VersionVector::default(),
+        }
+    }
+
+    pub fn close(&mut self, reason: CloseReason) {
+        (self.phase, self.log_sender) = (Phase::Closed, None);
+        self.inbox.clear();
+        self.unconfirmed_replies.push(Message::Close(reason));
+    }
+
+    /// Tells the device about its writes that the round adds, whichever device uploaded them.
+    pub fn acknowledge_writes(&mut self, view: &mut dyn ItemView) -> Result<()> {
+        if self.unacknowledged.is_empty() || self.phase == Phase::Closed {
+            return Ok(());
+        }
+        let seen = get_seen(view, &self.unacknowledged)?;
+        let changes: VersionVector = seen.iter().filter(|version| !self.acknowledged.contains(*version)).collect();
+        if !changes.is_empty() {
+            self.unconfirmed_replies.push(Message::Seen(changes));
+        }
+        self.unacknowledged.retain(|version| !seen.contains(version));
+        self.acknowledged = seen;
+        self.acknowledged.retain(|version| self.unacknowledged.get_sequence(version.actor) > 0);
+        Ok(())
+    }
+
+    /// Releases the replies of the round that has committed.
+    pub fn confirm_replies(&mut self) {
+        self.outbox.extend(std::mem::take(&mut self.unconfirmed_replies));
+        self.is_downloading = self.awaited_request_count == 0 && self.recovery.is_none() && self.log_sender.is_some();
+    }
+}

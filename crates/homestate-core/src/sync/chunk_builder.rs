@@ -1,0 +1,119 @@
+//! Turns stored records into the content of one log chunk for one receiver.
+//!
+//! A record is forwarded as stored when the receiver needs nearly all of it. Otherwise the needed
+//! writes are encoded again, which also lets many small records share one compression window.
+
+use roaring::RoaringTreemap;
+
+use crate::{
+    DeviceId, Error, Position, Result, Version,
+    batch::BatchBuilder,
+    knowledge::VersionVector,
+    record::{Assignment, Positions, Record},
+};
+
+/// A record is encoded again if more than one in this many of its writes is not needed.
+const MAX_WASTE_DIVISOR: usize = 8;
+/// Small records are merged if a chunk has at least this many.
+const MIN_MERGED_RECORD_COUNT: usize = 8;
+const SMALL_RECORD_BYTES: usize = 1024;
+const MAX_MERGED_RAW_BYTES: usize = 512 << 10;
+
+/// The live positions of the log as it was at `head`.
+#[derive(Debug)]
+pub(super) struct LiveFilter {
+    pub head: Position,
+    pub positions: RoaringTreemap,
+}
+
+/// Which writes a receiver needs.
+pub(super) struct Selection<'a> {
+    pub after: Position,
+    /// Writes that the receiver holds, and needs only the positions of.
+    pub held: &'a VersionVector,
+    pub live_filter: Option<&'a LiveFilter>,
+}
+
+impl Selection<'_> {
+    fn needs_position(&self, position: Position) -> bool {
+        position > self.after
+            && self.live_filter.is_none_or(|filter| position > filter.head || filter.positions.contains(position))
+    }
+
+    fn needs_content(&self, position: Position, version: Version) -> bool {
+        self.needs_position(position) && !self.held.contains(version)
+    }
+
+    fn needs_all(&self, record: &Record) -> bool {
+        let mut actors = record.batch.versions.get_actors().iter();
+        self.live_filter.is_none()
+            && record.positions.get_first() > self.after
+            && actors.all(|range| self.held.get_sequence(range.actor) < range.first_sequence)
+    }
+}
+
+#[derive(Default)]
+struct ChunkBuilder {
+    records: Vec<Record>,
+    merged_batch: BatchBuilder,
+    merged_positions: Vec<Position>,
+    assigned_positions: Vec<Position>,
+    assigned_versions: Vec<(Version, DeviceId)>,
+}
+
+pub(super) fn build_content(records: Vec<Record>, selection: &Selection<'_>) -> Result<(Vec<Record>, Vec<Assignment>)> {
+    let is_small = |record: &Record| record.batch.get_encoded_bytes() < SMALL_RECORD_BYTES;
+    let merges_small_records = records.iter().filter(|record| is_small(record)).count() >= MIN_MERGED_RECORD_COUNT;
+    let mut builder = ChunkBuilder::default();
+    for record in records {
+        let is_merged = merges_small_records && is_small(&record);
+        builder.add_record(record, selection, is_merged)?;
+    }
+    builder.finish_merged_record();
+    let assignment = Positions::from_sorted(&builder.assigned_positions)
+        .map(|positions| Assignment { positions, versions: builder.assigned_versions.into_iter().collect() });
+    Ok((builder.records, assignment.into_iter().collect()))
+}
+
+impl ChunkBuilder {
+    fn add_record(&mut self, record: Record, selection: &Selection<'_>, is_merged: bool) -> Result<()> {
+        let iter_versions = || record.positions.iter().zip(record.batch.versions.iter());
+        let write_count = record.batch.get_write_count();
+        let needed_count = if selection.needs_all(&record) {
+            write_count
+        } else {
+            iter_versions().filter(|(position, (version, _))| selection.needs_content(*position, *version)).count()
+        };
+        if !is_merged && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
+            self.finish_merged_record();
+            self.records.push(record);
+            return Ok(());
+        }
+        for (position, (version, device)) in iter_versions() {
+            if selection.held.contains(version) && selection.needs_position(position) {
+                self.assigned_positions.push(position);
+                self.assigned_versions.push((version, device));
+            }
+        }
+        if needed_count > 0 {
+            record.visit_writes(|position, entry, value| {
+                if selection.needs_content(position, entry.header.version) {
+                    self.merged_batch.push(&entry.header, value);
+                    self.merged_positions.push(position);
+                }
+                Ok::<_, Error>(())
+            })?;
+            self.merged_batch.end_transaction();
+        }
+        if self.merged_batch.get_raw_bytes() >= MAX_MERGED_RAW_BYTES {
+            self.finish_merged_record();
+        }
+        Ok(())
+    }
+
+    fn finish_merged_record(&mut self) {
+        if let Some(positions) = Positions::from_sorted(&std::mem::take(&mut self.merged_positions)) {
+            self.records.push(Record { positions, batch: std::mem::take(&mut self.merged_batch).finish() });
+        }
+    }
+}

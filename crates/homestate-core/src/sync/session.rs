@@ -1,0 +1,346 @@
+//! A device's end of one sync connection.
+//!
+//! The driver calls [`Session::receive`] for each message, makes the replica durable, and then
+//! calls [`Session::poll_event`] and, while the socket has room, [`Session::poll_message`]. It
+//! polls again after every other change to the replica. Any error ends the session.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{
+    LogSender, check_sequences,
+    log_receiver::{build_divergence_error, receive_catch_up_end, receive_chunk},
+    uploader::{Upload, Uploader},
+};
+use crate::{
+    Error, Position, Result, Version,
+    knowledge::{EpochHistory, VersionVector},
+    log::Replica,
+    request::{Request, Response},
+    wire::{CloseReason, Hello, LogChunk, Message, StagedCatchUp, Welcome, Writes},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SessionKind {
+    Cloud,
+    Peer,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The other side accepted the session. Its log ends at `head`.
+    Welcomed {
+        head: Position,
+    },
+    /// The other side has every write that this replica held at the start, and this replica shows
+    /// everything that the other side held then. From the cloud this is confirmed by a quorum.
+    Synchronized,
+    Response {
+        id: u64,
+        result: Result<Response>,
+    },
+    /// This replica shows the log as it was when the other side received [`Session::send_ping`].
+    Pong {
+        id: u64,
+    },
+    /// The cloud was restored, and the replica was rewound to `fork`.
+    Rewound {
+        fork: Position,
+    },
+    LeaderHint {
+        address: String,
+    },
+    Closed(CloseReason),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// User writes only: system items are not counted.
+    pub sent_writes: u64,
+    pub received_writes: u64,
+}
+
+/// Something to send once the writes that preceded it are delivered.
+#[derive(Debug)]
+struct Queued {
+    message: Message,
+    /// Taken at the first poll after the message was queued.
+    preceding_writes: Option<VersionVector>,
+}
+
+/// The state from `Hello` on. A rewind starts it again.
+#[derive(Debug)]
+struct Exchange {
+    backlog: VersionVector,
+    /// Offered in `Hello`, and kept until the first staged chunk shows whether it was resumed.
+    offered_staged: Option<StagedCatchUp>,
+    uploader: Uploader,
+    is_welcomed: bool,
+    is_backlog_end_sent: bool,
+}
+
+#[derive(Debug)]
+pub struct Session {
+    kind: SessionKind,
+    exchange: Option<Exchange>,
+    /// Present once a peer has sent its `Hello`.
+    log_sender: Option<LogSender>,
+    control_messages: VecDeque<Message>,
+    queued_requests: VecDeque<Queued>,
+    /// Kept for sending again after a rewind, since the authority ignores a diverged session.
+    unanswered: BTreeMap<u64, Message>,
+    events: VecDeque<Event>,
+    /// Events that wait for the replica's head to reach a position.
+    deferred_events: Vec<(Position, Event)>,
+    /// A peer session is synchronized once both backlogs are complete.
+    open_backlog_count: u8,
+    next_id: u64,
+    statistics: Statistics,
+}
+
+impl Session {
+    pub fn new(kind: SessionKind) -> Self {
+        Self {
+            kind,
+            exchange: None,
+            log_sender: None,
+            control_messages: VecDeque::new(),
+            queued_requests: VecDeque::new(),
+            unanswered: BTreeMap::new(),
+            events: VecDeque::new(),
+            deferred_events: Vec::new(),
+            open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
+            next_id: 0,
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Queues `request` behind every write that the replica holds, and returns its id. Requests
+    /// queued before the first poll are answered ahead of the download.
+    pub fn send_request(&mut self, request: Request) -> u64 {
+        self.queue_request(|id| Message::Request { id, request })
+    }
+
+    /// Queues a ping behind every write that the replica holds, and returns its id. So its
+    /// [`Event::Pong`] shows a complete exchange.
+    pub fn send_ping(&mut self) -> u64 {
+        self.queue_request(|id| Message::Ping { id })
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        self.statistics
+    }
+
+    /// Reports whether the other side owes an answer, so that silence means a failure.
+    pub fn is_awaiting_reply(&self) -> bool {
+        self.open_backlog_count > 0
+            || !self.unanswered.is_empty()
+            || !self.deferred_events.is_empty()
+            || self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.has_unacknowledged())
+    }
+
+    /// Reports whether the other side has confirmed on this session that it durably has `version`.
+    pub fn is_acknowledged(&self, version: Version) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.get_acknowledged().contains(version))
+    }
+
+    pub fn poll_event(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Event>> {
+        if self.events.is_empty() && !self.deferred_events.is_empty() {
+            let head = replica.get_head()?.position;
+            let reached = self.deferred_events.extract_if(.., |(position, _)| *position <= head);
+            self.events.extend(reached.map(|(_, event)| event));
+        }
+        Ok(self.events.pop_front())
+    }
+
+    pub fn poll_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
+        let Some(exchange) = &mut self.exchange else { return self.start_exchange(replica).map(Some) };
+        if let Some(message) = self.control_messages.pop_front() {
+            return Ok(Some(message));
+        }
+        // Writes without a position depend on the log, so a peer gets the log first.
+        if self.kind == SessionKind::Peer {
+            let Some(log_sender) = &mut self.log_sender else { return Ok(None) };
+            if let Some(message) = log_sender.poll_message(replica)? {
+                self.statistics.sent_writes += count_user_writes(&message);
+                return Ok(Some(message));
+            }
+        }
+        let preceding_writes = match self.queued_requests.front_mut() {
+            _ if !exchange.is_backlog_end_sent => Some(&exchange.backlog),
+            Some(Queued { preceding_writes: Some(writes), .. }) => Some(&*writes),
+            Some(queued) => Some(&*queued.preceding_writes.insert(replica.get_knowledge()?.unpositioned)),
+            None => None,
+        };
+        if !preceding_writes.is_some_and(|writes| exchange.uploader.get_delivered().contains_all(writes)) {
+            if !exchange.is_welcomed {
+                return Ok(None);
+            }
+            match exchange.uploader.poll_upload(replica)? {
+                Upload::Message(message) => {
+                    if let (Some(log_sender), Message::Writes(writes)) = (&mut self.log_sender, &*message) {
+                        log_sender.add_held(writes.batch.versions.iter_last_versions());
+                    }
+                    self.statistics.sent_writes += count_user_writes(&message);
+                    return Ok(Some(*message));
+                }
+                Upload::WindowFull => return Ok(None),
+                // The preceding writes that were not sent have received their positions.
+                Upload::Exhausted => {}
+            }
+        }
+        if !std::mem::replace(&mut exchange.is_backlog_end_sent, true) {
+            return Ok(Some(Message::BacklogEnd));
+        }
+        Ok(self.queued_requests.pop_front().map(|queued| queued.message))
+    }
+
+    pub fn receive(&mut self, replica: &mut (impl Replica + ?Sized), message: Message) -> Result<()> {
+        if self.exchange.is_none() {
+            let hello = self.start_exchange(replica)?;
+            self.control_messages.push_back(hello);
+        }
+        self.statistics.received_writes += count_user_writes(&message);
+        let is_peer = self.kind == SessionKind::Peer;
+        match message {
+            Message::Hello(hello) if is_peer => self.receive_hello(replica, &hello)?,
+            Message::Welcome(Welcome { head, seen }) => {
+                self.acknowledge(seen.iter());
+                self.exchange.iter_mut().for_each(|exchange| exchange.is_welcomed = true);
+                self.events.push_back(Event::Welcomed { head });
+            }
+            Message::Diverged { head, epochs } if !is_peer => self.rewind(replica, head, &epochs)?,
+            Message::Log(chunk) => self.receive_log(replica, &chunk)?,
+            Message::CatchUpEnd(end) => {
+                receive_catch_up_end(replica, &end)?;
+                self.advance_log_sender(end.head.position);
+            }
+            Message::Writes(writes) if is_peer => self.receive_writes(replica, &writes)?,
+            Message::Seen(seen) => self.acknowledge(seen.iter()),
+            Message::BacklogEnd if is_peer => {
+                self.control_messages.push_back(Message::BacklogConfirmed { head: 0 });
+                self.close_backlog(0);
+            }
+            Message::BacklogConfirmed { head } => self.close_backlog(head),
+            Message::Response { id, result } if !is_peer => {
+                self.unanswered.remove(&id);
+                self.events.push_back(Event::Response { id, result });
+            }
+            Message::Ping { id } if is_peer => {
+                self.control_messages.push_back(Message::Pong { id, head: replica.get_head()?.position });
+            }
+            Message::Pong { id, head } => {
+                self.unanswered.remove(&id);
+                self.deferred_events.push((head, Event::Pong { id }));
+            }
+            Message::LeaderHint { address } if !is_peer => self.events.push_back(Event::LeaderHint { address }),
+            Message::Close(reason) => self.events.push_back(Event::Closed(reason)),
+            _ => return Err(Error::Protocol(format!("unexpected message in a {:?} session", self.kind))),
+        }
+        Ok(())
+    }
+
+    fn queue_request(&mut self, build_message: impl FnOnce(u64) -> Message) -> u64 {
+        self.next_id += 1;
+        let message = build_message(self.next_id);
+        self.unanswered.insert(self.next_id, message.clone());
+        self.queued_requests.push_back(Queued { message, preceding_writes: None });
+        self.next_id
+    }
+
+    fn start_exchange(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Message> {
+        let hello = Hello {
+            knowledge: replica.get_knowledge()?,
+            staged: replica.get_staged()?,
+            request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
+                as u32,
+            recovery: replica.get_recovery()?,
+        };
+        if self.kind == SessionKind::Peer && hello.recovery.is_some() {
+            return Err(build_divergence_error());
+        }
+        self.exchange = Some(Exchange {
+            backlog: hello.knowledge.unpositioned.clone(),
+            offered_staged: hello.staged,
+            uploader: Uploader::new(&hello.knowledge.unpositioned),
+            is_welcomed: false,
+            is_backlog_end_sent: false,
+        });
+        Ok(Message::Hello(hello))
+    }
+
+    fn receive_hello(&mut self, replica: &mut (impl Replica + ?Sized), hello: &Hello) -> Result<()> {
+        let (head, cursor) = (replica.get_head()?.position, hello.knowledge.cursor);
+        if cursor.position <= head && !replica.contains_cursor(cursor)? {
+            return Err(build_divergence_error());
+        }
+        let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
+        self.control_messages.push_back(Message::Welcome(Welcome { head, seen }));
+        self.log_sender = Some(LogSender::new(replica, hello)?);
+        self.acknowledge(hello.knowledge.unpositioned.iter());
+        Ok(())
+    }
+
+    fn receive_log(&mut self, replica: &mut (impl Replica + ?Sized), chunk: &LogChunk) -> Result<()> {
+        if chunk.required_head.is_some() {
+            let offered_staged = self.exchange.as_mut().and_then(|exchange| exchange.offered_staged.take());
+            if offered_staged.is_some_and(|staged| staged.through != chunk.after) {
+                replica.discard_staged()?;
+            }
+        }
+        receive_chunk(replica, chunk)?;
+        self.advance_log_sender(chunk.through.position);
+        Ok(())
+    }
+
+    fn receive_writes(&mut self, replica: &mut (impl Replica + ?Sized), writes: &Writes) -> Result<()> {
+        if !replica.contains_cursor(writes.cursor)? || replica.get_recovery()?.is_some() {
+            return Err(build_divergence_error());
+        }
+        check_sequences(replica, &writes.batch)?;
+        replica.apply_unpositioned(&writes.batch)?;
+        let last_versions: VersionVector = writes.batch.versions.iter_last_versions().collect();
+        self.acknowledge(last_versions.iter());
+        self.control_messages.push_back(Message::Seen(last_versions));
+        Ok(())
+    }
+
+    fn rewind(&mut self, replica: &mut (impl Replica + ?Sized), head: Position, epochs: &EpochHistory) -> Result<()> {
+        let limit = head.min(replica.get_head()?.position);
+        let fork = replica.get_epochs()?.find_fork(epochs, limit);
+        replica.rewind(fork)?;
+        self.events.push_back(Event::Rewound { fork });
+        self.queued_requests = self
+            .unanswered
+            .values()
+            .map(|message| Queued { message: message.clone(), preceding_writes: None })
+            .collect();
+        self.exchange = None;
+        Ok(())
+    }
+
+    /// Records that the other side durably has `versions`.
+    fn acknowledge(&mut self, versions: impl Iterator<Item = Version> + Clone) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.uploader.acknowledge(versions.clone()));
+        self.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(versions.clone()));
+    }
+
+    /// Keeps a peer's own log from being sent back to it.
+    fn advance_log_sender(&mut self, position: Position) {
+        self.log_sender.iter_mut().for_each(|log_sender| log_sender.advance(position));
+    }
+
+    fn close_backlog(&mut self, head: Position) {
+        if self.open_backlog_count == 1 {
+            self.deferred_events.push((head, Event::Synchronized));
+        }
+        self.open_backlog_count = self.open_backlog_count.saturating_sub(1);
+    }
+}
+
+fn count_user_writes(message: &Message) -> u64 {
+    match message {
+        Message::Log(chunk) => chunk.records.iter().map(|record| record.batch.count_user_writes() as u64).sum(),
+        Message::Writes(writes) => writes.batch.count_user_writes() as u64,
+        _ => 0,
+    }
+}

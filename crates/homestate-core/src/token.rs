@@ -2,7 +2,7 @@
 //!
 //! A read is current if the checking replica has no write under its selector that the reader had
 //! not seen. The check scans the changes after the reader's cursor, so its cost does not depend on
-//! the size of the state. For a key, the live versions have the last word.
+//! the size of the state. Where the scan cannot decide a key, its live versions are compared.
 
 use std::{collections::BTreeSet, fmt, str::FromStr};
 
@@ -189,8 +189,13 @@ impl ReadSet {
                             .cloned(),
                     ),
                     Selector::Key { key, versions, is_absent } => {
-                        let may_have_changed = !is_scannable || changed_keys.contains(key);
-                        if may_have_changed && !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
+                        if is_scannable && !changed_keys.contains(key) {
+                            continue;
+                        }
+                        // An unseen write always changes a present item, but may leave an absent one absent.
+                        if (is_scannable && !is_absent)
+                            || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored)
+                        {
                             stale_keys.insert(key.clone());
                         }
                     }

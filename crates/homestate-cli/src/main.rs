@@ -1,0 +1,43 @@
+//! The `homestate` binary. Exit codes: 0 success or committed, 1 error, 2 usage, 3 held, 4 refused.
+
+mod commands;
+mod output;
+
+use std::{
+    io::{self, IsTerminal},
+    process::ExitCode,
+};
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// A replicated state store for assistants that work offline and act on current state.
+#[derive(Parser)]
+#[command(name = "homestate", version)]
+struct Cli {
+    /// Print one JSON object on stdout
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_env("HOMESTATE_LOG").unwrap_or_else(|_| EnvFilter::new("warn")))
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+    let result = commands::run_command(cli.command).and_then(|output| match output.print(cli.json) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(output.exit_code),
+    });
+    ExitCode::from(result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        if cli.json {
+            println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+        }
+        1
+    }))
+}

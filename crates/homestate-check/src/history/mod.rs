@@ -39,7 +39,7 @@ pub fn read_clock_ns() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-/// A write's version. The checker only compares versions for equality.
+/// A write's version. An actor's later writes have higher sequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
     pub actor: u64,
@@ -76,6 +76,8 @@ pub enum Operation {
     /// A completed synchronization. At `end_ns`, each receiving side holds everything that the
     /// other side held at `start_ns`.
     Sync { device: DeviceIndex, peer: Replica, direction: SyncDirection },
+    /// At `end_ns`, `replica` claimed to hold each listed actor's writes up to that sequence.
+    Progress { replica: Replica, versions: Vec<Version> },
     /// Which links `device` can use from `end_ns` on. Record an enabled link before enabling it
     /// and a disabled link after disabling it. Before its first record a device has both links.
     Connectivity { device: DeviceIndex, cloud: bool, peers: bool },

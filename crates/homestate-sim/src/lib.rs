@@ -1,0 +1,3 @@
+//! Test harnesses that run the production code under generated load and faults.
+
+pub mod fleet;

@@ -1,0 +1,253 @@
+//! The authority's handling of sessions, driven message by message over an in-memory log.
+
+use homestate_core::{
+    ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Principal, Role, Version,
+    authority::{Authority, Round, SessionId},
+    batch::{BatchBuilder, Operation, WriteHeader},
+    log::LogSource,
+    membership,
+    memory_log::MemoryLog,
+    request::Request,
+    token::{ReadSet, ReadToken},
+    view::ItemView,
+    wire::{CloseReason, Hello, Message, Writes},
+};
+
+const OPERATOR: SessionId = 0;
+const LAPTOP: u64 = 1;
+const PHONE: u64 = 2;
+
+struct Cloud {
+    authority: Authority,
+    log: MemoryLog,
+}
+
+/// A write by the device whose id, actor and session are all `device`. `None` deletes.
+#[derive(Clone, Copy)]
+struct Write {
+    version: Version,
+    key: &'static str,
+    value: Option<&'static str>,
+    supersedes: Option<Version>,
+}
+
+fn build_put(device: u64, sequence: u64, key: &'static str) -> Write {
+    Write { version: Version { actor: ActorId(device), sequence }, key, value: Some("value"), supersedes: None }
+}
+
+fn build_successor(device: u64, sequence: u64, previous: Write, value: Option<&'static str>) -> Write {
+    Write { value, supersedes: Some(previous.version), ..build_put(device, sequence, previous.key) }
+}
+
+fn build_upload(writes: &[Write]) -> Message {
+    let mut builder = BatchBuilder::default();
+    for write in writes {
+        let header = WriteHeader {
+            version: write.version,
+            device: DeviceId(write.version.actor.0),
+            operation: if write.value.is_some() { Operation::Put } else { Operation::Delete },
+            key: write.key,
+            supersedes: write.supersedes.into_iter().collect(),
+            read_position: 0,
+            timestamp_ms: 0,
+            ends_transaction: true,
+        };
+        builder.push(&header, write.value.unwrap_or_default().as_bytes());
+    }
+    Message::Writes(Writes { cursor: Cursor::default(), batch: builder.finish() })
+}
+
+fn build_hello(knowledge: Knowledge) -> Message {
+    Message::Hello(Hello { knowledge, staged: None, request_count: 0, recovery: None })
+}
+
+impl Cloud {
+    /// Creates a household whose laptop and phone are enrolled and connected.
+    fn new() -> Self {
+        let mut cloud = Self { authority: Authority::new(EpochId(77)), log: MemoryLog::default() };
+        cloud.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
+        let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
+        cloud.administer(membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: vec![] });
+        for device in [LAPTOP, PHONE] {
+            let (secret_hash, member) = ([device as u8; 32], "gisela".to_owned());
+            cloud.administer(membership::Request::CreateInvite {
+                secret_hash,
+                member,
+                role: Role::Owner,
+                lifetime_ms: 9,
+            });
+            let (name, key_hash) = (device.to_string(), secret_hash);
+            cloud.administer(membership::Request::Enroll { secret_hash, device: DeviceId(device), name, key_hash });
+            cloud.connect(device, Knowledge::default());
+        }
+        cloud
+    }
+
+    fn administer(&mut self, request: membership::Request) {
+        let replies = self.exchange(OPERATOR, [Message::Request { id: 1, request: Request::Membership(request) }]);
+        assert!(matches!(replies[..], [Message::Response { result: Ok(_), .. }]), "{replies:?}");
+    }
+
+    fn open_session(&mut self, device: u64) {
+        let principal = Principal { device: DeviceId(device), member: "gisela".to_owned(), role: Role::Owner };
+        self.authority.open_session(device, principal);
+    }
+
+    fn connect(&mut self, device: u64, knowledge: Knowledge) -> Vec<Message> {
+        self.open_session(device);
+        self.exchange(device, [build_hello(knowledge), Message::BacklogEnd])
+    }
+
+    fn upload(&mut self, device: u64, writes: &[Write]) -> Vec<Message> {
+        self.exchange(device, [build_upload(writes)])
+    }
+
+    fn exchange(&mut self, session: SessionId, messages: impl IntoIterator<Item = Message>) -> Vec<Message> {
+        messages.into_iter().for_each(|message| self.authority.receive(session, message));
+        while let Some(round) = self.authority.prepare_round(&mut self.log, 0).unwrap() {
+            if let Round::Append(append) = round {
+                assert!(self.log.apply(&append).unwrap());
+            }
+            self.authority.finish_round(&mut self.log).unwrap();
+        }
+        self.poll_messages(session)
+    }
+
+    fn poll_messages(&mut self, session: SessionId) -> Vec<Message> {
+        std::iter::from_fn(|| self.authority.poll_message(&mut self.log, session).unwrap()).collect()
+    }
+
+    fn find_stale_keys(&mut self, token: ReadToken) -> Vec<String> {
+        ReadSet::from_iter([token]).find_stale_keys(&mut self.log).unwrap()
+    }
+}
+
+#[test]
+fn no_reply_leaves_before_its_round_commits() {
+    let mut cloud = Cloud::new();
+    cloud.poll_messages(LAPTOP);
+    cloud.authority.receive(LAPTOP, build_upload(&[build_put(LAPTOP, 1, "a")]));
+    assert!(matches!(cloud.authority.prepare_round(&mut cloud.log, 0), Ok(Some(Round::Append(_)))));
+    assert_eq!(cloud.poll_messages(LAPTOP), []);
+    assert!(cloud.authority.finish_round(&mut cloud.log).is_err(), "the append was never applied");
+    assert_eq!(cloud.poll_messages(LAPTOP), []);
+}
+
+#[test]
+fn uploader_receives_positions_and_other_devices_receive_content() {
+    let mut cloud = Cloud::new();
+    cloud.poll_messages(LAPTOP);
+    let write = build_put(LAPTOP, 1, "a");
+    let [Message::Seen(seen), Message::Log(own)] = &cloud.upload(LAPTOP, &[write])[..] else { panic!() };
+    assert!(seen.contains(write.version));
+    assert_eq!((own.records.len(), own.assignments.len()), (0, 1));
+    let [Message::Log(other)] = &cloud.poll_messages(PHONE)[..] else { panic!() };
+    assert_eq!((other.records.len(), other.assignments.len()), (1, 0));
+}
+
+#[test]
+fn relayed_duplicate_is_recognized_after_compaction() {
+    let mut cloud = Cloud::new();
+    let first = build_put(LAPTOP, 1, "a");
+    let second = build_successor(LAPTOP, 2, first, Some("second"));
+    cloud.upload(LAPTOP, &[first, second]);
+    cloud.log.compact().unwrap();
+    let head = cloud.log.get_head().unwrap().position;
+    cloud.upload(PHONE, &[first, build_put(PHONE, 1, "b")]);
+    assert_eq!(cloud.log.get_head().unwrap().position, head + 1);
+    assert_eq!(cloud.log.get_item("a").unwrap().get_version_ids(), [second.version]);
+}
+
+#[test]
+fn upload_with_a_missing_predecessor_closes_only_its_session() {
+    let mut cloud = Cloud::new();
+    let replies = cloud.upload(LAPTOP, &[build_put(LAPTOP, 2, "a")]);
+    assert!(matches!(replies[..], [Message::Close(CloseReason::Failed(Error::Protocol(_)))]), "{replies:?}");
+    cloud.upload(PHONE, &[build_put(PHONE, 1, "b")]);
+    assert!(cloud.log.get_item("a").unwrap().is_absent() && !cloud.log.get_item("b").unwrap().is_absent());
+}
+
+#[test]
+fn prefix_read_is_stale_for_an_unseen_write_and_not_for_the_readers_own() {
+    let mut cloud = Cloud::new();
+    let own_write = build_put(LAPTOP, 1, "rule/aisle");
+    let knowledge =
+        Knowledge { cursor: cloud.log.get_head().unwrap(), unpositioned: [own_write.version].into_iter().collect() };
+    cloud.upload(PHONE, &[build_put(PHONE, 1, "rule/no-red-eye")]);
+    cloud.upload(LAPTOP, &[own_write]);
+    assert_eq!(cloud.find_stale_keys(ReadToken::for_prefix("rule/", false, knowledge.clone())), ["rule/no-red-eye"]);
+    assert!(cloud.find_stale_keys(ReadToken::for_prefix("rule/a", false, knowledge)).is_empty());
+}
+
+#[test]
+fn purge_flags_an_old_put_and_invalidates_only_the_reads_that_it_hides() {
+    let mut cloud = Cloud::new();
+    let (deleted, retained) = (build_put(PHONE, 1, "deleted"), build_put(PHONE, 2, "retained"));
+    cloud.upload(PHONE, &[deleted, retained]);
+    let knowledge = cloud.log.get_knowledge().unwrap();
+    let [deleted_token, retained_token] = [deleted, retained]
+        .map(|write| ReadToken::for_item(&cloud.log.get_item(write.key).unwrap(), knowledge.clone()));
+    cloud.upload(PHONE, &[build_successor(PHONE, 3, deleted, None)]);
+    cloud.log.retained_tombstone_count = Some(0);
+    cloud.exchange(PHONE, [Message::Ping { id: 1 }]);
+    cloud.log.compact().unwrap();
+    assert_eq!(cloud.log.get_item("deleted").unwrap().versions, []);
+
+    assert_eq!(cloud.find_stale_keys(deleted_token), ["deleted"]);
+    assert!(cloud.find_stale_keys(retained_token).is_empty());
+    assert_eq!(cloud.find_stale_keys(ReadToken::for_prefix("d", false, knowledge)), ["d"]);
+
+    let overwrites =
+        [(1, deleted), (2, retained)].map(|(sequence, old)| build_successor(LAPTOP, sequence, old, Some("new")));
+    cloud.upload(LAPTOP, &overwrites);
+    assert!(cloud.log.get_item("deleted").unwrap().is_conflict());
+    assert!(!cloud.log.get_item("retained").unwrap().is_conflict());
+}
+
+#[test]
+fn removed_device_is_disconnected_and_its_relayed_delete_is_flagged() {
+    let mut cloud = Cloud::new();
+    let rule = build_put(PHONE, 1, "rule");
+    cloud.upload(PHONE, &[rule]);
+    cloud.administer(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    assert_eq!(cloud.poll_messages(LAPTOP), [Message::Close(CloseReason::DeviceRemoved)]);
+    assert_eq!(cloud.connect(LAPTOP, Knowledge::default()), [Message::Close(CloseReason::DeviceRemoved)]);
+    cloud.upload(PHONE, &[build_successor(LAPTOP, 1, rule, None)]);
+    let item = cloud.log.get_item("rule").unwrap();
+    assert!(item.is_conflict() && item.iter_values().eq(["value"]), "{item:?}");
+}
+
+#[test]
+fn cursor_of_another_log_is_answered_with_the_epochs() {
+    let mut cloud = Cloud::new();
+    let cursor = Cursor { epoch: EpochId(78), position: 2 };
+    let replies = cloud.connect(LAPTOP, Knowledge { cursor, ..Knowledge::default() });
+    assert!(matches!(replies[..], [Message::Diverged { .. }]), "{replies:?}");
+}
+
+#[test]
+fn catch_up_from_behind_the_horizon_is_staged() {
+    let mut cloud = Cloud::new();
+    let knowledge = cloud.log.get_knowledge().unwrap();
+    let first = build_put(PHONE, 1, "a");
+    cloud.upload(PHONE, &[first, build_successor(PHONE, 2, first, None)]);
+    cloud.log.compact().unwrap();
+    let replies = cloud.connect(LAPTOP, knowledge);
+    let [_, _, Message::Log(chunk), Message::CatchUpEnd(end)] = &replies[..] else { panic!("{replies:?}") };
+    assert_eq!(chunk.required_head, Some(end.head.position));
+    assert!(end.actors.iter().any(|entry| (entry.actor, entry.sequence) == (ActorId(PHONE), 2)));
+}
+
+#[test]
+fn empty_reconnect_takes_one_round_and_under_100_bytes() {
+    let mut cloud = Cloud::new();
+    let knowledge = cloud.log.get_knowledge().unwrap();
+    let mut messages = vec![build_hello(knowledge), Message::BacklogEnd];
+    cloud.open_session(LAPTOP);
+    messages.iter().for_each(|message| cloud.authority.receive(LAPTOP, message.clone()));
+    assert_eq!(cloud.authority.prepare_round(&mut cloud.log, 0), Ok(Some(Round::Barrier)));
+    cloud.authority.finish_round(&mut cloud.log).unwrap();
+    messages.extend(cloud.poll_messages(LAPTOP));
+    assert!(matches!(messages[2..], [Message::Welcome(_), Message::BacklogConfirmed { .. }]), "{messages:?}");
+    assert!(postcard::to_stdvec(&messages).unwrap().len() < 100);
+}

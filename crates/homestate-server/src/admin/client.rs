@@ -1,0 +1,237 @@
+//! The client of the admin API. It keeps connections open and may be shared by many tasks.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use homestate_core::{HouseholdId, Role};
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::types::*;
+use crate::{NodeId, test_controls::TestControls};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A status request also waits for the nodes that the answering node queries.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("cannot reach the node at {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    #[error("{message} (HTTP status {status})")]
+    Refused { status: u16, message: String },
+    #[error("the cluster has no node {0}")]
+    UnknownNode(NodeId),
+    #[error("invalid admin API document: {0}")]
+    InvalidDocument(String),
+    #[error("the cluster is not healthy after {timeout:?}: {state}")]
+    Unhealthy { timeout: Duration, state: String },
+}
+
+impl AdminError {
+    fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::Refused { status: 503, .. })
+    }
+}
+
+type Result<T> = std::result::Result<T, AdminError>;
+
+#[derive(Clone)]
+pub struct AdminClient {
+    client: Client<HttpConnector, Full<Bytes>>,
+    nodes: Arc<[(NodeId, String)]>,
+    authorization: Arc<str>,
+    /// The node that answered last. Requests for the whole cluster start there.
+    preferred_index: Arc<AtomicUsize>,
+    retry_timeout: Duration,
+}
+
+impl AdminClient {
+    /// `nodes` holds the id and `http_address` of at least one node.
+    pub fn new(nodes: Vec<(NodeId, String)>, admin_token: &str) -> Self {
+        assert!(!nodes.is_empty(), "an admin client needs the address of a node");
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(STATUS_TIMEOUT));
+        Self {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            preferred_index: Arc::new(AtomicUsize::new(rand::random_range(0..nodes.len()))),
+            nodes: nodes.into(),
+            authorization: format!("Bearer {admin_token}").into(),
+            retry_timeout: Duration::from_secs(20),
+        }
+    }
+
+    /// Sets how long a request for the whole cluster is retried while it is unavailable.
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
+    }
+
+    /// Asks each node in turn until one answers. If none does, every node is reported as down.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        for _ in 0..self.nodes.len() {
+            match self.send_to_preferred(Method::GET, "/v1/admin/cluster", Bytes::new(), STATUS_TIMEOUT).await {
+                Err(error) if error.is_transient() => {}
+                result => return decode_json(&result?),
+            }
+        }
+        let nodes = self.nodes.iter().map(|(id, _)| NodeSummary { id: *id, ..Default::default() }).collect();
+        Ok(ClusterStatus { nodes, ..Default::default() })
+    }
+
+    pub async fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let status = self.get_cluster_status().await?;
+            if status.healthy {
+                return Ok(status);
+            }
+            if Instant::now() >= deadline {
+                return Err(AdminError::Unhealthy { timeout, state: format!("{status:?}") });
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    pub async fn create_household(&self, request: &CreateHousehold) -> Result<HouseholdId> {
+        let created: HouseholdCreated = self.call(Method::POST, "/v1/admin/households", request).await?;
+        Ok(created.household)
+    }
+
+    pub async fn create_invite(&self, household: HouseholdId, member: &str, role: Role) -> Result<String> {
+        let request = CreateInvite { member: member.to_owned(), role, expires_in_s: None };
+        let path = format!("/v1/admin/households/{household}/invites");
+        Ok(self.call::<InviteCreated>(Method::POST, &path, &request).await?.invite)
+    }
+
+    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
+        self.call_node(node, Method::GET, "/v1/admin/node", &()).await
+    }
+
+    /// Replaces the node's test controls. They stay in effect across restarts.
+    pub async fn set_test_controls(&self, node: NodeId, controls: &TestControls) -> Result<()> {
+        self.call_node::<TestControls>(node, Method::PUT, "/v1/admin/node/test-controls", controls).await.map(drop)
+    }
+
+    /// Reads the node's own copy of a household, or returns `None` if it has none. A long list is
+    /// read in pages and starts again if the household changes meanwhile.
+    pub async fn get_replica_digest(&self, node: NodeId, household: HouseholdId) -> Result<Option<ReplicaDigest>> {
+        let (address, path) = (self.get_address(node)?, format!("/v1/admin/node/replicas/{household}"));
+        let mut digest = ReplicaDigest::default();
+        loop {
+            let query = ReplicaQuery { after_key: digest.items.last().map(|item| item.key.clone()) };
+            let page = match self.send(address, Method::POST, &path, encode_json(&query)?, 6 * ATTEMPT_TIMEOUT).await {
+                Err(AdminError::Refused { status: 404, .. }) => return Ok(None),
+                result => postcard::from_bytes::<ReplicaDigest>(&result?).map_err(build_document_error)?,
+            };
+            if query.after_key.is_some() && page.head != digest.head {
+                digest.items.clear();
+                continue;
+            }
+            digest.head = page.head;
+            digest.items.extend(page.items);
+            if !page.truncated {
+                return Ok(Some(digest));
+            }
+        }
+    }
+
+    /// Sends an idempotent request to any node, and retries while the cluster is unavailable.
+    /// `()` is an empty body.
+    pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
+        let (body, deadline) = (encode_json(body)?, Instant::now() + self.retry_timeout);
+        let mut unreachable_count = 0;
+        loop {
+            let error = match self.send_to_preferred(method.clone(), path, body.clone(), ATTEMPT_TIMEOUT).await {
+                Ok(response) => return decode_json(&response),
+                Err(error) => error,
+            };
+            unreachable_count = if matches!(error, AdminError::Unreachable { .. }) { unreachable_count + 1 } else { 0 };
+            if !error.is_transient() || unreachable_count >= 16 * self.nodes.len() || Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Sends a request to one node, once.
+    pub async fn call_node<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        decode_json(&self.send(self.get_address(node)?, method, path, encode_json(body)?, ATTEMPT_TIMEOUT).await?)
+    }
+
+    fn get_address(&self, node: NodeId) -> Result<&str> {
+        let entry = self.nodes.iter().find(|(id, _)| *id == node);
+        entry.map(|(_, address)| address.as_str()).ok_or(AdminError::UnknownNode(node))
+    }
+
+    async fn send_to_preferred(&self, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
+        let index = self.preferred_index.load(Ordering::Relaxed);
+        let result = self.send(&self.nodes[index].1, method, path, body, limit).await;
+        if result.as_ref().is_err_and(AdminError::is_transient) {
+            let next_index = (index + 1) % self.nodes.len();
+            let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+        }
+        result
+    }
+
+    async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{address}{path}"))
+            .header(header::AUTHORIZATION, &*self.authorization)
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Full::new(body))
+            .map_err(build_document_error)?;
+        let exchange = async {
+            let response = self.client.request(request).await?;
+            anyhow::Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+        };
+        let result =
+            timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow::anyhow!("no response in {limit:?}")));
+        match result {
+            Ok((status, body)) if status.is_success() => Ok(body),
+            Ok((status, body)) => Err(build_refusal(status, &body)),
+            Err(error) => {
+                Err(AdminError::Unreachable { address: address.to_owned(), cause: error.root_cause().to_string() })
+            }
+        }
+    }
+}
+
+fn build_refusal(status: StatusCode, body: &[u8]) -> AdminError {
+    let message =
+        decode_json::<ErrorBody>(body).map_or_else(|_| String::from_utf8_lossy(body).into(), |body| body.error);
+    AdminError::Refused { status: status.as_u16(), message }
+}
+
+fn encode_json(body: &impl Serialize) -> Result<Bytes> {
+    let bytes = serde_json::to_vec(body).map_err(build_document_error)?;
+    Ok(if bytes == b"null" { Bytes::new() } else { bytes.into() })
+}
+
+fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(build_document_error)
+}
+
+fn build_document_error(error: impl std::fmt::Display) -> AdminError {
+    AdminError::InvalidDocument(error.to_string())
+}

@@ -1,0 +1,146 @@
+//! The request and response documents of the admin API.
+
+use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The body of every response with an error status.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every node is up, every shard has a leader and all its voters recovered and caught up, and
+    /// no membership change is pending.
+    pub healthy: bool,
+    pub nodes: Vec<NodeSummary>,
+    pub shard_count: u32,
+    /// The shards that have no leader, so that their households cannot commit.
+    pub stalled_shards: Vec<u32>,
+    /// The shards that have a leader and a missing, recovering, lagging or moving replica.
+    pub degraded_shards: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeSummary {
+    pub id: NodeId,
+    pub up: bool,
+    pub leader_count: usize,
+    pub replica_count: usize,
+    pub zone: String,
+    pub draining: bool,
+}
+
+/// What one node knows about itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    /// The gate decisions that this process has sent.
+    pub gate_decision_count: u64,
+    /// No entry waits to be applied, and no indexing, checkpoint or compaction is pending.
+    pub background_idle: bool,
+    pub active_household_count: usize,
+    pub connection_count: usize,
+    pub shards: Vec<ShardStatus>,
+}
+
+/// One replica of a shard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: u32,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub recovering: bool,
+    pub applied_index: u64,
+    pub voters: Vec<NodeId>,
+    /// At the leader: the voters that are reachable, recovered and caught up.
+    pub healthy_voters: Vec<NodeId>,
+    /// At the leader: all voters are healthy and no membership change is pending.
+    pub healthy: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateHousehold {
+    pub name: String,
+    /// A retry with the same value returns the same household.
+    pub external_id: Option<String>,
+    /// An IANA name. The default is UTC.
+    pub time_zone: Option<String>,
+    /// The document that `homestate policy set` takes.
+    pub policy: Option<serde_json::Value>,
+    #[serde(default)]
+    pub budgets: Vec<InitialBudget>,
+}
+
+/// The arguments of `homestate budget set`. Amounts are in minor units.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InitialBudget {
+    pub name: String,
+    pub limit: u64,
+    pub currency: String,
+    /// `day`, `week` or `month`.
+    pub period: String,
+    #[serde(default)]
+    pub escrow: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HouseholdCreated {
+    pub household: HouseholdId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateInvite {
+    pub member: String,
+    pub role: Role,
+    /// The default is 7 days.
+    pub expires_in_s: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InviteCreated {
+    pub invite: String,
+    pub expires_at_ms: i64,
+}
+
+/// Selects a page of [`ReplicaDigest`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaQuery {
+    pub after_key: Option<String>,
+}
+
+/// The user items of one node's copy of a household, without their values.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaDigest {
+    pub head: Cursor,
+    /// The items that are not absent, in key order.
+    pub items: Vec<ItemDigest>,
+    /// More items follow the last one.
+    pub truncated: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ItemDigest {
+    pub key: String,
+    pub versions: Vec<VersionDigest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionDigest {
+    pub version: Version,
+    pub device: DeviceId,
+    /// `None` for a delete.
+    pub value: Option<ValueDigest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValueDigest {
+    pub byte_count: u32,
+    pub crc32: u32,
+}

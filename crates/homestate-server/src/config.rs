@@ -1,0 +1,149 @@
+//! A node's configuration file. `docs/operations.md` describes each field.
+
+use std::{
+    net::IpAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, files};
+
+pub const CONFIG_FORMAT_VERSION: u32 = 1;
+pub const PORTS_PER_NODE: u16 = 10;
+
+/// Relative paths are resolved against the directory of the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub format_version: u32,
+    pub data_directory: PathBuf,
+    /// Holds the node's certificate, the certificate authority and the API tokens.
+    pub credentials_directory: PathBuf,
+    /// The local address of all three listeners.
+    pub listen_ip: IpAddr,
+    /// The addresses that invites contain, such as a load balancer's. Empty: the nodes' own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub public_addresses: Vec<String>,
+    /// The threads that serve connections. By default, one per available core.
+    pub worker_thread_count: Option<usize>,
+    /// Enables fault injection through the admin API, and holds the current
+    /// [`crate::test_controls::TestControls`]. Never set it in production.
+    pub test_controls_file: Option<PathBuf>,
+    pub node: NodeAddresses,
+    pub cluster: BootstrapConfig,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+}
+
+/// A node's identity and where others reach it. Each address is `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddresses {
+    pub id: NodeId,
+    /// The failure domain. A shard's replicas are placed in different zones where possible.
+    pub zone: String,
+    /// Devices connect here, and so do nodes that forward a session or request to a leader.
+    pub device_address: String,
+    /// Health, metrics, the admin API and the cloud service's API.
+    pub http_address: String,
+    /// Raft traffic from other nodes.
+    pub peer_address: String,
+}
+
+impl NodeAddresses {
+    /// Uses the first three of the [`PORTS_PER_NODE`] ports from `base_port`.
+    pub fn from_base_port(id: NodeId, zone: impl Into<String>, host: &str, base_port: u16) -> Self {
+        Self::from_ports(id, zone, host, [0, 1, 2].map(|offset| base_port.saturating_add(offset)))
+    }
+
+    pub fn from_ports(id: NodeId, zone: impl Into<String>, host: &str, ports: [u16; 3]) -> Self {
+        let [device_address, http_address, peer_address] = ports.map(|port| format!("{host}:{port}"));
+        Self { id, zone: zone.into(), device_address, http_address, peer_address }
+    }
+}
+
+/// The cluster as it was created. It is the same on every node, those added later included, and
+/// never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BootstrapConfig {
+    pub initial_shard_count: u32,
+    pub initial_nodes: Vec<NodeAddresses>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdmissionConfig {
+    /// Further device connections are refused with a retry delay.
+    pub max_connection_count: usize,
+    /// The TLS handshakes in progress. Further connections wait in the listen queue.
+    pub max_handshake_count: usize,
+    /// The bulk bytes that the node holds between receiving and committing or sending them.
+    pub max_bulk_bytes: usize,
+    /// While this many households wait for bulk capacity, new sessions that need it are refused.
+    pub max_bulk_waiter_count: usize,
+    /// The mean delay after which a refused device retries.
+    pub retry_after_ms: u64,
+}
+
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        Self {
+            max_connection_count: 250_000,
+            max_handshake_count: 8192,
+            max_bulk_bytes: 64 << 20,
+            max_bulk_waiter_count: 2048,
+            retry_after_ms: 2000,
+        }
+    }
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::read_toml(path)?;
+        config.validate().with_context(|| format!("{} is invalid", path.display()))?;
+        let base = path.parent().unwrap_or(Path::new("."));
+        let paths = [&mut config.data_directory, &mut config.credentials_directory];
+        for path in paths.into_iter().chain(&mut config.test_controls_file) {
+            *path = base.join(&*path);
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write_private_file(path, toml::to_string(self)?)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        ensure!(
+            self.format_version == CONFIG_FORMAT_VERSION,
+            "format_version is {}; this release reads version {CONFIG_FORMAT_VERSION}",
+            self.format_version
+        );
+        ensure!(self.cluster.initial_shard_count > 0, "cluster.initial_shard_count must be at least 1");
+        ensure!(!self.cluster.initial_nodes.is_empty(), "cluster.initial_nodes is empty");
+        ensure!(self.worker_thread_count != Some(0), "worker_thread_count must be at least 1");
+        let AdmissionConfig { max_connection_count, max_handshake_count, max_bulk_bytes, .. } = self.admission;
+        ensure!(
+            max_connection_count > 0 && max_handshake_count > 0 && max_bulk_bytes > 0,
+            "admission.max_connection_count, max_handshake_count and max_bulk_bytes must be at least 1"
+        );
+        let mut ids: Vec<_> = self.cluster.initial_nodes.iter().map(|node| node.id).collect();
+        ids.sort_unstable();
+        ensure!(ids.windows(2).all(|pair| pair[0] != pair[1]), "cluster.initial_nodes repeats an id");
+        for node in self.cluster.initial_nodes.iter().chain([&self.node]) {
+            ensure!(node.id != 0, "a node id must be at least 1");
+            for address in [&node.device_address, &node.http_address, &node.peer_address] {
+                parse_port(address)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn parse_port(address: &str) -> Result<u16> {
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    port.with_context(|| format!("address {address:?} is not of the form host:port"))
+}

@@ -1,0 +1,242 @@
+//! Creates cluster directories and runs their nodes as local processes.
+//!
+//! ```text
+//! cluster.toml              the node list
+//! admin.token               with cluster.toml, all that `--cluster` needs
+//! service.token, authority.json
+//! nodes/<id>/node.toml      with credentials/, all that a node needs; copy the directory to its host
+//! nodes/<id>/credentials/
+//! nodes/<id>/data/
+//! nodes/<id>/node.log       written by `LocalCluster`
+//! cluster.json              written by `homestate cluster up`
+//! ```
+
+mod local;
+
+use std::{
+    net::{IpAddr, Ipv4Addr, TcpListener},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub use self::local::{LocalCluster, ProcessList, ProcessRecord};
+use crate::{
+    NodeId,
+    admin::AdminClient,
+    config::{AdmissionConfig, BootstrapConfig, CONFIG_FORMAT_VERSION, Config, NodeAddresses, PORTS_PER_NODE},
+    credentials::{self, ClusterSecrets},
+    files,
+    test_controls::TestControls,
+};
+
+const MANIFEST_FILE: &str = "cluster.toml";
+const TEST_CONTROLS_FILE: &str = "test-controls.json";
+const SHARDS_PER_NODE: u32 = 8;
+const LOOPBACK_HOST: &str = "127.0.0.1";
+/// Below the ports that the kernel assigns to outgoing connections, so that a stopped node's ports
+/// are still free when it starts again.
+const AUTOMATIC_PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterOptions {
+    /// The default is 8 for each node.
+    pub shard_count: Option<u32>,
+    pub listen_ip: IpAddr,
+    #[serde(default)]
+    pub public_addresses: Vec<String>,
+    pub worker_thread_count: Option<usize>,
+    #[serde(default)]
+    pub enable_test_controls: bool,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+    pub nodes: Vec<NodeAddresses>,
+}
+
+impl ClusterOptions {
+    /// Nodes on the given addresses, listening on every interface.
+    pub fn for_hosts(nodes: Vec<NodeAddresses>) -> Self {
+        Self {
+            shard_count: None,
+            listen_ip: Ipv4Addr::UNSPECIFIED.into(),
+            public_addresses: Vec::new(),
+            worker_thread_count: None,
+            enable_test_controls: false,
+            admission: AdmissionConfig::default(),
+            nodes,
+        }
+    }
+
+    /// Nodes 1 to `node_count` on loopback, in three zones. Without `base_port`, free ports are used.
+    pub fn for_loopback(node_count: usize, base_port: Option<u16>) -> Result<Self> {
+        let mut nodes = Vec::new();
+        for index in 0..node_count {
+            let port = match base_port {
+                Some(port) => u16::try_from(usize::from(port) + (index + 1) * usize::from(PORTS_PER_NODE) - 1)
+                    .map(|last_port| last_port - (PORTS_PER_NODE - 1))
+                    .ok()
+                    .filter(|_| port > 0)
+                    .with_context(|| format!("{node_count} nodes from base port {port} leave the range 1 to 65535"))?,
+                None => find_free_base_port(&nodes)?,
+            };
+            nodes.push(build_loopback_node(index as NodeId + 1, port));
+        }
+        Ok(Self { listen_ip: Ipv4Addr::LOCALHOST.into(), ..Self::for_hosts(nodes) })
+    }
+}
+
+fn build_loopback_node(id: NodeId, base_port: u16) -> NodeAddresses {
+    NodeAddresses::from_base_port(id, format!("zone-{}", (id - 1) % 3 + 1), LOOPBACK_HOST, base_port)
+}
+
+fn find_free_base_port(nodes: &[NodeAddresses]) -> Result<u16> {
+    let is_free = |port: &u16| {
+        nodes.iter().all(|node| node.device_address != format!("{LOOPBACK_HOST}:{port}"))
+            && (0..3).all(|offset| TcpListener::bind((LOOPBACK_HOST, port + offset)).is_ok())
+    };
+    let candidates = (0..1000).map(|_| rand::random_range(AUTOMATIC_PORTS) / PORTS_PER_NODE * PORTS_PER_NODE);
+    candidates.into_iter().find(is_free).with_context(|| format!("no free port in {AUTOMATIC_PORTS:?}"))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    format_version: u32,
+    /// Its `nodes` are the current ones.
+    options: ClusterOptions,
+    bootstrap: BootstrapConfig,
+}
+
+/// The credentials and configuration of a cluster. It starts no process.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+    manifest: Manifest,
+}
+
+impl ClusterDirectory {
+    pub fn exists(path: &Path) -> bool {
+        path.join(MANIFEST_FILE).exists()
+    }
+
+    /// Generates new credentials and one configuration for each node.
+    pub fn create(path: &Path, options: ClusterOptions) -> Result<Self> {
+        ensure!(!Self::exists(path), "{} already holds a cluster", path.display());
+        ensure!(!options.nodes.is_empty(), "a cluster needs at least one node");
+        let bootstrap = BootstrapConfig {
+            initial_shard_count: options.shard_count.unwrap_or(SHARDS_PER_NODE * options.nodes.len() as u32),
+            initial_nodes: options.nodes.clone(),
+        };
+        let manifest = Manifest { format_version: CONFIG_FORMAT_VERSION, options, bootstrap };
+        let directory = Self { path: std::path::absolute(path)?, manifest };
+        directory.get_nodes().iter().try_for_each(|node| directory.build_config(node).validate())?;
+        let secrets = ClusterSecrets::generate()?;
+        secrets.save(path)?;
+        directory.get_nodes().iter().try_for_each(|node| directory.write_node(&secrets, node))?;
+        directory.save_manifest()?;
+        Ok(directory)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        ensure!(Self::exists(path), "{} is not a cluster directory: it has no {MANIFEST_FILE}", path.display());
+        let manifest: Manifest = files::read_toml(&path.join(MANIFEST_FILE))?;
+        let version = manifest.format_version;
+        ensure!(version == CONFIG_FORMAT_VERSION, "{MANIFEST_FILE} has the unknown format version {version}");
+        ensure!(!manifest.options.nodes.is_empty(), "{MANIFEST_FILE} lists no node");
+        Ok(Self { path: std::path::absolute(path)?, manifest })
+    }
+
+    /// Writes the configuration of a further node. The admin API makes it a member.
+    pub fn add_node(&mut self, node: NodeAddresses) -> Result<()> {
+        ensure!(!self.get_config_path(node.id).exists(), "node id {} is already in use", node.id);
+        self.build_config(&node).validate()?;
+        self.write_node(&ClusterSecrets::load(&self.path)?, &node)?;
+        self.manifest.options.nodes.push(node);
+        self.save_manifest()
+    }
+
+    /// Returns an unused id and free loopback ports for [`Self::add_node`].
+    pub fn build_next_loopback_node(&self) -> Result<NodeAddresses> {
+        Ok(build_loopback_node(self.find_unused_id(), find_free_base_port(self.get_nodes())?))
+    }
+
+    pub fn find_unused_id(&self) -> NodeId {
+        (1..).find(|id| !self.get_config_path(*id).exists()).expect("the range is unbounded")
+    }
+
+    /// Takes a node out of the list. Its directory stays, so its id is never reused.
+    pub fn remove_node(&mut self, node: NodeId) -> Result<()> {
+        self.manifest.options.nodes.retain(|addresses| addresses.id != node);
+        self.save_manifest()
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_nodes(&self) -> &[NodeAddresses] {
+        &self.manifest.options.nodes
+    }
+
+    pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
+        self.path.join("nodes").join(node.to_string())
+    }
+
+    pub fn get_config_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join("node.toml")
+    }
+
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join("data")
+    }
+
+    /// Returns the argument list that runs a node. `program` is the `homestate` binary.
+    pub fn build_command(&self, program: &Path, node: NodeId) -> Vec<String> {
+        let config_path = self.get_config_path(node).display().to_string();
+        vec![program.display().to_string(), "server".to_owned(), "--config".to_owned(), config_path]
+    }
+
+    /// Sets the test controls with which a stopped node starts. For a running node, use
+    /// [`AdminClient::set_test_controls`].
+    pub fn write_test_controls(&self, node: NodeId, controls: &TestControls) -> Result<()> {
+        ensure!(self.manifest.options.enable_test_controls, "the cluster was created without test controls");
+        controls.save(&self.get_node_directory(node).join(TEST_CONTROLS_FILE))
+    }
+
+    pub fn read_service_token(&self) -> Result<String> {
+        credentials::read_token(&self.path.join(credentials::SERVICE_TOKEN_FILE))
+    }
+
+    pub fn build_admin_client(&self) -> Result<AdminClient> {
+        let token = credentials::read_token(&self.path.join(credentials::ADMIN_TOKEN_FILE))?;
+        Ok(AdminClient::new(self.get_nodes().iter().map(|node| (node.id, node.http_address.clone())).collect(), &token))
+    }
+
+    fn build_config(&self, node: &NodeAddresses) -> Config {
+        let options = &self.manifest.options;
+        Config {
+            format_version: CONFIG_FORMAT_VERSION,
+            data_directory: "data".into(),
+            credentials_directory: "credentials".into(),
+            listen_ip: options.listen_ip,
+            public_addresses: options.public_addresses.clone(),
+            worker_thread_count: options.worker_thread_count,
+            test_controls_file: options.enable_test_controls.then(|| TEST_CONTROLS_FILE.into()),
+            node: node.clone(),
+            cluster: self.manifest.bootstrap.clone(),
+            admission: options.admission.clone(),
+        }
+    }
+
+    fn write_node(&self, secrets: &ClusterSecrets, node: &NodeAddresses) -> Result<()> {
+        let host = node.http_address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
+        secrets.issue_node(node.id, host.as_slice(), &self.get_node_directory(node.id).join("credentials"))?;
+        self.build_config(node).save(&self.get_config_path(node.id))
+    }
+
+    fn save_manifest(&self) -> Result<()> {
+        files::write_private_file(&self.path.join(MANIFEST_FILE), toml::to_string(&self.manifest)?)
+    }
+}

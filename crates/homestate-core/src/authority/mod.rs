@@ -176,6 +176,17 @@ impl Authority {
         Ok(())
     }
 
+    /// As [`Self::poll_message`], but only replies, which admission control never delays.
+    pub fn poll_reply(&mut self, id: SessionId) -> Option<Message> {
+        self.sessions.get_mut(&id)?.outbox.pop_front()
+    }
+
+    /// Returns the position through which the session has the log, once its download has started.
+    pub fn get_download_position(&self, id: SessionId) -> Option<Position> {
+        let session = self.sessions.get(&id).filter(|session| session.is_downloading)?;
+        session.log_sender.as_ref().map(crate::sync::LogSender::get_sent_position)
+    }
+
     /// Returns the session's next message: replies first, then the log that it lacks. After
     /// [`Message::Close`] the driver closes the connection.
     pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, id: SessionId) -> Result<Option<Message>> {

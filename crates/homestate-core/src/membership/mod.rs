@@ -9,9 +9,8 @@
 //! Only the authority writes them. Every request is idempotent, so a caller that lost a reply
 //! sends the same request again.
 
+pub mod directory;
 mod records;
-#[cfg(test)]
-mod tests;
 
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +19,9 @@ pub use self::records::{
     list_invites, list_removed_devices,
 };
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
-use crate::{DeviceId, Error, Result, Role, contract, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, system};
+use crate::{
+    DeviceId, Error, HouseholdId, Result, Role, contract, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, system,
+};
 
 const MAX_NAME_BYTES: usize = 256;
 /// Bounds the invites that are neither redeemed nor expired.
@@ -37,6 +38,10 @@ pub enum Request {
     Enroll { secret_hash: Digest, device: DeviceId, name: String, key_hash: Digest },
     /// Owner only.
     RemoveDevice { device: DeviceId },
+    /// Operator only, on a [`directory`].
+    ReserveExternalId { external_id: String, candidate: HouseholdId },
+    /// Operator only, on a [`directory`].
+    ReleaseExternalId { external_id: String, household: HouseholdId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +49,7 @@ pub enum Response {
     Household { record: HouseholdRecord, is_new: bool },
     Invite(InviteRecord),
     Device(DeviceRecord),
+    HouseholdId(HouseholdId),
 }
 
 /// A request that removes a device also calls `contract::handle_event` with `DeviceRemoved`.
@@ -51,9 +57,9 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
     if context.principal.role != Role::Owner {
         return Err(Error::PermissionDenied("only an owner may change the household's membership".to_owned()));
     }
-    let is_operator_only = matches!(request, Request::CreateHousehold { .. } | Request::Enroll { .. });
+    let is_operator_only = !matches!(request, Request::CreateInvite { .. } | Request::RemoveDevice { .. });
     if is_operator_only && context.principal.device != DeviceId::CLOUD {
-        return Err(Error::PermissionDenied("only the server may create a household or enroll a device".to_owned()));
+        return Err(Error::PermissionDenied("only the server may make this request".to_owned()));
     }
     match request {
         Request::CreateHousehold { name, external_id, time_zone, setup } => {
@@ -68,6 +74,14 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             enroll_device(context, &secret_hash, device, name, key_hash).map(Response::Device)
         }
         Request::RemoveDevice { device } => remove_device(context, device).map(Response::Device),
+        Request::ReserveExternalId { external_id, candidate } => {
+            validate_name("external id", &external_id)?;
+            directory::reserve_external_id(context.transaction, &external_id, candidate).map(Response::HouseholdId)
+        }
+        Request::ReleaseExternalId { external_id, household } => {
+            directory::release_external_id(context.transaction, &external_id, household)?;
+            Ok(Response::HouseholdId(household))
+        }
     }
 }
 

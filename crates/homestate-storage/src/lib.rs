@@ -1,1 +1,40 @@
-//! The `homestate-storage` crate.
+//! A node's household logs on disk.
+//!
+//! Each household is a directory of append-only or immutable files:
+//!
+//! | File | Holds |
+//! |---|---|
+//! | tail (`.log`) | the newest records, as they were applied, not indexed |
+//! | segment (`.log`) | a former tail, or the output of a compaction |
+//! | run (`.index`) | sorted keys and actors for a range of positions |
+//! | manifest (`.manifest`) | the segments, the runs, the epochs and the compaction horizon |
+//!
+//! One `catalog` file per node is the only commit point. It names each household's manifest and
+//! tail length, and each shard's applied Raft index. Whatever it does not name is ignored after a
+//! restart and replayed from the Raft log. Damage to what it names is [`StorageError::Corrupt`].
+//!
+//! [`Storage::apply`] only queues records in memory. A background thread writes them and takes
+//! checkpoints, and another one indexes and compacts at low priority.
+
+mod background;
+mod blocking;
+mod cache;
+mod checkpoint;
+mod error;
+mod format;
+mod household;
+mod index;
+mod maintenance;
+mod options;
+mod reader;
+mod snapshot;
+mod storage;
+
+pub use self::{
+    blocking::RunBlocking,
+    error::{Result, StorageError},
+    options::StorageOptions,
+    reader::{HouseholdHandle, HouseholdReader},
+    snapshot::{ShardExport, ShardImport},
+    storage::Storage,
+};

@@ -14,7 +14,7 @@
 mod builder;
 mod keys;
 mod values;
-pub(crate) mod varint;
+pub mod varint;
 mod versions;
 
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,249 @@
+//! The two background threads, and the state through which other threads wake and wait for them.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant, SystemTime},
+};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::{
+    Result, StorageError, StorageOptions,
+    error::PathContext,
+    household::Household,
+    maintenance::{Job, is_indexing_due},
+    storage::Node,
+};
+
+/// How often idle caches are evicted and households are checked for overdue work.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
+/// After a failed write the checkpoint thread ignores a full buffer for this long.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Signals {
+    buffered_bytes: AtomicUsize,
+    state: Mutex<SignalState>,
+    flush_requested: Condvar,
+    buffer_released: Condvar,
+    job_queued: Condvar,
+}
+
+#[derive(Default)]
+struct SignalState {
+    /// Each household is in at most one of the two queues.
+    index_queue: VecDeque<Arc<Household>>,
+    erase_queue: VecDeque<Arc<Household>>,
+    running_job_count: usize,
+    write_failure: Option<String>,
+    is_stopping: bool,
+}
+
+impl Signals {
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffered_bytes.load(Relaxed)
+    }
+
+    pub fn charge_buffer(&self, byte_count: usize, options: &StorageOptions) {
+        let previous_bytes = self.buffered_bytes.fetch_add(byte_count, Relaxed);
+        if (previous_bytes..previous_bytes + byte_count).contains(&options.write_buffer_bytes) {
+            let _state = self.state.lock();
+            self.flush_requested.notify_one();
+        }
+    }
+
+    pub fn release_buffer(&self, byte_count: usize) {
+        self.buffered_bytes.fetch_sub(byte_count, Relaxed);
+        let _state = self.state.lock();
+        self.buffer_released.notify_all();
+    }
+
+    /// Waits while the disk is further behind than `max_buffered_bytes`.
+    pub fn wait_for_buffer(&self, options: &StorageOptions) -> Result<()> {
+        let max_bytes = options.max_buffered_bytes.max(options.write_buffer_bytes);
+        if self.get_buffered_bytes() <= max_bytes || options.checkpoint_interval.is_none() {
+            return Ok(());
+        }
+        let mut state = self.state.lock();
+        while self.get_buffered_bytes() > max_bytes {
+            if let Some(cause) = &state.write_failure {
+                return Err(StorageError::BufferFull {
+                    buffered_bytes: self.get_buffered_bytes(),
+                    cause: cause.clone(),
+                });
+            }
+            self.buffer_released.wait(&mut state);
+        }
+        Ok(())
+    }
+
+    pub fn queue_job(&self, household: &Arc<Household>, job: Job) {
+        if std::mem::replace(&mut household.state.lock().is_maintenance_queued, true) {
+            return;
+        }
+        let mut state = self.state.lock();
+        match job {
+            Job::Index => state.index_queue.push_back(household.clone()),
+            Job::Erase => state.erase_queue.push_back(household.clone()),
+        }
+        self.job_queued.notify_one();
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        let state = self.state.lock();
+        state.running_job_count + state.index_queue.len() + state.erase_queue.len() > 0
+    }
+}
+
+impl Node {
+    /// Queues the households that are due for indexing or for erasing superseded values.
+    pub(crate) fn queue_due_jobs(&self) {
+        let erase_cutoff_s = get_unix_time_s().saturating_sub(self.options.erase_interval.as_secs());
+        for household in self.list_all_households() {
+            let log = household.state.lock().written.clone();
+            if log.modified_since_s.is_some_and(|time_s| time_s <= erase_cutoff_s) {
+                self.signals.queue_job(&household, Job::Erase);
+            } else if is_indexing_due(&log, &self.options) {
+                self.signals.queue_job(&household, Job::Index);
+            }
+        }
+    }
+
+    /// Runs one queued job. Returns `false` if there is none.
+    pub(crate) fn run_next_job(&self) -> Result<bool> {
+        let mut state = self.signals.state.lock();
+        let next = state.index_queue.pop_front().map(|household| (household, Job::Index));
+        let Some((household, job)) = next.or_else(|| Some((state.erase_queue.pop_front()?, Job::Erase))) else {
+            return Ok(false);
+        };
+        state.running_job_count += 1;
+        drop(state);
+        let result = self.maintain_household(&household, job);
+        let mut household_state = household.state.lock();
+        household_state.is_maintenance_queued = false;
+        let is_due_again = result.is_ok() && is_indexing_due(&household_state.written, &self.options);
+        drop(household_state);
+        if is_due_again {
+            self.signals.queue_job(&household, Job::Index);
+        }
+        self.signals.state.lock().running_job_count -= 1;
+        match result {
+            Ok(()) | Err(StorageError::HouseholdRemoved(_)) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn run_maintenance_thread(&self) {
+        lower_thread_priority();
+        loop {
+            let mut state = self.signals.state.lock();
+            self.signals.job_queued.wait_while(&mut state, |state| {
+                state.index_queue.is_empty() && state.erase_queue.is_empty() && !state.is_stopping
+            });
+            if state.is_stopping {
+                return;
+            }
+            drop(state);
+            if let Err(error) = self.run_next_job() {
+                tracing::error!(%error, "indexing or compaction failed");
+            }
+        }
+    }
+
+    fn run_checkpoint_thread(&self, interval: Duration) {
+        let signals = &self.signals;
+        let (mut checkpoint_time, mut sweep_time) = (Instant::now() + interval, Instant::now() + SWEEP_INTERVAL);
+        let mut state = signals.state.lock();
+        loop {
+            let is_flush_due = || signals.get_buffered_bytes() > self.options.write_buffer_bytes;
+            if state.write_failure.is_some() && !state.is_stopping {
+                signals.flush_requested.wait_for(&mut state, RETRY_INTERVAL);
+            }
+            signals.flush_requested.wait_while_until(
+                &mut state,
+                |state| !state.is_stopping && !is_flush_due(),
+                checkpoint_time,
+            );
+            if state.is_stopping {
+                return;
+            }
+            drop(state);
+            let is_checkpoint_due = Instant::now() >= checkpoint_time;
+            let result = if is_checkpoint_due { self.checkpoint() } else { self.flush() };
+            if is_checkpoint_due {
+                checkpoint_time = Instant::now() + interval;
+            }
+            if Instant::now() >= sweep_time {
+                sweep_time = Instant::now() + SWEEP_INTERVAL;
+                self.cache_budget.evict_idle();
+                self.queue_due_jobs();
+            }
+            let failure = match result {
+                Err(error) => {
+                    tracing::error!(%error, "cannot write household logs");
+                    Some(error.to_string())
+                }
+                Ok(()) => self.has_unwritable_shard().then(|| "a shard is corrupt".to_owned()),
+            };
+            state = signals.state.lock();
+            state.write_failure = failure;
+            signals.buffer_released.notify_all();
+        }
+    }
+}
+
+/// Stops and joins the threads when it is dropped.
+pub struct Threads {
+    node: Arc<Node>,
+    handles: Vec<JoinHandle<()>>,
+}
+
+impl Threads {
+    pub fn start(node: &Arc<Node>) -> Result<Self> {
+        let mut threads = Self { node: node.clone(), handles: Vec::new() };
+        if let Some(interval) = node.options.checkpoint_interval {
+            threads.spawn("storage-write", move |node| node.run_checkpoint_thread(interval))?;
+            threads.spawn("storage-compact", Node::run_maintenance_thread)?;
+        }
+        Ok(threads)
+    }
+
+    fn spawn(&mut self, name: &str, run: impl FnOnce(&Node) + Send + 'static) -> Result<()> {
+        let node = self.node.clone();
+        let handle = thread::Builder::new().name(name.to_owned()).spawn(move || run(&node));
+        self.handles.push(handle.with_path(&self.node.directory)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        let signals = &self.node.signals;
+        signals.state.lock().is_stopping = true;
+        signals.flush_requested.notify_all();
+        signals.job_queued.notify_all();
+        for handle in self.handles.drain(..) {
+            if handle.join().is_err() {
+                tracing::error!("a storage thread panicked");
+            }
+        }
+    }
+}
+
+/// On Linux the nice value belongs to the calling thread alone.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call takes no pointers. If it fails, the thread keeps its priority.
+    unsafe {
+        libc::setpriority(libc::PRIO_PROCESS, 0, 10);
+    }
+}
+
+pub fn get_unix_time_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
+}

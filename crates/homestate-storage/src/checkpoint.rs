@@ -1,0 +1,202 @@
+//! Writes buffered records to their files, commits them through the catalog, and deletes the files
+//! that the catalog no longer names.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::ErrorKind,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+};
+
+use rustc_hash::FxHashSet;
+
+use crate::{
+    Result, StorageError,
+    error::PathContext,
+    format::{
+        catalog::{Catalog, ShardEntry},
+        frame::Frame,
+    },
+    household::{Household, list_files},
+    maintenance::{Job, is_indexing_due},
+    storage::{Node, Shard},
+};
+
+/// Writeback of this many files is started together, so that they share journal commits.
+const SYNC_GROUP_SIZE: usize = 128;
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// The state behind the node's writer lock. Only its holder changes a household's written state.
+#[derive(Default)]
+pub struct Writer {
+    /// The files and directories to sync before the next catalog may name them.
+    pub unsynced_paths: BTreeSet<PathBuf>,
+    /// The households whose directories may hold files that the next catalog does not name.
+    cleanup_queue: Vec<Arc<Household>>,
+    sync_failure: Option<String>,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub fn schedule_cleanup(&mut self, household: &Arc<Household>) {
+        self.cleanup_queue.push(household.clone());
+    }
+}
+
+impl Node {
+    /// Writes every buffered record, without a sync.
+    pub(crate) fn flush(&self) -> Result<()> {
+        let mut writer = self.writer.lock();
+        writer.cleanup_queue.extend(self.take_removed_households());
+        self.list_shards().iter().try_for_each(|(_, shard)| self.flush_shard(&mut writer, shard).map(drop))
+    }
+
+    /// Writes the shard's buffered records. Returns a Raft index and the households, whose written
+    /// state is exactly that of the index for as long as the caller holds the writer lock.
+    pub(crate) fn flush_shard(&self, writer: &mut Writer, shard: &Shard) -> Result<(u64, Vec<Arc<Household>>)> {
+        let state = shard.state.lock();
+        let (applied_index, households) = (state.applied_index, state.households.values().cloned().collect::<Vec<_>>());
+        let writes: Vec<_> = households
+            .iter()
+            .filter_map(|household| Some((household, household.state.lock().capture_pending()?)))
+            .collect();
+        drop(state);
+
+        for (household, write) in writes {
+            let mark_unsynced = |path| drop(writer.unsynced_paths.insert(path));
+            match household.write_pending(&self.households_directory, &write, &mut writer.buffer, mark_unsynced) {
+                // The catalog must not advance past records that are in no file, but one damaged
+                // shard must not stop the others.
+                Err(error @ StorageError::Corrupt { .. }) => {
+                    self.report_error(household.id, error);
+                    shard.is_unwritable.store(true, Ordering::Relaxed);
+                    continue;
+                }
+                result => result?,
+            }
+            self.signals.release_buffer(write.frames.iter().map(Frame::get_memory_bytes).sum());
+            if is_indexing_due(&household.state.lock().written, &self.options) {
+                self.signals.queue_job(household, Job::Index);
+            }
+        }
+        if writer.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
+            writer.buffer = Vec::new();
+        }
+        Ok((applied_index, households))
+    }
+
+    pub(crate) fn checkpoint(&self) -> Result<()> {
+        let mut writer = self.writer.lock();
+        if let Some(cause) = &writer.sync_failure {
+            return Err(StorageError::SyncFailed(cause.clone()));
+        }
+        let change_count = self.change_count.load(Ordering::SeqCst);
+        if change_count == self.committed_change_count.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        // A household is listed here only after it has left its shard, so the catalog lacks it.
+        writer.cleanup_queue.extend(self.take_removed_households());
+        let (shards, mut catalog) = (self.list_shards(), Catalog::default());
+        for (number, shard) in &shards {
+            let (mut applied_index, households) = self.flush_shard(&mut writer, shard)?;
+            if shard.is_unwritable.load(Ordering::Relaxed) {
+                applied_index = shard.durable_index.load(Ordering::Acquire);
+            }
+            let households = households.iter().map(|household| household.get_entry()).collect();
+            catalog.shards.push(ShardEntry { shard: *number, applied_index, households });
+        }
+        sync_paths(&mut writer)?;
+        catalog.write(&self.directory)?;
+        for ((_, shard), entry) in shards.iter().zip(&catalog.shards) {
+            shard.durable_index.store(entry.applied_index, Ordering::Release);
+        }
+        let is_committed = |household: &Household| {
+            let shard = catalog.shards.iter().find(|entry| entry.shard == household.id.shard);
+            shard.is_some_and(|shard| {
+                shard
+                    .households
+                    .iter()
+                    .any(|entry| (entry.id, entry.generation) == (household.id, household.generation))
+            })
+        };
+        writer.cleanup_queue.retain(|household| {
+            let result = self.delete_unused_files(household, is_committed(household));
+            !result.unwrap_or_else(|error| {
+                tracing::warn!(household = %household.id, %error, "cannot delete unused files");
+                self.report_error(household.id, error);
+                true
+            })
+        });
+        if !writer.cleanup_queue.is_empty() {
+            self.mark_dirty();
+        }
+        self.committed_change_count.store(change_count, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Deletes what the catalog just written does not name. Returns `false` if the files are in use.
+    fn delete_unused_files(&self, household: &Household, is_committed: bool) -> Result<bool> {
+        let Some(_maintenance) = household.maintenance.try_lock() else { return Ok(false) };
+        let Some(mut slot) = household.cache.try_lock() else { return Ok(false) };
+        let state = household.state.lock();
+        let (log, is_exported) = (state.written.clone(), state.export_count > 0);
+        drop(state);
+        if is_exported {
+            return Ok(false);
+        }
+        if !is_committed || slot.log.as_ref().is_some_and(|cache| cache.manifest_file != log.manifest) {
+            self.cache_budget.clear_slot(&mut slot);
+        }
+        drop(slot);
+
+        let directory = self.get_household_directory(household);
+        if !is_committed {
+            return match fs::remove_dir_all(&directory) {
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(error).with_path(&directory),
+                _ => Ok(true),
+            };
+        }
+        let used_paths: FxHashSet<_> =
+            list_files(&directory, &log)?.iter().map(|file| file.id.get_path(&directory)).collect();
+        for entry in fs::read_dir(&directory).with_path(&directory)? {
+            let path = entry.with_path(&directory)?.path();
+            if !used_paths.contains(&path) {
+                fs::remove_file(&path).with_path(&path)?;
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn sync_paths(writer: &mut Writer) -> Result<()> {
+    while !writer.unsynced_paths.is_empty() {
+        let mut files = Vec::new();
+        for path in writer.unsynced_paths.iter().take(SYNC_GROUP_SIZE) {
+            // A missing file belongs to a removed household, or is reported by its next reader.
+            let file = match File::open(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                file => Some(file.with_path(path)?),
+            };
+            files.push((path.clone(), file.inspect(start_writeback)));
+        }
+        for (path, file) in files {
+            if let Some(Err(error)) = file.map(|file| file.sync_data()) {
+                let cause = writer.sync_failure.insert(format!("{}: {error}", path.display()));
+                return Err(StorageError::SyncFailed(cause.clone()));
+            }
+            writer.unsynced_paths.remove(&path);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn start_writeback(file: &File) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the descriptor is open and no memory is passed. The later sync reports any error.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn start_writeback(_file: &File) {}

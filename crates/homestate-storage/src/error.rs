@@ -1,0 +1,67 @@
+//! The error type of the storage engine.
+
+use std::{
+    fmt::Display,
+    io,
+    path::{Path, PathBuf},
+};
+
+use homestate_core::HouseholdId;
+
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("cannot access {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+    /// Data that a checkpoint made durable is missing or damaged. The replica must be rebuilt.
+    #[error("{path} is corrupt: {cause}")]
+    Corrupt { path: PathBuf, cause: String },
+    #[error("{path} has format version {version}; this release reads version {}", crate::format::FORMAT_VERSION)]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error("another process has opened {path}")]
+    Locked { path: PathBuf },
+    /// After a failed sync the kernel may have discarded written data, so only a restart is safe.
+    #[error("a disk sync failed earlier ({0}); restart the node to replay the Raft log")]
+    SyncFailed(String),
+    #[error("{buffered_bytes} applied bytes cannot be written to disk: {cause}")]
+    BufferFull { buffered_bytes: usize, cause: String },
+    #[error("household {0} was deleted or replaced on this node")]
+    HouseholdRemoved(HouseholdId),
+    #[error("invalid snapshot: {0}")]
+    InvalidSnapshot(String),
+}
+
+impl StorageError {
+    pub(crate) fn build_corrupt(path: &Path, cause: impl Display) -> Self {
+        Self::Corrupt { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+impl From<StorageError> for homestate_core::Error {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+pub(crate) trait PathContext<T> {
+    fn with_path(self, path: &Path) -> Result<T>;
+
+    /// For a file that the catalog names, so that missing bytes are corruption.
+    fn with_committed_path(self, path: &Path) -> Result<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T> {
+        self.map_err(|source| StorageError::Io { path: path.to_owned(), source })
+    }
+
+    fn with_committed_path(self, path: &Path) -> Result<T> {
+        match self {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
+                Err(StorageError::build_corrupt(path, format_args!("the file is missing or truncated ({error})")))
+            }
+            other => other.with_path(path),
+        }
+    }
+}

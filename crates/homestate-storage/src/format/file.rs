@@ -1,0 +1,202 @@
+//! Reads and writes the files of one household directory.
+
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{encode_file_header, table::TableIndex};
+use crate::{
+    Result, StorageError,
+    blocking::{RunBlocking, call_blocking, read_exact, run_directly},
+    error::PathContext,
+};
+
+const MAX_OPEN_FILES_PER_HOUSEHOLD: usize = 16;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    Log,
+    Index,
+    Manifest,
+}
+
+/// Random, so that a file left by a crash never has the name of a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    kind: FileKind,
+    #[serde(with = "postcard::fixint::le")]
+    number: u64,
+}
+
+impl FileId {
+    pub fn generate(kind: FileKind) -> Self {
+        Self { kind, number: rand::random() }
+    }
+
+    pub fn get_path(self, directory: &Path) -> PathBuf {
+        let extension = match self.kind {
+            FileKind::Log => "log",
+            FileKind::Index => "index",
+            FileKind::Manifest => "manifest",
+        };
+        directory.join(format!("{:016x}.{extension}", self.number))
+    }
+}
+
+/// A file and the length of its valid prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileExtent {
+    pub id: FileId,
+    pub length: u64,
+}
+
+/// A checksummed range of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub offset: u64,
+    pub length: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+}
+
+/// Writes a new file from start to end. The caller syncs it.
+pub struct FileWriter {
+    extent: FileExtent,
+    path: PathBuf,
+    output: BufWriter<File>,
+}
+
+impl FileWriter {
+    pub fn create(directory: &Path, kind: FileKind) -> Result<Self> {
+        let id = FileId::generate(kind);
+        let path = id.get_path(directory);
+        let output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create_new(&path).with_path(&path)?);
+        let mut writer = Self { extent: FileExtent { id, length: 0 }, path, output };
+        writer.write_bytes(&encode_file_header())?;
+        Ok(writer)
+    }
+
+    pub fn get_extent(&self) -> FileExtent {
+        self.extent
+    }
+
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.extent.length += bytes.len() as u64;
+        self.output.write_all(bytes).with_path(&self.path)
+    }
+
+    pub fn write_block(&mut self, bytes: &[u8]) -> Result<Block> {
+        let block = Block { offset: self.extent.length, length: bytes.len() as u32, checksum: crc32fast::hash(bytes) };
+        self.write_bytes(bytes)?;
+        Ok(block)
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        self.output.flush().with_path(&self.path)
+    }
+
+    pub fn finish(mut self) -> Result<FileExtent> {
+        self.flush()?;
+        Ok(self.extent)
+    }
+}
+
+/// The open descriptors and cached index blocks of one household.
+pub struct FileSet {
+    pub run_blocking: RunBlocking,
+    directory: PathBuf,
+    descriptors: FxHashMap<FileId, File>,
+    blocks: FxHashMap<(FileId, u64), Bytes>,
+    tables: FxHashMap<(FileId, u64), Arc<TableIndex>>,
+    /// The bytes read since [`Self::clear_cache`]: an upper bound on what any cache holds of them.
+    read_bytes: usize,
+}
+
+impl FileSet {
+    pub fn new(directory: PathBuf) -> Self {
+        let (descriptors, blocks, tables) = Default::default();
+        Self { run_blocking: run_directly, directory, descriptors, blocks, tables, read_bytes: 0 }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_descriptor_count(&self) -> usize {
+        self.descriptors.len()
+    }
+
+    pub fn get_read_bytes(&self) -> usize {
+        self.read_bytes
+    }
+
+    pub fn clear_cache(&mut self) {
+        (self.blocks, self.tables, self.read_bytes) = Default::default();
+    }
+
+    pub fn build_corrupt(&self, file: FileId, cause: impl std::fmt::Display) -> StorageError {
+        StorageError::build_corrupt(&file.get_path(&self.directory), cause)
+    }
+
+    pub fn read_bytes(&mut self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        if !self.descriptors.contains_key(&file) {
+            if self.descriptors.len() >= MAX_OPEN_FILES_PER_HOUSEHOLD {
+                self.descriptors.clear();
+            }
+            let path = file.get_path(&self.directory);
+            let descriptor = call_blocking(self.run_blocking, || File::open(&path));
+            self.descriptors.insert(file, descriptor.with_committed_path(&path)?);
+        }
+        self.read_bytes += length;
+        match read_exact(&self.descriptors[&file], offset, length, self.run_blocking) {
+            Ok(bytes) => Ok(bytes.into()),
+            Err(error) => Err(error).with_committed_path(&file.get_path(&self.directory)),
+        }
+    }
+
+    pub fn verify_block(&self, file: FileId, block: Block, bytes: &[u8]) -> Result<()> {
+        if crc32fast::hash(bytes) != block.checksum {
+            return Err(self.build_corrupt(file, format_args!("checksum mismatch at offset {}", block.offset)));
+        }
+        Ok(())
+    }
+
+    pub fn read_block(&mut self, file: FileId, block: Block) -> Result<Bytes> {
+        let bytes = self.read_bytes(file, block.offset, block.length as usize)?;
+        self.verify_block(file, block, &bytes)?;
+        Ok(bytes)
+    }
+
+    pub fn read_cached_block(&mut self, file: FileId, block: Block) -> Result<Bytes> {
+        if block.length == 0 {
+            return Ok(Bytes::new());
+        }
+        if let Some(bytes) = self.blocks.get(&(file, block.offset)) {
+            return Ok(bytes.clone());
+        }
+        let bytes = self.read_block(file, block)?;
+        self.blocks.insert((file, block.offset), bytes.clone());
+        Ok(bytes)
+    }
+
+    pub fn read_table_index(&mut self, file: FileId, root: Block) -> Result<Arc<TableIndex>> {
+        if let Some(index) = self.tables.get(&(file, root.offset)) {
+            return Ok(index.clone());
+        }
+        let index = TableIndex::decode(self.read_block(file, root)?);
+        let index = Arc::new(index.ok_or_else(|| self.build_corrupt(file, "a table index does not decode"))?);
+        self.tables.insert((file, root.offset), index.clone());
+        Ok(index)
+    }
+}

@@ -1,0 +1,54 @@
+//! The bytes on disk. Every file starts with a magic number and the format version, and every
+//! byte after that is covered by a CRC-32.
+
+pub mod catalog;
+pub mod file;
+pub mod frame;
+pub mod manifest;
+pub mod table;
+
+use std::path::Path;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Result, StorageError};
+
+pub const FORMAT_VERSION: u32 = 1;
+pub const FILE_HEADER_BYTES: u64 = 8;
+const MAGIC: [u8; 4] = *b"HSST";
+
+pub fn encode_file_header() -> Vec<u8> {
+    [MAGIC, FORMAT_VERSION.to_le_bytes()].concat()
+}
+
+/// Checks the file header and returns the bytes after it.
+pub fn strip_file_header<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
+    let (version, body) = bytes
+        .strip_prefix(&MAGIC)
+        .and_then(<[u8]>::split_first_chunk)
+        .ok_or_else(|| StorageError::build_corrupt(path, "the magic number is missing"))?;
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => Ok(body),
+        version => Err(StorageError::UnsupportedVersion { path: path.to_owned(), version }),
+    }
+}
+
+pub fn append_serialized(output: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, output).expect("serializing into a vector cannot fail");
+}
+
+/// Encodes a whole file that holds one value.
+pub fn encode_document(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encode_file_header();
+    append_serialized(&mut bytes, value);
+    bytes.extend(crc32fast::hash(&bytes[FILE_HEADER_BYTES as usize..]).to_le_bytes());
+    bytes
+}
+
+pub fn decode_document<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
+    let (body, _) = strip_file_header(path, bytes)?
+        .split_last_chunk()
+        .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum))
+        .ok_or_else(|| StorageError::build_corrupt(path, "the checksum does not match"))?;
+    postcard::from_bytes(body).map_err(|error| StorageError::build_corrupt(path, error))
+}

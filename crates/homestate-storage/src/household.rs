@@ -1,0 +1,191 @@
+//! What a node keeps in memory for every household, active or not: enough to append without a read.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
+use parking_lot::Mutex;
+
+use crate::{
+    Result, StorageError,
+    cache::CacheSlot,
+    error::PathContext,
+    format::{
+        catalog::{HouseholdEntry, LogState, TailFile},
+        encode_file_header,
+        file::{FileExtent, FileSet},
+        frame::{Frame, Metadata},
+        manifest::Manifest,
+    },
+};
+
+pub struct Household {
+    pub id: HouseholdId,
+    pub generation: u32,
+    /// Never held during I/O.
+    pub state: Mutex<HouseholdState>,
+    /// Held by a reader for as long as it reads the household's files.
+    pub cache: Mutex<CacheSlot>,
+    /// Held while the household is indexed or compacted.
+    pub maintenance: Mutex<()>,
+}
+
+#[derive(Default)]
+pub struct HouseholdState {
+    /// Changed only under the node's writer lock.
+    pub written: LogState,
+    /// Applied after `written`.
+    pub pending: Vec<Frame>,
+    /// The head after `pending`.
+    pub head: Cursor,
+    pub is_restoring: bool,
+    pub is_removed: bool,
+    pub is_maintenance_queued: bool,
+    /// No file is deleted while a snapshot export uses the household.
+    pub export_count: u32,
+}
+
+/// The pending frames of a household at one Raft index.
+pub struct PendingWrite {
+    pub frames: Vec<Frame>,
+    head: Cursor,
+    is_restoring: bool,
+}
+
+impl HouseholdState {
+    /// Queues `append` if it starts at the head, and returns the memory that it takes.
+    pub fn push_append(&mut self, append: Append) -> Option<usize> {
+        let mut last_position = self.head.position;
+        for record in &append.records {
+            let write_count = record.batch.get_write_count() as u64;
+            let positions = (record.positions.get_first(), record.positions.get_last());
+            if write_count == 0 || positions != (last_position + 1, last_position + write_count) {
+                return None;
+            }
+            last_position += write_count;
+        }
+        if append.records.is_empty() || self.is_restoring {
+            return None;
+        }
+        let epoch = Epoch { id: append.epoch, first_position: self.head.position + 1 };
+        let metadata = (append.epoch != self.head.epoch || self.head.position == 0)
+            .then(|| Frame::Metadata(Metadata { epochs: vec![epoch], ..Metadata::default() }));
+        self.head = Cursor { epoch: append.epoch, position: last_position };
+        Some(self.push_frames(metadata.into_iter().chain(append.records.into_iter().map(Frame::Record))))
+    }
+
+    pub fn push_frames(&mut self, frames: impl Iterator<Item = Frame>) -> usize {
+        let start = self.pending.len();
+        self.pending.extend(frames);
+        self.pending[start..].iter().map(Frame::get_memory_bytes).sum()
+    }
+
+    pub fn capture_pending(&self) -> Option<PendingWrite> {
+        (!self.pending.is_empty()).then(|| PendingWrite {
+            frames: self.pending.clone(),
+            head: self.head,
+            is_restoring: self.is_restoring,
+        })
+    }
+}
+
+impl Household {
+    pub fn new(HouseholdEntry { id, generation, log }: HouseholdEntry) -> Arc<Self> {
+        let state =
+            HouseholdState { head: log.head, is_restoring: log.is_restoring, written: log, ..Default::default() };
+        Arc::new(Self {
+            id,
+            generation,
+            state: Mutex::new(state),
+            cache: Mutex::default(),
+            maintenance: Mutex::new(()),
+        })
+    }
+
+    /// Returns a household with `log` and a directory name of its own.
+    pub fn generate(id: HouseholdId, log: LogState) -> Arc<Self> {
+        Self::new(HouseholdEntry { id, generation: rand::random(), log })
+    }
+
+    pub fn get_directory(&self, households_directory: &Path) -> PathBuf {
+        households_directory.join(format!("{}.{:08x}", self.id, self.generation))
+    }
+
+    pub fn get_entry(&self) -> HouseholdEntry {
+        HouseholdEntry { id: self.id, generation: self.generation, log: self.state.lock().written.clone() }
+    }
+
+    /// Appends `write` to the last tail file, over any bytes that a crash left there, and passes
+    /// each changed path to `mark_unsynced`. The caller holds the writer lock.
+    pub fn write_pending(
+        &self,
+        households_directory: &Path,
+        write: &PendingWrite,
+        buffer: &mut Vec<u8>,
+        mut mark_unsynced: impl FnMut(PathBuf),
+    ) -> Result<()> {
+        let mut tail = {
+            let files = &mut self.state.lock().written.tail;
+            if files.is_empty() {
+                files.push(TailFile::generate());
+            }
+            files[files.len() - 1]
+        };
+        let directory = self.get_directory(households_directory);
+        let path = tail.file.id.get_path(&directory);
+        buffer.clear();
+        let file = if tail.file.length == 0 {
+            match fs::create_dir(&directory) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error).with_path(&directory),
+                Err(_) => {}
+                Ok(()) => mark_unsynced(households_directory.to_owned()),
+            }
+            mark_unsynced(directory);
+            buffer.extend(encode_file_header());
+            fs::File::create(&path).with_path(&path)?
+        } else {
+            open_truncated(&path, tail.file.length)?
+        };
+        write.frames.iter().for_each(|frame| frame.encode(buffer));
+        file.write_all_at(buffer, tail.file.length).with_path(&path)?;
+        mark_unsynced(path);
+
+        tail.file.length += buffer.len() as u64;
+        tail.frame_count += write.frames.len() as u64;
+        tail.write_count += write.frames.iter().map(Frame::get_write_count).sum::<usize>() as u64;
+        let mut state = self.state.lock();
+        let remaining = state.pending.split_off(write.frames.len());
+        let written_frames = std::mem::replace(&mut state.pending, remaining);
+        let written = &mut state.written;
+        written.tail.pop();
+        written.tail.push(tail);
+        (written.head, written.is_restoring) = (write.head, write.is_restoring);
+        written.modified_since_s.get_or_insert_with(crate::background::get_unix_time_s);
+        drop((state, written_frames));
+        Ok(())
+    }
+}
+
+/// Opens a tail file for writing and cuts off what follows its committed `length`.
+pub fn open_truncated(path: &Path, length: u64) -> Result<fs::File> {
+    let file = fs::File::options().write(true).open(path).with_committed_path(path)?;
+    let actual_length = file.metadata().with_path(path)?.len();
+    if actual_length < length {
+        return Err(StorageError::build_corrupt(path, format_args!("{actual_length} bytes, expected {length}")));
+    }
+    if actual_length > length {
+        file.set_len(length).with_path(path)?;
+    }
+    Ok(file)
+}
+
+/// Returns every file that `log` refers to.
+pub fn list_files(directory: &Path, log: &LogState) -> Result<Vec<FileExtent>> {
+    let manifest = Manifest::read(&mut FileSet::new(directory.to_owned()), log.manifest)?;
+    Ok(log.manifest.into_iter().chain(manifest.iter_files()).chain(log.iter_tail_files()).collect())
+}

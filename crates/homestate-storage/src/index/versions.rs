@@ -1,0 +1,127 @@
+//! The live versions of a key, as the index stores them and as the tail changes them.
+
+use bytes::Bytes;
+use homestate_core::{
+    ActorId, DeviceId, Position, Version,
+    batch::{Entry, Operation, varint},
+};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::format::manifest::TableKind;
+
+pub type Versions = SmallVec<[StoredVersion; 1]>;
+
+#[derive(Clone, Debug)]
+pub struct StoredVersion {
+    pub version: Version,
+    pub position: Position,
+    pub is_put: bool,
+    pub value_length: u32,
+    /// The index holds it for system keys, so that the gate reads no segment.
+    pub payload: Option<Box<Payload>>,
+}
+
+/// The parts of a write that only a read of its item needs.
+#[derive(Clone, Debug)]
+pub struct Payload {
+    pub device: DeviceId,
+    pub read_position: Position,
+    pub timestamp_ms: i64,
+    pub value: Bytes,
+}
+
+pub fn is_absent(versions: &[StoredVersion]) -> bool {
+    versions.iter().all(|stored| !stored.is_put)
+}
+
+/// The net effect of some writes to one key.
+#[derive(Clone, Debug, Default)]
+pub struct KeyChange {
+    /// The writes that no later one of them supersedes.
+    added: Versions,
+    /// The superseded versions that precede all of the writes.
+    superseded: SmallVec<[Version; 1]>,
+}
+
+impl KeyChange {
+    pub fn push(&mut self, position: Position, entry: &Entry<'_>) {
+        let header = &entry.header;
+        for version in &header.supersedes {
+            match self.added.iter().position(|stored| stored.version == *version) {
+                Some(index) => drop(self.added.remove(index)),
+                None => self.superseded.push(*version),
+            }
+        }
+        if header.operation != Operation::Retire {
+            self.added.push(StoredVersion {
+                version: header.version,
+                position,
+                is_put: header.operation == Operation::Put,
+                value_length: entry.value_range.len() as u32,
+                payload: None,
+            });
+        }
+    }
+
+    pub fn apply_to(&self, versions: &mut Versions) {
+        versions.retain(|stored| !self.superseded.contains(&stored.version));
+        versions.extend(self.added.iter().cloned());
+    }
+}
+
+/// Encodes the values of a run's key tables, and collects the run's actor dictionary.
+#[derive(Default)]
+pub struct VersionEncoder {
+    actor_indexes: FxHashMap<ActorId, u64>,
+    pub dictionary: Vec<u8>,
+    buffer: Vec<u8>,
+}
+
+impl VersionEncoder {
+    /// Every version of a system key must have its payload.
+    pub fn encode(&mut self, kind: TableKind, versions: &[StoredVersion]) -> &[u8] {
+        let output = &mut self.buffer;
+        output.clear();
+        for stored in versions {
+            let actor_index = *self.actor_indexes.entry(stored.version.actor).or_insert_with_key(|actor| {
+                self.dictionary.extend(actor.0.to_le_bytes());
+                self.dictionary.len() as u64 / 8 - 1
+            });
+            let length_and_flag = u64::from(stored.value_length) << 1 | u64::from(stored.is_put);
+            for field in [stored.position, actor_index, stored.version.sequence, length_and_flag] {
+                varint::write_unsigned(output, field);
+            }
+            if kind == TableKind::SystemKeys {
+                let payload = stored.payload.as_ref().expect("a system version is indexed with its payload");
+                for field in [payload.device.0, payload.read_position, payload.timestamp_ms as u64] {
+                    varint::write_unsigned(output, field);
+                }
+                output.extend_from_slice(&payload.value);
+            }
+        }
+        output
+    }
+}
+
+pub fn decode_versions(kind: TableKind, mut input: &[u8], dictionary: &[u8]) -> Option<Versions> {
+    let mut versions = Versions::new();
+    while !input.is_empty() {
+        let position = varint::read_unsigned(&mut input)?;
+        let actor = ActorId(u64::from_le_bytes(*dictionary.as_chunks().0.get(varint::read_length(&mut input)?)?));
+        let version = Version { actor, sequence: varint::read_unsigned(&mut input)? };
+        let length_and_flag = varint::read_unsigned(&mut input)?;
+        let value_length = (length_and_flag >> 1) as u32;
+        let payload = match kind {
+            TableKind::SystemKeys => Some(Box::new(Payload {
+                device: DeviceId(varint::read_unsigned(&mut input)?),
+                read_position: varint::read_unsigned(&mut input)?,
+                timestamp_ms: varint::read_unsigned(&mut input)? as i64,
+                value: Bytes::copy_from_slice(input.split_off(..value_length as usize)?),
+            })),
+            _ => None,
+        };
+        versions.push(StoredVersion { version, position, is_put: length_and_flag & 1 == 1, value_length, payload });
+    }
+    Some(versions)
+}

@@ -1,0 +1,228 @@
+//! Turns a household's tail into segments and one new index run.
+
+use std::ops::Range;
+
+use homestate_core::{Position, Version, wire::encode_positions};
+
+use crate::{
+    Result, StorageOptions,
+    format::{
+        append_serialized,
+        catalog::LogState,
+        file::{Block, FileKind, FileSet, FileWriter},
+        manifest::{Manifest, Run, Segment, TableKind, get_write_bytes},
+        table::{BlockCaching, TableWriter},
+    },
+    index::{
+        IndexCursor, encode_actor_key, encode_actor_value,
+        versions::{StoredVersion, VersionEncoder, Versions, is_absent},
+    },
+    reader::LogCache,
+};
+
+/// A run is merged into the new one unless it is this many times larger.
+const RUN_SIZE_RATIO: u64 = 2;
+/// Bounds the runs that a lookup reads.
+const MAX_RUN_COUNT: usize = 5;
+/// Every gate commit looks up system keys, and a lookup scans half a block in each run.
+const USER_TO_SYSTEM_BLOCK_RATIO: usize = 4;
+
+/// The keys that the tail changed, in order, with their live versions after it.
+#[derive(Default)]
+struct ChangedKeys {
+    key_bytes: Vec<u8>,
+    entries: Vec<(Range<usize>, Versions)>,
+    /// System keys sort first.
+    system_key_count: usize,
+}
+
+/// Returns the manifest of `log` with its whole tail indexed. `cache` was loaded from `log`.
+pub fn index_tail(
+    cache: &mut LogCache,
+    log: &LogState,
+    options: &StorageOptions,
+    merges_all: bool,
+) -> Result<Manifest> {
+    let mut manifest = cache.manifest.clone();
+    (manifest.epochs, manifest.compaction_horizon) = (cache.epochs.clone(), cache.compaction_horizon);
+    cache.load_tail_keys()?;
+    append_tail_segments(&mut manifest, cache, log);
+
+    let mut changed = ChangedKeys::default();
+    let live_positions = cache.resolve_tail(|key, old_versions, new_versions| {
+        update_counts(&mut manifest, key, old_versions, -1);
+        update_counts(&mut manifest, key, &new_versions, 1);
+        let start = changed.key_bytes.len();
+        changed.key_bytes.extend_from_slice(key.as_bytes());
+        changed.entries.push((start..changed.key_bytes.len(), new_versions));
+        changed.system_key_count += usize::from(TableKind::for_key(key) == TableKind::SystemKeys);
+    })?;
+    let (system_entries, user_entries) = changed.entries.split_at_mut(changed.system_key_count);
+    cache.load_payloads(system_entries.iter_mut().flat_map(|(_, versions)| versions))?;
+
+    let change_count = (system_entries.len() + user_entries.len()) as u64;
+    let retained_count = if merges_all { 0 } else { count_retained_runs(&manifest.runs, change_count) };
+    let merged_runs = manifest.runs.split_off(retained_count);
+    let mut writer = RunWriter {
+        output: FileWriter::create(cache.files.get_directory(), FileKind::Index)?,
+        encoder: VersionEncoder::default(),
+        merged_runs: &merged_runs,
+        is_oldest: retained_count == 0,
+        entry_count: 0,
+    };
+    let small_block_bytes = options.block_bytes / USER_TO_SYSTEM_BLOCK_RATIO;
+    let actor_table = writer.write_actor_table(cache, retained_count, small_block_bytes)?;
+    let files = &mut cache.files;
+    let mut write_keys = |kind, entries: &[(Range<usize>, Versions)], block_bytes| {
+        let entries = entries.iter().map(|(range, versions)| (&changed.key_bytes[range.clone()], &versions[..]));
+        writer.write_key_table(files, kind, entries, block_bytes)
+    };
+    let tables = [
+        actor_table,
+        write_keys(TableKind::SystemKeys, system_entries, small_block_bytes)?,
+        write_keys(TableKind::UserKeys, user_entries, options.block_bytes)?,
+    ];
+    let RunWriter { mut output, encoder, entry_count, .. } = writer;
+    let actor_dictionary = output.write_block(&encoder.dictionary)?;
+    let live_positions = output.write_block(&encode_positions(&live_positions))?;
+    output.flush()?;
+    let (file, last_position) = (output.get_extent(), log.head.position);
+    let mut run =
+        Run { file, last_position, entry_count, tables, actor_dictionary, live_positions, purgeable_tombstones: None };
+
+    let excess_count =
+        manifest.tombstone_count.saturating_sub(options.retained_tombstone_count.max(manifest.item_count));
+    if excess_count > 0 {
+        let runs = [&manifest.runs[..], std::slice::from_ref(&run)].concat();
+        let mut bytes = Vec::new();
+        append_serialized(&mut bytes, &find_oldest_tombstones(files, &runs, excess_count as usize)?);
+        run.purgeable_tombstones = Some(output.write_block(&bytes)?);
+    }
+    run.file = output.finish()?;
+    manifest.runs.push(run);
+    Ok(manifest)
+}
+
+fn append_tail_segments(manifest: &mut Manifest, cache: &LogCache, log: &LogState) {
+    for file in log.iter_tail_files() {
+        let mut segment = Segment::new(file);
+        for record in &cache.tail {
+            if let Some(location) = record.location.filter(|location| location.file == file.id) {
+                segment.push_record(record.positions.get_last(), location.get_end_offset());
+                segment.raw_bytes += record.get_raw_bytes();
+            }
+        }
+        if segment.record_count > 0 {
+            manifest.segments.push(segment);
+        }
+    }
+}
+
+/// Adds (`sign` 1) or removes (`sign` -1) the live versions of one key.
+fn update_counts(manifest: &mut Manifest, key: &str, versions: &[StoredVersion], sign: i64) {
+    if is_absent(versions) {
+        manifest.tombstone_count = manifest.tombstone_count.saturating_add_signed(sign * versions.len() as i64);
+    } else {
+        manifest.item_count = manifest.item_count.saturating_add_signed(sign);
+    }
+    for stored in versions {
+        let segment_index = manifest.find_segment(stored.position);
+        if let Some(segment) = manifest.segments.get_mut(segment_index) {
+            let write_bytes = get_write_bytes(key.len(), stored.value_length as usize) as i64;
+            segment.live_bytes = segment.live_bytes.saturating_add_signed(sign * write_bytes);
+        }
+    }
+}
+
+/// Returns how many of the oldest runs stay as they are when `entry_count` entries are added.
+fn count_retained_runs(runs: &[Run], mut entry_count: u64) -> usize {
+    let mut count = runs.len();
+    while count > 0 && (count >= MAX_RUN_COUNT || runs[count - 1].entry_count <= entry_count * RUN_SIZE_RATIO) {
+        count -= 1;
+        entry_count += runs[count].entry_count;
+    }
+    count
+}
+
+struct RunWriter<'a> {
+    output: FileWriter,
+    encoder: VersionEncoder,
+    merged_runs: &'a [Run],
+    /// No older run exists, so a key without versions needs no entry.
+    is_oldest: bool,
+    entry_count: u64,
+}
+
+impl RunWriter<'_> {
+    fn write_actor_table(
+        &mut self,
+        cache: &mut LogCache,
+        first_run_index: usize,
+        block_bytes: usize,
+    ) -> Result<Option<Block>> {
+        let (mut table, mut value) = (TableWriter::new(block_bytes), Vec::new());
+        for entry in cache.list_actors(first_run_index)? {
+            encode_actor_value(&entry, &mut value);
+            table.push(&mut self.output, &encode_actor_key(entry.actor), &value)?;
+            self.entry_count += 1;
+        }
+        table.finish(&mut self.output)
+    }
+
+    fn write_key_table<'b>(
+        &mut self,
+        files: &mut FileSet,
+        kind: TableKind,
+        changes: impl Iterator<Item = (&'b [u8], &'b [StoredVersion])>,
+        block_bytes: usize,
+    ) -> Result<Option<Block>> {
+        let mut table = TableWriter::new(block_bytes);
+        let mut cursor = IndexCursor::open(files, self.merged_runs, kind, BlockCaching::Disabled)?;
+        cursor.seek(files, &[])?;
+        let mut push_entry = |key: &[u8], versions: &[StoredVersion]| {
+            if versions.is_empty() && self.is_oldest {
+                return Ok(());
+            }
+            self.entry_count += 1;
+            table.push(&mut self.output, key, self.encoder.encode(kind, versions))
+        };
+        let mut changes = changes.peekable();
+        loop {
+            let merged_key = cursor.get_key();
+            if let Some((key, versions)) = changes.next_if(|(key, _)| merged_key.is_none_or(|merged| *key <= merged)) {
+                push_entry(key, versions)?;
+                if merged_key != Some(key) {
+                    continue;
+                }
+            } else {
+                let versions = cursor.read_versions(files)?;
+                let Some(key) = cursor.get_key() else { break };
+                push_entry(key, &versions)?;
+            }
+            cursor.advance(files)?;
+        }
+        table.finish(&mut self.output)
+    }
+}
+
+fn find_oldest_tombstones(files: &mut FileSet, runs: &[Run], count: usize) -> Result<Vec<(Position, Version, String)>> {
+    let mut oldest = std::collections::BinaryHeap::<(Position, Version, String)>::new();
+    for kind in [TableKind::SystemKeys, TableKind::UserKeys] {
+        let mut cursor = IndexCursor::open(files, runs, kind, BlockCaching::Disabled)?;
+        cursor.seek(files, &[])?;
+        loop {
+            let versions = cursor.read_versions(files)?;
+            let Some(key) = cursor.get_key() else { break };
+            for stored in versions.iter().filter(|_| is_absent(&versions)) {
+                if oldest.len() < count || oldest.peek().is_some_and(|newest| stored.position < newest.0) {
+                    oldest.push((stored.position, stored.version, String::from_utf8_lossy(key).into_owned()));
+                }
+                if oldest.len() > count {
+                    oldest.pop();
+                }
+            }
+            cursor.advance(files)?;
+        }
+    }
+    Ok(oldest.into_sorted_vec())
+}

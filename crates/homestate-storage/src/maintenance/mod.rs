@@ -1,0 +1,106 @@
+//! Deferred work on one household: indexing its tail, then compacting its segments.
+//!
+//! A job writes new files and installs a new manifest in memory. The next checkpoint makes the
+//! job durable and deletes the files that it replaced. Appends and reads continue throughout.
+
+mod compaction;
+mod indexing;
+mod policy;
+
+use std::sync::Arc;
+
+pub use self::policy::is_indexing_due;
+use crate::{
+    Result, StorageError,
+    format::{
+        catalog::{LogState, TailFile},
+        file::FileId,
+        manifest::Manifest,
+    },
+    household::{Household, open_truncated},
+    index::read_live_positions,
+    reader::LogCache,
+    storage::Node,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Job {
+    /// Indexes the tail and compacts the segments that the policy selects.
+    Index,
+    /// Also removes every superseded value from the files.
+    Erase,
+}
+
+impl Node {
+    pub(crate) fn maintain_household(&self, household: &Arc<Household>, job: Job) -> Result<()> {
+        let _maintenance = household.maintenance.lock();
+        let log = self.seal_tail(household)?;
+        let result = self.run_job(household, &log, job);
+        let mut writer = self.writer.lock();
+        writer.schedule_cleanup(household);
+        if job == Job::Erase && result.is_ok() {
+            let written = &mut household.state.lock().written;
+            written.modified_since_s = (written.get_tail_bytes() > 0).then(crate::background::get_unix_time_s);
+        }
+        self.mark_dirty();
+        result.map_err(|error| self.report_error(household.id, error))
+    }
+
+    /// Directs later appends to a new file, and returns the log that precedes it.
+    fn seal_tail(&self, household: &Household) -> Result<LogState> {
+        let _writer = self.writer.lock();
+        let mut state = household.state.lock();
+        if state.is_removed {
+            return Err(StorageError::HouseholdRemoved(household.id));
+        }
+        if state.written.tail.last().is_none_or(|tail| tail.file.length > 0) {
+            state.written.tail.push(TailFile::generate());
+        }
+        let mut log = state.written.clone();
+        log.tail.pop();
+        Ok(log)
+    }
+
+    fn run_job(&self, household: &Household, log: &LogState, job: Job) -> Result<()> {
+        let directory = self.get_household_directory(household);
+        for file in log.iter_tail_files() {
+            open_truncated(&file.id.get_path(&directory), file.length)?;
+        }
+        let mut cache = LogCache::load(directory, log)?;
+        let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job == Job::Erase)?;
+        let mut files = cache.files;
+        let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file.id).into_iter().collect();
+
+        let ranges = policy::select_segments(&manifest, &self.options, job == Job::Erase);
+        let live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
+        // The last range goes first, so that the indexes of the others stay valid.
+        for range in ranges.into_iter().rev() {
+            let segments = &manifest.segments[range.clone()];
+            let compaction = compaction::compact_segments(&mut files, segments, &live_positions, &self.options)?;
+            new_files.extend(compaction.segment.as_ref().map(|segment| segment.file.id));
+            manifest.compaction_horizon = manifest.compaction_horizon.max(compaction.last_dropped_position);
+            manifest.segments.splice(range, compaction.segment);
+        }
+        self.install_manifest(household, &manifest, &new_files, log.tail.len())
+    }
+
+    fn install_manifest(
+        &self,
+        household: &Household,
+        manifest: &Manifest,
+        new_files: &[FileId],
+        indexed_tail_count: usize,
+    ) -> Result<()> {
+        let directory = self.get_household_directory(household);
+        let manifest_file = manifest.write(&directory)?;
+        let mut writer = self.writer.lock();
+        writer.unsynced_paths.extend(new_files.iter().chain([&manifest_file.id]).map(|id| id.get_path(&directory)));
+        writer.unsynced_paths.insert(directory);
+        let written = &mut household.state.lock().written;
+        written.manifest = Some(manifest_file);
+        written.indexed_bytes = manifest_file.length + manifest.iter_files().map(|file| file.length).sum::<u64>();
+        written.indexed_key_count = manifest.item_count + manifest.tombstone_count;
+        written.tail.drain(..indexed_tail_count);
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! The limits and thresholds of the storage engine.
+
+use std::time::Duration;
+
+use crate::blocking::{RunBlocking, run_directly};
+
+#[derive(Clone, Debug)]
+pub struct StorageOptions {
+    /// Bounds the memory of all households' read caches.
+    pub cache_bytes: usize,
+    /// Bounds the descriptors that the read caches keep open.
+    pub max_open_files: usize,
+    /// Applied records are written to their files once this much is buffered, or at a checkpoint.
+    pub write_buffer_bytes: usize,
+    /// Above this much buffered data, `apply` waits for the disk.
+    pub max_buffered_bytes: usize,
+    /// `None` starts no threads: the caller runs `checkpoint` and `run_maintenance` itself.
+    pub checkpoint_interval: Option<Duration>,
+    /// A household's tail is indexed when it has this many writes.
+    pub max_tail_writes: u64,
+    /// A household's tail is indexed when it has this many records.
+    pub max_tail_records: u64,
+    /// The size of compaction's output files, and the largest tail that is left unindexed.
+    pub segment_bytes: u64,
+    /// The uncompressed size of compaction's output records.
+    pub record_bytes: usize,
+    /// The size of an index block of user keys.
+    pub block_bytes: usize,
+    /// Superseded values leave the files this long after the write that superseded them, at the
+    /// latest, even if they take too little space for a compaction.
+    pub erase_interval: Duration,
+    /// A household keeps at least this many tombstones.
+    pub retained_tombstone_count: u64,
+    /// Wraps every wait of a reader, for example in `tokio::task::block_in_place`. Calls may nest.
+    pub run_blocking: RunBlocking,
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 256 << 20,
+            max_open_files: 2048,
+            write_buffer_bytes: 8 << 20,
+            max_buffered_bytes: 256 << 20,
+            checkpoint_interval: Some(Duration::from_secs(5)),
+            max_tail_writes: 16_384,
+            max_tail_records: 1024,
+            segment_bytes: 8 << 20,
+            record_bytes: 64 << 10,
+            block_bytes: 8 << 10,
+            erase_interval: Duration::from_secs(7 * 24 * 3600),
+            retained_tombstone_count: 50_000,
+            run_blocking: run_directly,
+        }
+    }
+}
+
+impl StorageOptions {
+    /// Returns the size below which a tail or a segment is too small to be worth work of its own.
+    pub(crate) fn get_small_file_bytes(&self) -> u64 {
+        self.segment_bytes / 8
+    }
+}

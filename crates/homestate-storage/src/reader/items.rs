@@ -1,0 +1,136 @@
+//! Reads items: the index's versions of a key, then the tail's changes, then the values.
+
+use bytes::Bytes;
+use homestate_core::{
+    item::{Item, LiveVersion},
+    token::is_under_prefix,
+};
+
+use super::{LogCache, log_cache::Columns, overlay::KeyFilter};
+use crate::{
+    Result, StorageError,
+    format::{manifest::TableKind, table::BlockCaching},
+    index::{
+        IndexCursor,
+        versions::{Payload, StoredVersion, Versions, is_absent},
+    },
+};
+
+impl LogCache {
+    pub(super) fn get_item(&mut self, key: &str) -> Result<Item> {
+        let files = &mut self.files;
+        let mut cursor = IndexCursor::open(files, &self.manifest.runs, TableKind::for_key(key), BlockCaching::Enabled)?;
+        cursor.find_key(files, key.as_bytes())?;
+        let mut versions = cursor.read_versions(files)?;
+        for change in self.find_tail_changes(KeyFilter::Key(key))?.values() {
+            change.apply_to(&mut versions);
+        }
+        self.load_payloads(versions.iter_mut())?;
+        Ok(build_item(key.to_owned(), versions))
+    }
+
+    pub(super) fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {
+        let start = after_key.map_or(prefix, |after_key| after_key.max(prefix));
+        let mut changes = self.find_tail_changes(KeyFilter::Prefix { prefix, start })?.into_iter().peekable();
+        let (files, kind) = (&mut self.files, TableKind::for_key(prefix));
+        let caching = if kind == TableKind::SystemKeys { BlockCaching::Enabled } else { BlockCaching::Disabled };
+        let mut cursor = IndexCursor::open(files, &self.manifest.runs, kind, caching)?;
+        cursor.seek(files, start.as_bytes())?;
+        let mut items = Vec::new();
+        while items.len() < limit {
+            let indexed_key = cursor.get_key().filter(|key| is_under_prefix(key, prefix));
+            let change = changes.next_if(|(key, _)| indexed_key.is_none_or(|indexed| key.as_bytes() <= indexed));
+            let key = match (&change, indexed_key) {
+                (Some((key, _)), _) => key.to_string(),
+                (None, Some(key)) => String::from_utf8_lossy(key).into_owned(),
+                (None, None) => break,
+            };
+            let mut versions = Versions::new();
+            if indexed_key == Some(key.as_bytes()) {
+                versions = cursor.read_versions(files)?;
+                cursor.advance(files)?;
+            }
+            if let Some((_, change)) = change {
+                change.apply_to(&mut versions);
+            }
+            if !is_absent(&versions) && Some(key.as_str()) != after_key {
+                items.push((key, versions));
+            }
+        }
+        self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
+        Ok(items.into_iter().map(|(key, versions)| build_item(key, versions)).collect())
+    }
+
+    /// Gives each of `versions` its payload, decompressing each record at most once.
+    pub fn load_payloads<'a>(&mut self, versions: impl Iterator<Item = &'a mut StoredVersion>) -> Result<()> {
+        let mut missing = Vec::new();
+        for stored in versions.filter(|stored| stored.payload.is_none()) {
+            match self.payloads.get(&stored.position) {
+                Some(payload) => stored.payload = Some(Box::new(payload.clone())),
+                None => missing.push(stored),
+            }
+        }
+        missing.sort_unstable_by_key(|stored| stored.position);
+        let mut remaining = &mut missing[..];
+        while !remaining.is_empty() {
+            let loaded_count = self.load_record_payloads(remaining)?;
+            remaining = &mut remaining[loaded_count..];
+        }
+        Ok(())
+    }
+
+    /// Loads the payloads of the leading `versions` that are in one record, and returns their number.
+    fn load_record_payloads(&mut self, versions: &mut [&mut StoredVersion]) -> Result<usize> {
+        let first_position = versions[0].position;
+        let mut loaded_count = 0;
+        let mut is_compressed = false;
+        if let Some((record, files)) = self.find_record(first_position, Columns::All)? {
+            let count = versions.partition_point(|stored| stored.position <= record.positions.get_last());
+            let positions: Vec<_> = versions[..count].iter().map(|stored| stored.position).collect();
+            let has_value = versions[..count].iter().any(|stored| stored.value_length > 0);
+            record.load_keys(files)?;
+            let column = if has_value { record.load_values(files)?.clone() } else { Default::default() };
+            is_compressed = column.get_stored_bytes().len() != column.get_raw_length() as usize;
+            let mut expected_positions = positions.into_iter().peekable();
+            let entries = record.find_entries(move |position, _| expected_positions.next_if_eq(&position).is_some());
+            let result = column.with_decompressed(|values| {
+                for (stored, (_, entry)) in versions[..count].iter_mut().zip(entries) {
+                    let (header, value) = (entry.header, values.get(entry.value_range).unwrap_or_default());
+                    if header.version != stored.version || value.len() != stored.value_length as usize {
+                        break;
+                    }
+                    let (device, read_position, timestamp_ms) =
+                        (header.device, header.read_position, header.timestamp_ms);
+                    let value = Bytes::copy_from_slice(value);
+                    stored.payload = Some(Box::new(Payload { device, read_position, timestamp_ms, value }));
+                    loaded_count += 1;
+                }
+            });
+            result.map_err(|error| StorageError::build_corrupt(files.get_directory(), error))?;
+        }
+        if loaded_count == 0 {
+            let cause = format_args!("no record holds the live write at position {first_position}");
+            return Err(StorageError::build_corrupt(self.files.get_directory(), cause));
+        }
+        for stored in versions[..loaded_count].iter().filter(|_| is_compressed) {
+            self.decoded_bytes += 2 * size_of::<Payload>() + stored.value_length as usize;
+            self.payloads.extend(stored.payload.as_deref().map(|payload| (stored.position, payload.clone())));
+        }
+        Ok(loaded_count)
+    }
+}
+
+fn build_item(key: String, versions: Versions) -> Item {
+    let versions = versions.into_iter().map(|stored| {
+        let payload = stored.payload.expect("load_payloads precedes build_item");
+        LiveVersion {
+            version: stored.version,
+            device: payload.device,
+            value: stored.is_put.then_some(payload.value),
+            position: Some(stored.position),
+            read_position: payload.read_position,
+            timestamp_ms: payload.timestamp_ms,
+        }
+    });
+    Item::new(key, versions.collect())
+}

@@ -1,0 +1,239 @@
+//! The read cache of one household: its manifest, its tail and recently read segment spans.
+
+use std::path::PathBuf;
+
+use homestate_core::{
+    ActorId, Cursor, Position,
+    knowledge::EpochHistory,
+    log::{ActorEntry, LiveWrite},
+};
+use rustc_hash::FxHashMap;
+
+use super::overlay::Overlay;
+use crate::{
+    Result,
+    format::{
+        FILE_HEADER_BYTES,
+        catalog::LogState,
+        file::{FileExtent, FileSet},
+        frame::{Frame, FrameReader, LazyFrame, LazyRecord},
+        manifest::{Manifest, TableKind},
+        table::BlockCaching,
+    },
+    index::{IndexCursor, encode_actor_key, versions::Payload},
+};
+
+/// Above this size, whatever a household has cached apart from its tail's keys is dropped.
+const MAX_TRANSIENT_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Columns {
+    Keys,
+    All,
+}
+
+pub struct LogCache {
+    pub files: FileSet,
+    pub manifest_file: Option<FileExtent>,
+    pub manifest: Manifest,
+    pub head: Cursor,
+    /// Includes the tail, as does `compaction_horizon`.
+    pub epochs: EpochHistory,
+    pub compaction_horizon: Position,
+
+    pub tail: Vec<LazyRecord>,
+    /// The actor table's entries that are newer than the index.
+    pub tail_actors: FxHashMap<ActorId, ActorEntry>,
+    /// The frames that `tail` reflects, whether they came from a file or from memory.
+    pub tail_frame_count: u64,
+    tail_bytes: usize,
+    /// How far the tail files were read: file index, offset, and frames before it.
+    tail_read_cursor: (usize, u64, u64),
+
+    pub(super) system_overlay: Overlay,
+    pub(super) user_overlay: Overlay,
+    pub(super) purgeable_tombstones: Option<Vec<LiveWrite>>,
+    pub(super) payloads: FxHashMap<Position, Payload>,
+    /// The memory of `payloads` and `spans` beyond the bytes read from files.
+    pub(super) decoded_bytes: usize,
+    spans: FxHashMap<(usize, usize), Vec<LazyRecord>>,
+}
+
+impl LogCache {
+    /// Reads the manifest of `log` and the frame headers of its tail.
+    pub fn load(directory: PathBuf, log: &LogState) -> Result<Self> {
+        let mut files = FileSet::new(directory);
+        let manifest = Manifest::read(&mut files, log.manifest)?;
+        let mut cache = Self {
+            files,
+            manifest_file: log.manifest,
+            head: log.head,
+            epochs: manifest.epochs.clone(),
+            compaction_horizon: manifest.compaction_horizon,
+            manifest,
+            tail: Vec::new(),
+            tail_actors: FxHashMap::default(),
+            tail_frame_count: 0,
+            tail_bytes: 0,
+            tail_read_cursor: (0, FILE_HEADER_BYTES, 0),
+            system_overlay: Overlay::default(),
+            user_overlay: Overlay::default(),
+            purgeable_tombstones: None,
+            payloads: FxHashMap::default(),
+            decoded_bytes: 0,
+            spans: FxHashMap::default(),
+        };
+        cache.read_tail(log)?;
+        Ok(cache)
+    }
+
+    /// Adds the frames of `log`, which has the same manifest, that this cache does not have.
+    pub fn read_tail(&mut self, log: &LogState) -> Result<()> {
+        let (first_file_index, first_offset, mut frame_count) = self.tail_read_cursor;
+        for (file_index, tail) in log.tail.iter().enumerate().skip(first_file_index) {
+            let offset = if file_index == first_file_index { first_offset } else { FILE_HEADER_BYTES };
+            let mut reader = FrameReader::new(tail.file.id, offset..tail.file.length);
+            while let Some(frame) = reader.read_frame(&mut self.files)? {
+                frame_count += 1;
+                if frame_count > self.tail_frame_count {
+                    self.push_lazy_frame(frame);
+                }
+            }
+            self.tail_read_cursor = (file_index, tail.file.length.max(FILE_HEADER_BYTES), frame_count);
+        }
+        Ok(())
+    }
+
+    pub fn push_frame(&mut self, frame: Frame) {
+        self.push_lazy_frame(match frame {
+            Frame::Record(record) => LazyFrame::Record(record.into()),
+            Frame::Metadata(metadata) => LazyFrame::Metadata(metadata),
+        });
+    }
+
+    fn push_lazy_frame(&mut self, frame: LazyFrame) {
+        self.tail_frame_count += 1;
+        match frame {
+            LazyFrame::Record(record) => {
+                let position = record.positions.get_last();
+                for range in record.versions.get_actors() {
+                    let (actor, device, sequence) = (range.actor, range.device, range.last_sequence);
+                    self.tail_actors.insert(actor, ActorEntry { actor, device, sequence, position });
+                }
+                self.tail_bytes += record.get_retained_bytes();
+                self.tail.push(record);
+            }
+            LazyFrame::Metadata(metadata) => {
+                metadata.epochs.into_iter().for_each(|epoch| self.epochs.push(epoch));
+                self.tail_actors.extend(metadata.actors.into_iter().map(|entry| (entry.actor, entry)));
+                self.compaction_horizon = self.compaction_horizon.max(metadata.compaction_horizon);
+            }
+        }
+    }
+
+    /// Returns the approximate memory in bytes, and the number of open descriptors.
+    pub fn get_usage(&self) -> (usize, usize) {
+        let bytes = size_of::<Self>()
+            + self.manifest.get_memory_bytes()
+            + self.tail_bytes
+            + self.system_overlay.get_memory_bytes()
+            + self.user_overlay.get_memory_bytes()
+            + self.files.get_read_bytes()
+            + self.decoded_bytes;
+        (bytes, self.files.get_descriptor_count())
+    }
+
+    /// Bounds the memory of a reader that passes over a whole household.
+    pub fn trim_transient(&mut self) {
+        if self.files.get_read_bytes() + self.decoded_bytes > MAX_TRANSIENT_BYTES {
+            self.files.clear_cache();
+            (self.spans, self.payloads, self.decoded_bytes) = Default::default();
+            self.tail.iter_mut().for_each(LazyRecord::unload_values);
+        }
+    }
+
+    /// Returns the first record that has a position of at least `position`. If it is not in
+    /// memory, `columns` decides how much of it is read at once.
+    pub fn find_record(
+        &mut self,
+        position: Position,
+        columns: Columns,
+    ) -> Result<Option<(&mut LazyRecord, &mut FileSet)>> {
+        let records = match self.manifest.find_span(position) {
+            None => &mut self.tail,
+            Some((segment_index, span_index)) => {
+                if !self.spans.contains_key(&(segment_index, span_index)) {
+                    self.trim_transient();
+                    let segment = &self.manifest.segments[segment_index];
+                    let reader = FrameReader::new(segment.file.id, segment.get_span_range(span_index));
+                    let reader = if columns == Columns::All { reader.with_full_read() } else { reader };
+                    let records = reader.read_records(&mut self.files)?;
+                    self.decoded_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
+                    self.spans.insert((segment_index, span_index), records);
+                }
+                self.spans.entry((segment_index, span_index)).or_default()
+            }
+        };
+        let index = records.partition_point(|record| record.positions.get_last() < position);
+        Ok(records.get_mut(index).map(|record| (record, &mut self.files)))
+    }
+
+    /// Calls `visit` with each record that has a position greater than `after`, until it returns
+    /// `false`.
+    pub fn visit_records(
+        &mut self,
+        mut after: Position,
+        columns: Columns,
+        mut visit: impl FnMut(&mut LazyRecord, &mut FileSet) -> Result<bool>,
+    ) -> Result<()> {
+        while self.manifest.segments.last().is_some_and(|segment| segment.get_last_position() > after) {
+            let Some((record, files)) = self.find_record(after + 1, columns)? else { break };
+            after = record.positions.get_last();
+            if !visit(record, files)? {
+                return Ok(());
+            }
+        }
+        let first_index = self.find_tail_index(after);
+        for record in &mut self.tail[first_index..] {
+            if !visit(record, &mut self.files)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the first tail record that has a position greater than `after`.
+    pub fn find_tail_index(&self, after: Position) -> usize {
+        self.tail.partition_point(|record| record.positions.get_last() <= after)
+    }
+
+    pub fn load_tail_keys(&mut self) -> Result<()> {
+        self.tail.iter_mut().try_for_each(|record| record.load_keys(&mut self.files).map(drop))
+    }
+
+    pub fn find_actor(&mut self, actor: ActorId) -> Result<Option<ActorEntry>> {
+        if let Some(entry) = self.tail_actors.get(&actor) {
+            return Ok(Some(*entry));
+        }
+        let files = &mut self.files;
+        let mut cursor = IndexCursor::open(files, &self.manifest.runs, TableKind::Actors, BlockCaching::Enabled)?;
+        cursor.find_key(files, &encode_actor_key(actor))?;
+        cursor.read_actor(files)
+    }
+
+    /// Returns, in actor order, the entries of the tail and of the runs from `first_run_index`.
+    pub fn list_actors(&mut self, first_run_index: usize) -> Result<Vec<ActorEntry>> {
+        let (files, runs) = (&mut self.files, &self.manifest.runs[first_run_index..]);
+        let mut entries: Vec<_> = self.tail_actors.values().copied().collect();
+        let mut cursor = IndexCursor::open(files, runs, TableKind::Actors, BlockCaching::Disabled)?;
+        cursor.seek(files, &[])?;
+        while let Some(entry) = cursor.read_actor(files)? {
+            if !self.tail_actors.contains_key(&entry.actor) {
+                entries.push(entry);
+            }
+            cursor.advance(files)?;
+        }
+        entries.sort_unstable_by_key(|entry| entry.actor);
+        Ok(entries)
+    }
+}

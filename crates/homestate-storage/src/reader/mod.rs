@@ -1,0 +1,213 @@
+//! Reads one household through the core's storage traits.
+
+mod items;
+mod liveness;
+mod log_cache;
+mod overlay;
+
+use std::sync::Arc;
+
+use homestate_core::{
+    ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
+    batch::Operation,
+    item::Item,
+    knowledge::EpochHistory,
+    log::{ActorEntry, HouseholdLog, LiveWrite, LogSource},
+    record::Record,
+    token::SelectorSet,
+    view::ItemView,
+};
+use parking_lot::MutexGuard;
+use roaring::RoaringTreemap;
+
+use self::log_cache::Columns;
+pub(crate) use self::log_cache::LogCache;
+use crate::{Result, StorageError, blocking::call_blocking, cache::CacheSlot, household::Household, storage::Node};
+
+/// Refers to one household on this node. It is cheap to clone and to keep: it holds no cache.
+///
+/// It stops working when the household is deleted or its shard is replaced by a snapshot.
+#[derive(Clone)]
+pub struct HouseholdHandle {
+    pub(crate) node: Arc<Node>,
+    pub(crate) household: Arc<Household>,
+}
+
+impl HouseholdHandle {
+    pub fn get_id(&self) -> HouseholdId {
+        self.household.id
+    }
+
+    /// Returns the end of the log, without I/O.
+    pub fn get_head(&self) -> Cursor {
+        self.household.state.lock().head
+    }
+
+    /// Returns the size of the household's files.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.household.state.lock().written.get_stored_bytes()
+    }
+
+    /// Reports whether `lock` would return without I/O and without waiting for another reader.
+    pub fn is_cached(&self) -> bool {
+        let Some(slot) = self.household.cache.try_lock() else { return false };
+        let written = &self.household.state.lock().written;
+        slot.log.as_ref().is_some_and(|log| {
+            log.manifest_file == written.manifest && log.tail_frame_count >= written.get_tail_frame_count()
+        })
+    }
+
+    /// Returns a view of everything applied so far, which later appends do not change.
+    ///
+    /// It excludes other readers of this household, but never `apply`. It may read from disk.
+    pub fn lock(&self) -> Result<HouseholdReader<'_>> {
+        let cache = &self.household.cache;
+        let slot = cache.try_lock().unwrap_or_else(|| call_blocking(self.node.options.run_blocking, || cache.lock()));
+        let mut reader = HouseholdReader { handle: self, slot };
+        if let Err(error) = self.refresh_cache(&mut reader.slot) {
+            reader.slot.log = None;
+            return Err(self.node.report_error(self.get_id(), error));
+        }
+        Ok(reader)
+    }
+
+    fn refresh_cache(&self, slot: &mut CacheSlot) -> Result<()> {
+        let state = self.household.state.lock();
+        if state.is_removed {
+            return Err(StorageError::HouseholdRemoved(self.get_id()));
+        }
+        let stale_log = slot.log.take_if(|log| log.manifest_file != state.written.manifest);
+        let cached_count = slot.log.as_ref().map(|log| log.tail_frame_count);
+        let written_count = state.written.get_tail_frame_count();
+        let written = cached_count.is_none_or(|count| count < written_count).then(|| state.written.clone());
+        let frames = state.pending[cached_count.unwrap_or(0).saturating_sub(written_count) as usize..].to_vec();
+        let head = state.head;
+        drop((state, stale_log));
+
+        match (&mut slot.log, written) {
+            (Some(log), Some(written)) => log.read_tail(&written)?,
+            (log, Some(written)) => {
+                let (directory, run_blocking) =
+                    (self.node.get_household_directory(&self.household), self.node.options.run_blocking);
+                let loaded = call_blocking(run_blocking, || LogCache::load(directory, &written))?;
+                log.insert(Box::new(loaded)).files.run_blocking = run_blocking;
+            }
+            (_, None) => {}
+        }
+        if let Some(log) = &mut slot.log {
+            frames.into_iter().for_each(|frame| log.push_frame(frame));
+            log.head = head;
+        }
+        Ok(())
+    }
+}
+
+/// A consistent view of one household.
+pub struct HouseholdReader<'a> {
+    handle: &'a HouseholdHandle,
+    slot: MutexGuard<'a, CacheSlot>,
+}
+
+impl Drop for HouseholdReader<'_> {
+    fn drop(&mut self) {
+        self.handle.node.cache_budget.release_slot(&self.handle.household, &mut self.slot);
+    }
+}
+
+impl HouseholdReader<'_> {
+    fn read<T>(&mut self, operation: impl FnOnce(&mut LogCache) -> Result<T>) -> homestate_core::Result<T> {
+        let log = self.slot.log.as_mut().expect("lock loads the cache before it returns a reader");
+        log.trim_transient();
+        operation(log).map_err(|error| self.handle.node.report_error(self.handle.get_id(), error).into())
+    }
+}
+
+impl ItemView for HouseholdReader<'_> {
+    fn get_knowledge(&mut self) -> homestate_core::Result<Knowledge> {
+        Ok(Knowledge { cursor: self.get_head()?, ..Knowledge::default() })
+    }
+
+    fn contains_cursor(&mut self, cursor: Cursor) -> homestate_core::Result<bool> {
+        self.read(|log| Ok(cursor.position <= log.head.position && log.epochs.get_cursor(cursor.position) == cursor))
+    }
+
+    fn get_highest_sequence(&mut self, actor: ActorId) -> homestate_core::Result<u64> {
+        self.read(|log| Ok(log.find_actor(actor)?.map_or(0, |entry| entry.sequence)))
+    }
+
+    fn get_item(&mut self, key: &str) -> homestate_core::Result<Item> {
+        self.read(|log| log.get_item(key))
+    }
+
+    fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> homestate_core::Result<Vec<Item>> {
+        self.read(|log| log.list_items(prefix, after_key, limit))
+    }
+
+    fn scan_changes(
+        &mut self,
+        after: Position,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version),
+    ) -> homestate_core::Result<()> {
+        self.read(|log| {
+            log.visit_records(after, Columns::Keys, |record, files| {
+                record.load_keys(files)?;
+                for (_, entry) in record.find_entries(|position, key| position > after && selectors.matches(key)) {
+                    if entry.header.operation != Operation::Retire {
+                        visit(entry.header.key, entry.header.version);
+                    }
+                }
+                Ok(true)
+            })
+        })
+    }
+}
+
+impl LogSource for HouseholdReader<'_> {
+    fn get_head(&mut self) -> homestate_core::Result<Cursor> {
+        self.read(|log| Ok(log.head))
+    }
+
+    fn get_epochs(&mut self) -> homestate_core::Result<EpochHistory> {
+        self.read(|log| Ok(log.epochs.clone()))
+    }
+
+    fn get_compaction_horizon(&mut self) -> homestate_core::Result<Position> {
+        self.read(|log| Ok(log.compaction_horizon))
+    }
+
+    fn read_records(&mut self, after: Position, max_bytes: usize) -> homestate_core::Result<Vec<Record>> {
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        self.read(|log| {
+            log.visit_records(after, Columns::All, |record, files| {
+                let record = record.load_record(files)?;
+                byte_count += record.batch.get_encoded_bytes();
+                records.push(record);
+                Ok(byte_count < max_bytes)
+            })
+        })?;
+        Ok(records)
+    }
+
+    fn get_live_positions(&mut self) -> homestate_core::Result<RoaringTreemap> {
+        self.read(|log| call_blocking(log.files.run_blocking, || log.resolve_tail(|_, _, _| {})))
+    }
+
+    fn get_actor_changes(&mut self, after: Position) -> homestate_core::Result<Vec<ActorEntry>> {
+        self.read(|log| {
+            let mut entries = log.list_actors(log.manifest.runs.partition_point(|run| run.last_position <= after))?;
+            entries.retain(|entry| entry.position > after);
+            Ok(entries)
+        })
+    }
+}
+
+impl HouseholdLog for HouseholdReader<'_> {
+    fn find_purgeable_tombstones(&mut self, limit: usize) -> homestate_core::Result<Vec<LiveWrite>> {
+        self.read(|log| log.find_purgeable_tombstones(limit))
+    }
+
+    fn is_mostly_superseded(&mut self, after: Position) -> homestate_core::Result<bool> {
+        self.read(|log| Ok(log.estimate_superseded_share(after)? > 0.5))
+    }
+}

@@ -1,0 +1,277 @@
+//! Moves a shard between nodes as a byte stream that can be read and resumed at any offset.
+//!
+//! The stream is the length of a header, the header, and the files that the header lists. Neither
+//! side holds more than one chunk of the files in memory.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use homestate_core::HouseholdId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Result, Storage, StorageError,
+    error::PathContext,
+    format::{
+        FILE_HEADER_BYTES,
+        catalog::LogState,
+        decode_document, encode_document,
+        file::{FileExtent, FileSet},
+        frame::{FrameReader, LazyFrame},
+        manifest::Manifest,
+        strip_file_header,
+    },
+    household::{Household, list_files},
+    storage::{Node, Shard},
+};
+
+const LENGTH_PREFIX_BYTES: usize = 4;
+const MAX_HEADER_BYTES: usize = 256 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    shard: u32,
+    applied_index: u64,
+    households: Vec<(HouseholdId, LogState, Vec<FileExtent>)>,
+}
+
+/// A shard as of one Raft index. Its files are kept until it is dropped.
+pub struct ShardExport {
+    node: Arc<Node>,
+    applied_index: u64,
+    households: Vec<Arc<Household>>,
+    header: Bytes,
+    /// For each file: the stream offset of its end, its household's index, and its extent.
+    files: Vec<(u64, usize, FileExtent)>,
+}
+
+impl Storage {
+    /// Captures `shard` at its applied index. It blocks on file I/O, but copies no file.
+    pub fn export_shard(&self, shard: u32) -> Result<ShardExport> {
+        let (node, state) = (&self.node, self.node.find_shard(shard).unwrap_or_default());
+        let mut writer = node.writer.lock();
+        let (applied_index, households) = node.flush_shard(&mut writer, &state)?;
+        if state.is_unwritable.load(Ordering::Relaxed) || self.list_corrupt_shards().contains(&shard) {
+            return Err(StorageError::build_corrupt(&node.directory, format_args!("shard {shard} is damaged")));
+        }
+        households.iter().for_each(|household| household.state.lock().export_count += 1);
+        let entries: Vec<_> = households.iter().map(|household| household.get_entry()).collect();
+        drop(writer);
+        let mut export =
+            ShardExport { node: node.clone(), applied_index, households, header: Bytes::new(), files: Vec::new() };
+
+        let mut header = Header { shard, applied_index, households: Vec::new() };
+        for (household, entry) in export.households.iter().zip(entries) {
+            let files = list_files(&node.get_household_directory(household), &entry.log);
+            header.households.push((entry.id, entry.log, files.map_err(|error| node.report_error(entry.id, error))?));
+        }
+        let document = encode_document(&header);
+        export.header = [&(document.len() as u32).to_le_bytes()[..], &document].concat().into();
+        let mut end_offset = export.header.len() as u64;
+        for (household_index, (_, _, files)) in header.households.iter().enumerate() {
+            for file in files {
+                end_offset += file.length;
+                export.files.push((end_offset, household_index, *file));
+            }
+        }
+        Ok(export)
+    }
+
+    /// Starts receiving the stream of a [`ShardExport`]. The shard is unchanged until `finish`.
+    pub fn import_shard(&self, shard: u32) -> ShardImport {
+        ShardImport { node: self.node.clone(), shard, offset: 0, header_bytes: Vec::new(), contents: None }
+    }
+}
+
+impl ShardExport {
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.files.last().map_or(self.header.len() as u64, |(end_offset, _, _)| *end_offset)
+    }
+
+    /// Returns between 1 and `max_bytes` bytes from `offset`, or none at the end of the stream.
+    pub fn read_chunk(&self, offset: u64, max_bytes: usize) -> Result<Bytes> {
+        if offset < self.header.len() as u64 {
+            let rest = self.header.slice(offset as usize..);
+            return Ok(rest.slice(..max_bytes.min(rest.len())));
+        }
+        let file_index = self.files.partition_point(|(end_offset, _, _)| *end_offset <= offset);
+        let Some(&(end_offset, household_index, file)) = self.files.get(file_index) else { return Ok(Bytes::new()) };
+        let (household, remaining_bytes) = (&self.households[household_index], end_offset - offset);
+        FileSet::new(self.node.get_household_directory(household))
+            .read_bytes(file.id, file.length - remaining_bytes, max_bytes.min(remaining_bytes as usize))
+            .map_err(|error| self.node.report_error(household.id, error))
+    }
+}
+
+impl Drop for ShardExport {
+    fn drop(&mut self) {
+        self.households.iter().for_each(|household| household.state.lock().export_count -= 1);
+    }
+}
+
+/// A partly received shard. Dropping it deletes what was received.
+pub struct ShardImport {
+    node: Arc<Node>,
+    shard: u32,
+    offset: u64,
+    header_bytes: Vec<u8>,
+    contents: Option<Contents>,
+}
+
+struct Contents {
+    applied_index: u64,
+    households: Vec<Arc<Household>>,
+    /// The files still to come, last first, each with its missing bytes.
+    remaining_files: Vec<(PathBuf, u64)>,
+    current_file: Option<File>,
+}
+
+impl ShardImport {
+    /// Returns the offset at which the sender must continue.
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// Stores the stream's bytes from `offset`, ignoring those already received. After an error
+    /// other than a gap before `offset`, the import must be dropped.
+    pub fn write_chunk(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let Some(duplicate_bytes) = self.offset.checked_sub(offset) else {
+            return Err(StorageError::InvalidSnapshot(format!("chunk at offset {offset}, expected {}", self.offset)));
+        };
+        let mut bytes = bytes.get(duplicate_bytes as usize..).unwrap_or_default();
+        while !bytes.is_empty() {
+            let consumed_bytes = match &mut self.contents {
+                Some(contents) => contents.write_file_bytes(bytes)?,
+                None => self.write_header_bytes(bytes)?,
+            };
+            bytes = &bytes[consumed_bytes..];
+            self.offset += consumed_bytes as u64;
+        }
+        Ok(())
+    }
+
+    /// Verifies every checksum, durably replaces the shard, and returns its applied index. No
+    /// `apply` to the shard may run concurrently.
+    pub fn finish(mut self) -> Result<u64> {
+        let Some(contents) = self.contents.as_mut().filter(|contents| contents.remaining_files.is_empty()) else {
+            return Err(StorageError::InvalidSnapshot(format!("the stream ends early, at offset {}", self.offset)));
+        };
+        for household in &contents.households {
+            let directory = self.node.get_household_directory(household);
+            verify_files(&directory, &household.get_entry().log).map_err(|error| match error {
+                StorageError::Corrupt { .. } => StorageError::InvalidSnapshot(error.to_string()),
+                error => error,
+            })?;
+            sync_directory(&directory)?;
+        }
+        sync_directory(&self.node.households_directory)?;
+        let (applied_index, households) = (contents.applied_index, std::mem::take(&mut contents.households));
+        self.node.replace_shard(self.shard, Some(Shard::new(applied_index, 0, households.into_iter())))?;
+        Ok(applied_index)
+    }
+
+    fn write_header_bytes(&mut self, bytes: &[u8]) -> Result<usize> {
+        let get_expected_length = |received: &[u8]| {
+            LENGTH_PREFIX_BYTES + received.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize)
+        };
+        let consumed_bytes = bytes.len().min(get_expected_length(&self.header_bytes) - self.header_bytes.len());
+        self.header_bytes.extend_from_slice(&bytes[..consumed_bytes]);
+        let expected_length = get_expected_length(&self.header_bytes);
+        if expected_length > MAX_HEADER_BYTES {
+            return Err(StorageError::InvalidSnapshot(format!("the header has {expected_length} bytes")));
+        }
+        if self.header_bytes.len() == expected_length {
+            let header = decode_document(Path::new("the header"), &self.header_bytes[LENGTH_PREFIX_BYTES..]);
+            self.create_directories(header.map_err(|error| StorageError::InvalidSnapshot(error.to_string()))?)?;
+        }
+        Ok(consumed_bytes)
+    }
+
+    fn create_directories(&mut self, Header { shard, applied_index, households }: Header) -> Result<()> {
+        if shard != self.shard {
+            return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
+        }
+        let contents =
+            Contents { applied_index, households: Vec::new(), remaining_files: Vec::new(), current_file: None };
+        let contents = self.contents.insert(contents);
+        for (id, log, files) in households {
+            let household = Household::generate(id, log);
+            let directory = self.node.get_household_directory(&household);
+            fs::create_dir(&directory).with_path(&directory)?;
+            contents.households.push(household);
+            contents.remaining_files.extend(files.iter().map(|file| (file.id.get_path(&directory), file.length)));
+        }
+        contents.remaining_files.reverse();
+        Ok(())
+    }
+}
+
+impl Contents {
+    fn write_file_bytes(&mut self, bytes: &[u8]) -> Result<usize> {
+        let Some((path, missing_bytes)) = self.remaining_files.last_mut() else {
+            return Err(StorageError::InvalidSnapshot("bytes follow the last file".to_owned()));
+        };
+        let file = match &mut self.current_file {
+            Some(file) => file,
+            empty => empty.insert(File::create_new(&path).with_path(path)?),
+        };
+        let consumed_bytes = bytes.len().min(*missing_bytes as usize);
+        file.write_all(&bytes[..consumed_bytes]).with_path(path)?;
+        *missing_bytes -= consumed_bytes as u64;
+        if *missing_bytes == 0 {
+            file.sync_data().with_path(path)?;
+            self.current_file = None;
+            self.remaining_files.pop();
+        }
+        Ok(consumed_bytes)
+    }
+}
+
+impl Drop for ShardImport {
+    fn drop(&mut self) {
+        for household in self.contents.iter().flat_map(|contents| &contents.households) {
+            if let Err(error) = fs::remove_dir_all(self.node.get_household_directory(household)) {
+                tracing::warn!(household = %household.id, %error, "cannot delete an abandoned snapshot");
+            }
+        }
+    }
+}
+
+fn sync_directory(directory: &Path) -> Result<()> {
+    File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
+}
+
+/// Reads every checksummed byte that `log` refers to.
+fn verify_files(directory: &Path, log: &LogState) -> Result<()> {
+    let mut files = FileSet::new(directory.to_owned());
+    let manifest = Manifest::read(&mut files, log.manifest)?;
+    for file in manifest.iter_files().chain(log.iter_tail_files()) {
+        strip_file_header(&file.id.get_path(directory), &files.read_bytes(file.id, 0, FILE_HEADER_BYTES as usize)?)?;
+    }
+    for file in manifest.segments.iter().map(|segment| segment.file).chain(log.iter_tail_files()) {
+        let mut reader = FrameReader::new(file.id, FILE_HEADER_BYTES..file.length);
+        while let Some(frame) = reader.read_frame(&mut files)? {
+            if let LazyFrame::Record(mut record) = frame {
+                record.load_record(&mut files)?;
+            }
+        }
+    }
+    for run in &manifest.runs {
+        let mut blocks: Vec<_> =
+            [run.actor_dictionary, run.live_positions].into_iter().chain(run.purgeable_tombstones).collect();
+        for root in run.tables.iter().flatten() {
+            blocks.extend(files.read_table_index(run.file.id, *root)?.iter_blocks());
+        }
+        blocks.into_iter().try_for_each(|block| files.read_block(run.file.id, block).map(drop))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,360 @@
+//! The entry point: opens a node's directory and applies committed Raft entries to it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File, TryLockError},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use homestate_core::{HouseholdId, record::Append};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    HouseholdHandle, Result, StorageError, StorageOptions,
+    background::{Signals, Threads},
+    cache::CacheBudget,
+    checkpoint::Writer,
+    error::PathContext,
+    format::{
+        catalog::{CATALOG_FILE_NAME, Catalog, LogState},
+        frame::Frame,
+    },
+    household::{Household, HouseholdState},
+    maintenance::Job,
+};
+
+/// The household logs of one node. Clones share it.
+///
+/// Dropping the last clone stops the background threads without a checkpoint, as a crash would.
+/// The directory stays locked until every handle is dropped too.
+#[derive(Clone)]
+pub struct Storage {
+    pub(crate) node: Arc<Node>,
+    _threads: Arc<Threads>,
+}
+
+/// Lock order: a household's `maintenance`, `writer`, `shards`, a shard, a household's `state`.
+pub(crate) struct Node {
+    pub directory: PathBuf,
+    pub households_directory: PathBuf,
+    pub options: StorageOptions,
+    shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
+    pub writer: Mutex<Writer>,
+    pub removed_households: Mutex<Vec<Arc<Household>>>,
+    /// Raised after each change that a checkpoint must record.
+    pub change_count: AtomicU64,
+    pub committed_change_count: AtomicU64,
+    pub signals: Signals,
+    pub cache_budget: CacheBudget,
+    corrupt_shards: Mutex<BTreeSet<u32>>,
+    _lock_file: File,
+}
+
+#[derive(Default)]
+pub(crate) struct Shard {
+    pub state: Mutex<ShardState>,
+    pub durable_index: AtomicU64,
+    /// A tail file is damaged, so records of this shard cannot be made durable.
+    pub is_unwritable: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct ShardState {
+    pub applied_index: u64,
+    pub households: FxHashMap<HouseholdId, Arc<Household>>,
+}
+
+impl Shard {
+    pub fn new(applied_index: u64, durable_index: u64, households: impl Iterator<Item = Arc<Household>>) -> Arc<Self> {
+        let households = households.map(|household| (household.id, household)).collect();
+        let state = Mutex::new(ShardState { applied_index, households });
+        Arc::new(Self { state, durable_index: durable_index.into(), is_unwritable: false.into() })
+    }
+}
+
+impl Storage {
+    /// Opens or creates `directory` in the state of its last checkpoint.
+    pub fn open(directory: impl AsRef<Path>, options: StorageOptions) -> Result<Self> {
+        let directory = directory.as_ref();
+        let households_directory = directory.join("households");
+        fs::create_dir_all(&households_directory).with_path(&households_directory)?;
+        let lock_file = lock_directory(directory)?;
+        let catalog = read_or_create_catalog(directory, &households_directory)?;
+        let shards = catalog.shards.into_iter().map(|entry| {
+            let households = entry.households.into_iter().map(Household::new);
+            (entry.shard, Shard::new(entry.applied_index, entry.applied_index, households))
+        });
+        let node = Arc::new(Node {
+            directory: directory.to_owned(),
+            households_directory,
+            shards: RwLock::new(shards.collect()),
+            writer: Mutex::default(),
+            removed_households: Mutex::default(),
+            change_count: AtomicU64::new(0),
+            committed_change_count: AtomicU64::new(0),
+            signals: Signals::default(),
+            cache_budget: CacheBudget::new(&options),
+            corrupt_shards: Mutex::default(),
+            options,
+            _lock_file: lock_file,
+        });
+        node.reconcile_directories()?;
+        node.queue_due_jobs();
+        Ok(Self { _threads: Arc::new(Threads::start(&node)?), node })
+    }
+
+    /// Applies the Raft entry at `index` of `shard`, and makes it visible to readers.
+    ///
+    /// Returns `false`, changing no household, if the entry was already applied or if `append` does
+    /// not start at the household's head. It does no I/O, and waits only if the disk is behind by
+    /// more than [`StorageOptions::max_buffered_bytes`].
+    pub fn apply(&self, shard: u32, index: u64, household: HouseholdId, append: Append) -> Result<bool> {
+        self.node.apply_to_household(shard, index, household, |state| state.push_append(append))
+    }
+
+    /// Records that the Raft entry at `index` of `shard` changes no household.
+    pub fn advance(&self, shard: u32, index: u64) {
+        self.node.apply_entry(shard, index, |_| ());
+    }
+
+    /// Applies a Raft entry that deletes `household`, and returns whether it existed. Its files are
+    /// deleted at the next checkpoint.
+    pub fn delete_household(&self, index: u64, household: HouseholdId) -> bool {
+        let removed = self.node.apply_entry(household.shard, index, |shard| shard.households.remove(&household));
+        removed.flatten().map(|household| self.node.retire_household(household)).is_some()
+    }
+
+    /// Durably deletes this node's replica of `shard`. No `apply` to it may run concurrently.
+    pub fn remove_shard(&self, shard: u32) -> Result<()> {
+        self.node.replace_shard(shard, None)
+    }
+
+    /// Makes every entry applied so far durable. It blocks on disk syncs.
+    pub fn checkpoint(&self) -> Result<()> {
+        self.node.checkpoint()
+    }
+
+    /// Returns the index of the last entry applied to `shard`, or 0. Replay starts after it.
+    pub fn get_applied_index(&self, shard: u32) -> u64 {
+        self.node.find_shard(shard).map_or(0, |shard| shard.state.lock().applied_index)
+    }
+
+    /// Returns the applied index of `shard` at the last checkpoint. The Raft log must keep every
+    /// entry after it.
+    pub fn get_durable_index(&self, shard: u32) -> u64 {
+        self.node.find_shard(shard).map_or(0, |shard| shard.durable_index.load(Ordering::Acquire))
+    }
+
+    pub fn list_shards(&self) -> Vec<u32> {
+        self.node.shards.read().keys().copied().collect()
+    }
+
+    /// Returns the shards in which damage was found. Each must be removed and rebuilt from a peer.
+    pub fn list_corrupt_shards(&self) -> Vec<u32> {
+        self.node.corrupt_shards.lock().iter().copied().collect()
+    }
+
+    /// Returns `None` if the household does not exist on this node. It does no I/O.
+    pub fn get_household(&self, id: HouseholdId) -> Option<HouseholdHandle> {
+        let household = self.node.find_shard(id.shard)?.state.lock().households.get(&id)?.clone();
+        let is_restoring = household.state.lock().is_restoring;
+        (!is_restoring).then(|| HouseholdHandle { node: self.node.clone(), household })
+    }
+
+    /// Returns the households of `shard`, in order.
+    pub fn list_households(&self, shard: u32) -> Vec<HouseholdId> {
+        let Some(shard) = self.node.find_shard(shard) else { return Vec::new() };
+        let state = shard.state.lock();
+        let households = state.households.values().filter(|household| !household.state.lock().is_restoring);
+        households.map(|household| household.id).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Returns the size of all households' current files.
+    pub fn get_stored_bytes(&self) -> u64 {
+        let households = self.node.list_all_households();
+        households.iter().map(|household| household.state.lock().written.get_stored_bytes()).sum()
+    }
+
+    /// Returns the memory of the applied records that are not yet in a file.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.node.signals.get_buffered_bytes()
+    }
+
+    pub fn get_cache_bytes(&self) -> usize {
+        self.node.cache_budget.get_used_bytes()
+    }
+
+    pub fn get_open_file_count(&self) -> usize {
+        self.node.cache_budget.get_used_descriptors()
+    }
+
+    /// Reports whether everything is durable and no indexing, compaction or deletion remains.
+    pub fn is_idle(&self) -> bool {
+        let committed_count = self.node.committed_change_count.load(Ordering::SeqCst);
+        !self.node.signals.has_jobs() && self.node.change_count.load(Ordering::SeqCst) == committed_count
+    }
+
+    /// Does the background work that is due on the calling thread, between two checkpoints.
+    pub fn run_maintenance(&self) -> Result<()> {
+        self.checkpoint()?;
+        self.node.queue_due_jobs();
+        while self.node.run_next_job()? {}
+        self.checkpoint()
+    }
+
+    /// Removes every superseded value of `household` from the files now.
+    pub fn compact_household(&self, household: &HouseholdHandle) -> Result<()> {
+        self.node.flush()?;
+        self.node.maintain_household(&household.household, Job::Erase)?;
+        self.checkpoint()
+    }
+}
+
+impl Node {
+    pub fn get_household_directory(&self, household: &Household) -> PathBuf {
+        household.get_directory(&self.households_directory)
+    }
+
+    pub fn find_shard(&self, shard: u32) -> Option<Arc<Shard>> {
+        self.shards.read().get(&shard).cloned()
+    }
+
+    pub fn list_shards(&self) -> Vec<(u32, Arc<Shard>)> {
+        self.shards.read().iter().map(|(number, shard)| (*number, shard.clone())).collect()
+    }
+
+    pub fn list_all_households(&self) -> Vec<Arc<Household>> {
+        let mut households = Vec::new();
+        self.list_shards()
+            .iter()
+            .for_each(|(_, shard)| households.extend(shard.state.lock().households.values().cloned()));
+        households
+    }
+
+    pub fn has_unwritable_shard(&self) -> bool {
+        self.shards.read().values().any(|shard| shard.is_unwritable.load(Ordering::Relaxed))
+    }
+
+    pub fn mark_dirty(&self) {
+        self.change_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Records the household's shard as corrupt if `error` says so, and returns `error`.
+    pub fn report_error(&self, household: HouseholdId, error: StorageError) -> StorageError {
+        if matches!(error, StorageError::Corrupt { .. }) && self.corrupt_shards.lock().insert(household.shard) {
+            tracing::error!(%household, %error, "the shard's replica must be rebuilt");
+        }
+        error
+    }
+
+    /// Calls `change` unless the entry at `index` was already applied.
+    fn apply_entry<T>(&self, shard: u32, index: u64, change: impl FnOnce(&mut ShardState) -> T) -> Option<T> {
+        let shard = self.find_shard(shard).unwrap_or_else(|| self.shards.write().entry(shard).or_default().clone());
+        let mut state = shard.state.lock();
+        (index > state.applied_index).then(|| {
+            state.applied_index = index;
+            self.mark_dirty();
+            change(&mut state)
+        })
+    }
+
+    /// Applies an entry through `push`, which returns the bytes that it buffered or refuses it.
+    pub fn apply_to_household(
+        &self,
+        shard: u32,
+        index: u64,
+        id: HouseholdId,
+        push: impl FnOnce(&mut HouseholdState) -> Option<usize>,
+    ) -> Result<bool> {
+        self.signals.wait_for_buffer(&self.options)?;
+        let applied = self.apply_entry(shard, index, |state| {
+            let byte_count = match state.households.get(&id) {
+                Some(household) => push(&mut household.state.lock())?,
+                None if id.shard == shard => {
+                    let household = Household::generate(id, LogState::default());
+                    let byte_count = push(&mut household.state.lock())?;
+                    state.households.insert(id, household);
+                    byte_count
+                }
+                None => return None,
+            };
+            self.signals.charge_buffer(byte_count, &self.options);
+            Some(())
+        });
+        Ok(applied.flatten().is_some())
+    }
+
+    /// Ends a household that has left its shard.
+    fn retire_household(&self, household: Arc<Household>) {
+        household.state.lock().is_removed = true;
+        self.removed_households.lock().push(household);
+        self.mark_dirty();
+    }
+
+    /// Frees the buffered records of the removed households, and returns the households. The
+    /// caller holds the writer lock, so none of those records is being written.
+    pub fn take_removed_households(&self) -> Vec<Arc<Household>> {
+        let households = std::mem::take(&mut *self.removed_households.lock());
+        for household in &households {
+            let frames = std::mem::take(&mut household.state.lock().pending);
+            self.signals.release_buffer(frames.iter().map(Frame::get_memory_bytes).sum());
+        }
+        households
+    }
+
+    /// Replaces or removes a shard, durably.
+    pub fn replace_shard(&self, number: u32, shard: Option<Arc<Shard>>) -> Result<()> {
+        let old_shard = match shard {
+            Some(shard) => self.shards.write().insert(number, shard),
+            None => self.shards.write().remove(&number),
+        };
+        let old_households = old_shard.map(|shard| shard.state.lock().households.clone()).unwrap_or_default();
+        old_households.into_values().for_each(|household| self.retire_household(household));
+        self.corrupt_shards.lock().remove(&number);
+        self.mark_dirty();
+        self.checkpoint()
+    }
+
+    /// Deletes the directories that the catalog does not name, and reports those that are missing.
+    fn reconcile_directories(&self) -> Result<()> {
+        let root = &self.households_directory;
+        let entries = fs::read_dir(root).with_path(root)?.map(|entry| Ok(entry.with_path(root)?.path()));
+        let mut unnamed_paths: FxHashSet<PathBuf> = entries.collect::<Result<_>>()?;
+        for household in self.list_all_households() {
+            let directory = self.get_household_directory(&household);
+            if !unnamed_paths.remove(&directory) {
+                self.report_error(household.id, StorageError::build_corrupt(&directory, "the directory is missing"));
+            }
+        }
+        unnamed_paths.iter().try_for_each(|path| fs::remove_dir_all(path).with_path(path))
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    let path = directory.join("lock");
+    let file = File::create(&path).with_path(&path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: directory.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(error).with_path(&path),
+    }
+}
+
+fn read_or_create_catalog(directory: &Path, households_directory: &Path) -> Result<Catalog> {
+    if let Some(catalog) = Catalog::read(directory)? {
+        return Ok(catalog);
+    }
+    if fs::read_dir(households_directory).with_path(households_directory)?.next().is_some() {
+        return Err(StorageError::build_corrupt(&directory.join(CATALOG_FILE_NAME), "the file is missing"));
+    }
+    let catalog = Catalog::default();
+    catalog.write(directory)?;
+    let parent = directory.join("..");
+    File::open(&parent).and_then(|parent| parent.sync_all()).with_path(&parent)?;
+    Ok(catalog)
+}

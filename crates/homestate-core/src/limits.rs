@@ -45,7 +45,7 @@ pub fn validate_transaction<'a>(writes: impl IntoIterator<Item = (&'a str, Optio
     validate_size("transaction", total_bytes, MAX_TRANSACTION_BYTES)
 }
 
-fn validate_size(name: &str, byte_count: usize, limit: usize) -> Result<()> {
+pub(crate) fn validate_size(name: &str, byte_count: usize, limit: usize) -> Result<()> {
     if byte_count > limit {
         return Err(Error::InvalidInput(format!("{name} is {byte_count} bytes; the limit is {limit} bytes")));
     }

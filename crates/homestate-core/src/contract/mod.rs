@@ -1,14 +1,153 @@
 //! Contracts and the commit gate.
+//!
+//! | Key | Writer | Value |
+//! |---|---|---|
+//! | `\0policy` | authority | [`Policy`] |
+//! | `\0action/<request id>\x01<device>` | authority or device | [`ActionRecord`] |
+//! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
+//! | `\0barriers` | authority | the waits for devices to synchronize |
+//! | `\0outbox`, `\0effect/...` | authority | the cloud's pending effects |
+//!
+//! [`handle_request`] and [`handle_event`] are the authority's side, and [`evaluate_locally`] and
+//! [`commit_locally`] the device's. Every request is idempotent.
+
+mod action;
+mod barrier;
+mod checks;
+mod gate;
+mod local;
+mod outbox;
+mod outcome;
+mod policy;
+mod record;
+mod restore;
+mod status;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Principal, Result, item::PreparedWrite, request::Context, view::ItemView};
+use self::barrier::{Barriers, Subject, select_devices, update_barriers};
+pub(crate) use self::{action::validate_name, record::find_records};
+pub use self::{
+    action::{
+        Action, ActionWrite, Consistency, ContentHash, Executor, JsonText, MAX_RESULT_BYTES, OnUnavailable, Spend,
+        Submission,
+    },
+    barrier::{BARRIERS_KEY, get_restore_hold, list_tickets},
+    gate::{Attempt, Permit, Verdict},
+    local::{LocalContext, LocalVerdict, commit_locally, evaluate_locally, record_locally},
+    outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
+    outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome, update_commit},
+    policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
+    record::{
+        ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, list_actions,
+        resolve_action, write_record,
+    },
+    restore::build_removal_cause,
+    status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+};
+use crate::{
+    DeviceId, Error, Position, Result, Role,
+    escrow::{self, BudgetDefinition, Directive, HolderId},
+    membership::list_devices,
+    request::Context,
+    view::ItemView,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Request {}
+pub enum Request {
+    /// From a device. Answered by [`Response::Verdict`].
+    Submit {
+        submission: Submission,
+        attempt: Attempt,
+    },
+    /// From a device, for an action that it may have sent. Answered by [`Response::Verdict`].
+    CancelSubmission {
+        request_id: String,
+        content_hash: ContentHash,
+        kind: String,
+    },
+    /// From a device: registers its holder, rebalances the shares and returns barrier tickets.
+    Settle {
+        holder: HolderId,
+        tickets: Vec<i64>,
+    },
+
+    /// From a principal that has no replica, which repeats it while the action is held. Answered,
+    /// like the next three, by [`Response::Status`].
+    SubmitAction(Action),
+    Cancel {
+        request_id: String,
+    },
+    Report {
+        request_id: String,
+        report: Report,
+    },
+    Refund {
+        request_id: String,
+        refund_id: String,
+        amount: u64,
+    },
+
+    /// Owner only, like the next five.
+    SetPolicy(Policy),
+    SetBudget {
+        name: String,
+        definition: BudgetDefinition,
+    },
+    /// Replaces the target shares. An empty list returns to the automatic split.
+    SplitBudget {
+        name: String,
+        targets: Vec<(DeviceId, u64)>,
+    },
+    /// Sets the device's target to 0 until the next split.
+    RevokeShare {
+        name: String,
+        device: DeviceId,
+    },
+    /// Charges a lost holder's share, once every other device has synchronized.
+    WriteOffShare {
+        name: String,
+        device: DeviceId,
+    },
+    OverrideRestoreHold,
+
+    /// Operator only, like the rest. Follows a restore from backup.
+    HoldForRestore,
+    ApplyDirective(Directive),
+    /// Answered by [`Response::Dispatch`]. `dispatcher` is a random id, and `retry_window_ms` is
+    /// present for an idempotent target.
+    StartEffect {
+        id: ActionId,
+        dispatcher: u64,
+        retry_window_ms: Option<u64>,
+    },
+    FinishEffect {
+        id: ActionId,
+        result: EffectResult,
+    },
+    /// Ends an effect for whose kind no target is configured.
+    SkipEffect {
+        id: ActionId,
+    },
+    /// Answered by [`Response::Outbox`].
+    GetOutbox,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Response {}
+pub enum Response {
+    /// A replica shows the request's result once its cursor has reached `position`.
+    Done {
+        position: Position,
+        now_ms: i64,
+    },
+    Verdict {
+        verdict: Verdict,
+        now_ms: i64,
+    },
+    Status(Box<ActionStatus>),
+    Dispatch(Option<Dispatch>),
+    Outbox(Outbox),
+}
 
 /// A change in the household that held actions, budgets or effects may be waiting for.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,30 +159,166 @@ pub enum Event {
     /// The principal's cursor showed that the cloud has lost part of its log.
     Diverged,
     /// A membership request removed this device.
-    DeviceRemoved(crate::DeviceId),
+    DeviceRemoved(DeviceId),
     /// The time that the last call of [`get_next_deadline_ms`] returned has come, or the server
     /// asked for an evaluation.
     Timer,
 }
 
-pub fn handle_request(_context: &mut Context<'_>, request: Request) -> Result<Response> {
-    match request {}
+pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
+    check_request_permission(context, &request)?;
+    let (device, now_ms) = (context.principal.device, context.now_ms);
+    match request {
+        Request::Submit { submission, attempt } => {
+            return Ok(Response::Verdict { verdict: gate::submit_action(context, submission, attempt)?, now_ms });
+        }
+        Request::CancelSubmission { request_id, content_hash, kind } => {
+            let verdict = gate::cancel_action(context, &request_id, Some((content_hash, kind)))?;
+            return Ok(Response::Verdict { verdict, now_ms });
+        }
+        Request::SubmitAction(action) => {
+            let submission = action.prepare(context.transaction, device)?;
+            let verdict = gate::submit_action(context, submission, Attempt::default())?;
+            return Ok(build_status(&ActionId::new(&action.request_id, device), &action.kind, verdict));
+        }
+        Request::Cancel { request_id } => {
+            let verdict = gate::cancel_action(context, &request_id, None)?;
+            return Ok(build_status(&ActionId::new(&request_id, device), "", verdict));
+        }
+        Request::Report { request_id, report } => {
+            let (id, record) = resolve_action(context.transaction, &request_id, device)?;
+            report_outcome(context.transaction, context.principal, &id, record, report)?;
+            return credit_and_respond(context, &id);
+        }
+        Request::Refund { request_id, refund_id, amount } => {
+            let (id, record) = resolve_action(context.transaction, &request_id, device)?;
+            outcome::refund_action(context, &id, record, refund_id, amount)?;
+            return credit_and_respond(context, &id);
+        }
+        Request::StartEffect { id, dispatcher, retry_window_ms } => {
+            return outbox::start_effect(context, &id, dispatcher, retry_window_ms).map(Response::Dispatch);
+        }
+        Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
+        Request::Settle { holder, tickets } => settle_holder(context, holder, &tickets),
+        Request::SetPolicy(policy) => policy::set_policy(context, policy),
+        Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition),
+        Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
+        Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
+        Request::WriteOffShare { name, device } => begin_write_off(context, &name, device),
+        Request::OverrideRestoreHold => restore::override_hold(context),
+        Request::HoldForRestore => restore::hold_for_restore(context, None),
+        Request::ApplyDirective(directive) => escrow::apply_directive(context, directive),
+        Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
+        Request::SkipEffect { id } => {
+            outbox::skip_effect(context, &id, Cause::new(Reason::NoHandler, "the kind has no webhook target"))
+        }
+    }?;
+    Ok(Response::Done { position: context.transaction.get_knowledge()?.cursor.position, now_ms })
 }
 
-pub fn handle_event(_context: &mut Context<'_>, _event: Event) -> Result<()> {
-    Ok(())
+fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<()> {
+    let is_owner = context.principal.role == Role::Owner;
+    let is_cloud = context.principal.device == DeviceId::CLOUD;
+    let (is_allowed, requirement) = match request {
+        Request::Submit { .. } | Request::CancelSubmission { .. } | Request::Settle { .. } => {
+            (!is_cloud, "only a device may make this request")
+        }
+        Request::SubmitAction(_) | Request::Cancel { .. } | Request::Report { .. } | Request::Refund { .. } => {
+            return Ok(());
+        }
+        Request::SetPolicy(_) => (is_owner, "only an owner may set the policy"),
+        Request::SetBudget { .. }
+        | Request::SplitBudget { .. }
+        | Request::RevokeShare { .. }
+        | Request::WriteOffShare { .. } => (is_owner, "only an owner may change a budget"),
+        Request::OverrideRestoreHold => (is_owner, "only an owner may override the restore hold"),
+        Request::HoldForRestore
+        | Request::ApplyDirective(_)
+        | Request::StartEffect { .. }
+        | Request::FinishEffect { .. }
+        | Request::SkipEffect { .. }
+        | Request::GetOutbox => (is_owner && is_cloud, "only the server may make this request"),
+    };
+    if is_allowed { Ok(()) } else { Err(Error::PermissionDenied(requirement.to_owned())) }
+}
+
+fn build_status(id: &ActionId, kind: &str, verdict: Verdict) -> Response {
+    Response::Status(Box::new(match verdict {
+        Verdict::Decided { record, .. } => record.get_status(id),
+        Verdict::Held { cause, .. } => {
+            ActionStatus::new(&id.request_id, id.device, kind, ActionState::Held).with_cause(cause)
+        }
+    }))
+}
+
+fn credit_and_respond(context: &mut Context<'_>, id: &ActionId) -> Result<Response> {
+    outcome::credit_action(context, id)?;
+    get_action_status(context.transaction, &id.request_id, id.device).map(|status| Response::Status(Box::new(status)))
+}
+
+/// Returns the status of the decided action that `request_id` names for `device`.
+pub fn get_action_status(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<ActionStatus> {
+    resolve_action(view, request_id, device).map(|(id, record)| record.get_status(&id))
+}
+
+fn settle_holder(context: &mut Context<'_>, holder: HolderId, tickets: &[i64]) -> Result<()> {
+    update_barriers(context, |context, barriers| {
+        barriers.remove_device(context.principal.device, |ticket, _| tickets.contains(&ticket));
+        // A holder that reports is not lost.
+        barriers
+            .remove_subjects(|subject| matches!(subject, Subject::WriteOff { holder: lost, .. } if *lost == holder));
+        Ok(())
+    })?;
+    escrow::reconcile_ledgers(context, Some(holder))
+}
+
+/// A lost holder may have transferred its share, which only the recipient can tell.
+fn begin_write_off(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<()> {
+    let holders = escrow::find_lost_holders(context, name, device)?;
+    let other_devices = select_devices(&list_devices(context.transaction)?, |record| record.device != device);
+    update_barriers(context, |context, barriers| {
+        for holder in holders {
+            let subject = Subject::WriteOff { budget: name.to_owned(), holder };
+            barriers.remove_subjects(|known| *known == subject);
+            barriers.open_barrier(context.now_ms, subject, other_devices.clone());
+        }
+        Ok(())
+    })
+}
+
+pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
+    match event {
+        // A device that has a budget or a ticket follows its backlog with `Request::Settle`.
+        Event::Synchronized => Ok(()),
+        Event::SystemWrites(keys) => {
+            if keys.iter().any(|key| escrow::is_escrow_key(key)) {
+                escrow::reconcile_ledgers(context, None)?;
+            }
+            // A device uploads the outbox only after a restore.
+            if keys.iter().any(|key| key == OUTBOX_KEY) {
+                outbox::abandon_effects(context, None)?;
+            }
+            keys.iter()
+                .filter_map(|key| ActionId::parse_key(key))
+                .try_for_each(|id| outcome::credit_action(context, &id))
+        }
+        Event::Diverged => {
+            let witness = Some(context.principal.device).filter(|&device| device != DeviceId::CLOUD);
+            restore::hold_for_restore(context, witness)
+        }
+        Event::DeviceRemoved(device) => restore::handle_removal(context, device),
+        Event::Timer => {
+            update_barriers(context, |_, _| Ok(()))?;
+            escrow::reconcile_ledgers(context, None)
+        }
+    }
 }
 
 /// Returns when [`Event::Timer`] is next needed. Called after each round that wrote system items.
-pub fn get_next_deadline_ms(_view: &mut dyn ItemView) -> Result<Option<i64>> {
-    Ok(None)
-}
-
-/// Checks that `principal` may make these user writes. Called before the local save.
-pub fn check_write_permission(
-    _view: &mut dyn ItemView,
-    _principal: &Principal,
-    _writes: &[PreparedWrite],
-) -> Result<()> {
-    Ok(())
+pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
+    let barriers = Barriers::load(view)?;
+    if barriers.get_restore_devices().is_some() {
+        return Ok(None);
+    }
+    Ok(barriers.get_deadline_ms().into_iter().chain(escrow::get_deadline_ms(view)?).min())
 }

@@ -1,0 +1,290 @@
+//! An action as its caller states it, and the form in which it is evaluated.
+
+use std::{collections::BTreeSet, fmt};
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    DeviceId, Error, Result,
+    escrow::{validate_amount, validate_budget_name},
+    item::PreparedWrite,
+    limits::{self, validate_size},
+    token::{ReadSet, ReadToken, Selector},
+    view::ItemView,
+};
+
+pub const MAX_NAME_BYTES: usize = 256;
+pub const MAX_PAYLOAD_BYTES: usize = limits::MAX_VALUE_BYTES;
+/// A result stays in the action's record, which never expires.
+pub const MAX_RESULT_BYTES: usize = 16 << 10;
+
+/// The first 128 bits of a SHA-256 hash.
+pub type ContentHash = [u8; 16];
+
+/// The class of an action, ordered from the weakest to the strictest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Consistency {
+    /// Runs at once on the local copy, and spends nothing.
+    Local,
+    /// Runs at once within the device's share, and goes to the gate otherwise.
+    Escrow,
+    /// Runs after the authority commits it.
+    #[default]
+    Gated,
+}
+
+impl fmt::Display for Consistency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Who runs the external effect of a committed action.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Executor {
+    #[default]
+    None,
+    /// The effect handler of the submitting process.
+    Device,
+    /// The webhook target that the operator configured for the action's kind.
+    Cloud,
+}
+
+/// What happens to an action that needs the gate and cannot be sent to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OnUnavailable {
+    #[default]
+    Hold,
+    Refuse,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Spend {
+    pub budget: String,
+    /// The most that the effect may charge, in minor units.
+    pub amount: u64,
+}
+
+/// A JSON document in canonical text form. It is nested JSON in JSON and a string in binary formats.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JsonText(String);
+
+impl JsonText {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<serde_json::Value> for JsonText {
+    fn from(mut value: serde_json::Value) -> Self {
+        value.sort_all_objects();
+        Self(value.to_string())
+    }
+}
+
+impl Serialize for JsonText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serde_json::from_str::<serde_json::Value>(&self.0).map_err(ser::Error::custom)?.serialize(serializer)
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for JsonText {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            serde_json::Value::deserialize(deserializer).map(Self::from)
+        } else {
+            String::deserialize(deserializer).map(Self)
+        }
+    }
+}
+
+/// A put or delete that applies atomically with a commit or an outcome report.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ActionWrite {
+    pub key: String,
+    /// `None` (JSON `null`) deletes. The JSON field is required, so that a typo deletes nothing.
+    #[serde(serialize_with = "serialize_value", deserialize_with = "deserialize_value")]
+    pub value: Option<Bytes>,
+}
+
+fn serialize_value<S: Serializer>(value: &Option<Bytes>, serializer: S) -> Result<S::Ok, S::Error> {
+    match value.as_deref().map(str::from_utf8) {
+        Some(Ok(text)) if serializer.is_human_readable() => serializer.serialize_some(text),
+        _ => value.serialize(serializer),
+    }
+}
+
+/// Accepts a string or an array of bytes.
+fn deserialize_value<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Bytes>, D::Error> {
+    Option::deserialize(deserializer)
+}
+
+/// A request to do something once, provided that what the caller read is still current.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Action {
+    /// Identifies the action among those of its principal. A retry passes the same content.
+    pub request_id: String,
+    pub kind: String,
+    /// Defaults to the weakest class that the policy allows for `kind`.
+    #[serde(default)]
+    pub consistency: Option<Consistency>,
+    #[serde(default)]
+    pub reads: Vec<ReadToken>,
+    /// The caller saw every version of the items that were in conflict when it read them.
+    #[serde(default)]
+    pub accept_conflicts: bool,
+    #[serde(default)]
+    pub spend: Option<Spend>,
+    #[serde(default)]
+    pub writes: Vec<ActionWrite>,
+    /// At most one action of the household commits with this key. It forces the gate.
+    #[serde(default)]
+    pub idempotency_key: Option<String>,
+    /// Devices that must synchronize after the gate first receives the action. They force the gate.
+    #[serde(default)]
+    pub fresh_from: Vec<DeviceId>,
+    #[serde(default)]
+    pub expires_in_s: Option<u64>,
+    #[serde(default)]
+    pub on_unavailable: OnUnavailable,
+    #[serde(default)]
+    pub executor: Executor,
+    #[serde(default)]
+    pub payload: Option<JsonText>,
+}
+
+impl Action {
+    pub fn new(request_id: impl Into<String>, kind: impl Into<String>) -> Self {
+        Self { request_id: request_id.into(), kind: kind.into(), ..Self::default() }
+    }
+
+    /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
+    pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
+        if let Some(key) = &self.idempotency_key {
+            validate_name("idempotency_key", key)?;
+        }
+        let submission = Submission {
+            request_id: self.request_id.clone(),
+            content_hash: compute_hash(self)?,
+            kind: self.kind.clone(),
+            consistency: self.consistency,
+            reads: self.reads.iter().cloned().collect(),
+            accept_conflicts: self.accept_conflicts,
+            spend: self.spend.clone(),
+            writes: prepare_writes(view, device, &self.writes, &self.reads)?,
+            idempotency_hash: self.idempotency_key.as_ref().map(compute_hash).transpose()?,
+            fresh_from: self.fresh_from.clone(),
+            expires_in_s: self.expires_in_s,
+            executor: self.executor,
+            payload: self.payload.clone(),
+        };
+        submission.validate()?;
+        Ok(submission)
+    }
+}
+
+/// An [`Action`] whose writes have a basis, so that they never overwrite a concurrent write.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Submission {
+    pub request_id: String,
+    /// Covers exactly what the caller passed.
+    pub content_hash: ContentHash,
+    pub kind: String,
+    pub consistency: Option<Consistency>,
+    pub reads: ReadSet,
+    pub accept_conflicts: bool,
+    pub spend: Option<Spend>,
+    pub writes: Vec<PreparedWrite>,
+    pub idempotency_hash: Option<ContentHash>,
+    pub fresh_from: Vec<DeviceId>,
+    pub expires_in_s: Option<u64>,
+    pub executor: Executor,
+    /// The gate needs it only for [`Executor::Cloud`].
+    pub payload: Option<JsonText>,
+}
+
+impl Submission {
+    pub fn validate(&self) -> Result<()> {
+        validate_name("request_id", &self.request_id)?;
+        validate_name("kind", &self.kind)?;
+        validate_count("reads", self.reads.iter().count(), limits::MAX_READS_PER_ACTION)?;
+        validate_count("fresh_from", self.fresh_from.len(), limits::MAX_DEVICES_PER_HOUSEHOLD)?;
+        self.reads.iter().try_for_each(|read| limits::validate_prefix(read.get_name()))?;
+        validate_json_size("payload", self.payload.as_ref(), MAX_PAYLOAD_BYTES)?;
+        if let Some(spend) = &self.spend {
+            validate_budget_name(&spend.budget)?;
+            validate_amount("spend.amount", spend.amount)?;
+        }
+        limits::validate_transaction(self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+        let read_bytes = postcard::serialize_with_flavor(&self.reads, postcard::ser_flavors::Size::default())?;
+        validate_size("reads", read_bytes, limits::MAX_TRANSACTION_BYTES)
+    }
+}
+
+/// Gives each write the basis of the caller's read of its key, or else the blind basis.
+pub(super) fn prepare_writes(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    writes: &[ActionWrite],
+    reads: &[ReadToken],
+) -> Result<Vec<PreparedWrite>> {
+    if writes.is_empty() {
+        return Ok(Vec::new());
+    }
+    limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+    let cursor_position = view.get_knowledge()?.cursor.position;
+    let mut written_keys = BTreeSet::new();
+    let mut prepared = Vec::with_capacity(writes.len());
+    for write in writes {
+        if !written_keys.insert(&write.key) {
+            return Err(Error::InvalidInput(format!("writes names the key {:?} twice", write.key)));
+        }
+        let item = view.get_item(&write.key)?;
+        let read_basis = reads.iter().find_map(|token| match &token.read.selector {
+            Selector::Key { key, versions, .. } if *key == write.key => {
+                Some(item.get_read_basis(versions, token.knowledge.cursor.position, cursor_position))
+            }
+            _ => None,
+        });
+        let basis = read_basis.unwrap_or_else(|| item.get_blind_basis(device, cursor_position));
+        prepared.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
+    }
+    Ok(prepared)
+}
+
+pub(super) fn compute_hash(value: &impl Serialize) -> Result<ContentHash> {
+    let digest = Sha256::digest(postcard::to_stdvec(value)?);
+    Ok(std::array::from_fn(|index| digest[index]))
+}
+
+pub(crate) fn validate_name(field: &str, name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.chars().any(char::is_control) {
+        return Err(Error::InvalidInput(format!(
+            "{field} must be 1 to {MAX_NAME_BYTES} bytes without control characters"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn validate_json_size(field: &str, text: Option<&JsonText>, limit: usize) -> Result<()> {
+    validate_size(field, text.map_or(0, |text| text.0.len()), limit)
+}
+
+pub(super) fn validate_count(field: &str, count: usize, limit: usize) -> Result<()> {
+    if count > limit {
+        return Err(Error::InvalidInput(format!("{field} has {count} entries; the limit is {limit}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! The checks that a device and the gate both make, each against its own state.
+
+use super::{Cause, Consistency, KindPolicy, Reason, Submission, get_policy};
+use crate::{
+    Principal, Result, Version,
+    token::{MAX_CHANGED_KEYS, Read, ReadSet, Selector},
+    view::ItemView,
+};
+
+const DEFAULT_EXPIRY_S: u64 = 7 * 24 * 3600;
+
+/// The policy of a submission's kind, and its objection to the submission, if any.
+pub(super) struct Terms {
+    pub policy: KindPolicy,
+    pub violation: Option<Cause>,
+}
+
+impl Terms {
+    pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
+        let mut household_policy = get_policy(view)?;
+        let policy = household_policy.kinds.remove(&submission.kind).unwrap_or_default();
+        let violation = find_policy_violation(&policy, principal, submission)
+            .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
+            .map(|detail| Cause::new(Reason::Policy, detail))
+            .or_else(|| find_missing_reads(&policy, &submission.reads));
+        Ok(Self { policy, violation })
+    }
+
+    pub fn get_expiry_ms(&self, submission: &Submission) -> i64 {
+        let expiry_s = submission.expires_in_s.or(self.policy.expires_in_s).unwrap_or(DEFAULT_EXPIRY_S);
+        i64::try_from(expiry_s).unwrap_or(i64::MAX).saturating_mul(1000)
+    }
+}
+
+fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission: &Submission) -> Option<String> {
+    let kind = &submission.kind;
+    let class = submission.consistency.unwrap_or(policy.consistency);
+    if class < policy.consistency {
+        return Some(format!("kind {kind:?} is at least {}, and the action asks for {class}", policy.consistency));
+    }
+    if policy.roles.as_ref().is_some_and(|roles| !roles.contains(&principal.role)) {
+        return Some(format!("kind {kind:?} is not allowed for the role {}", principal.role));
+    }
+    let spend = submission.spend.as_ref()?;
+    if class == Consistency::Local || (policy.consistency == Consistency::Local && policy.budget.is_none()) {
+        return Some("a local action cannot spend".to_owned());
+    }
+    if let Some(budget) = policy.budget.as_ref().filter(|budget| **budget != spend.budget) {
+        return Some(format!("kind {kind:?} spends from budget {budget:?}, not {:?}", spend.budget));
+    }
+    let max_amount = policy.max_amount.filter(|&max_amount| spend.amount > max_amount)?;
+    Some(format!("amount {} exceeds the max_amount {max_amount} of kind {kind:?}", spend.amount))
+}
+
+fn find_missing_reads(policy: &KindPolicy, reads: &ReadSet) -> Option<Cause> {
+    let is_covering = |read: &Read, required: &str| match &read.selector {
+        Selector::Prefix(prefix) => required.starts_with(prefix),
+        Selector::Key { key, .. } => key == required && !required.ends_with('/'),
+    };
+    let is_missing = |required: &&String| !reads.iter().any(|read| is_covering(read, required));
+    let missing: Vec<String> = policy.required_reads.iter().filter(is_missing).cloned().collect();
+    (!missing.is_empty()).then(|| Cause::for_keys(Reason::MissingRead, missing))
+}
+
+pub(super) fn find_flagged_reads(submission: &Submission) -> Option<Cause> {
+    let flagged = submission.reads.iter().filter(|read| read.is_flagged && !submission.accept_conflicts);
+    let keys: Vec<String> = flagged.map(|read| read.get_name().to_owned()).take(MAX_CHANGED_KEYS).collect();
+    (!keys.is_empty()).then(|| Cause::for_keys(Reason::Conflict, keys))
+}
+
+/// Checks the reads, and then the grant. The `own_writes` of a committed action change neither.
+pub(super) fn find_changed_state(
+    view: &mut dyn ItemView,
+    policy: &KindPolicy,
+    reads: &ReadSet,
+    own_writes: &[Version],
+) -> Result<Option<Cause>> {
+    let stale_keys = reads.find_stale_keys_except(view, own_writes)?;
+    if !stale_keys.is_empty() {
+        return Ok(Some(Cause::for_keys(Reason::StaleRead, stale_keys)));
+    }
+    let Some(grant) = &policy.grant else { return Ok(None) };
+    let item = view.get_item(grant)?;
+    let is_own = matches!(&item.versions[..], [live] if own_writes.contains(&live.version));
+    let is_granted = is_own || !(item.is_absent() || item.is_conflict());
+    Ok((!is_granted).then(|| Cause::for_keys(Reason::NoGrant, vec![grant.clone()])))
+}

@@ -1,0 +1,130 @@
+//! Decisions that a device makes on its own copy: local and escrow commits, and early refusals.
+
+use super::{
+    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Process, Reason, Submission,
+    checks::{Terms, find_changed_state, find_flagged_reads},
+    record::{apply_writes, insert_record},
+};
+use crate::{
+    Principal, Result, escrow,
+    view::{ItemView, Transaction},
+};
+
+/// What a device knows about itself when it evaluates an action.
+#[derive(Clone, Copy, Debug)]
+pub struct LocalContext<'a> {
+    pub principal: &'a Principal,
+    pub process: Process,
+    /// The rollback guard is ahead of the store.
+    pub is_restored: bool,
+    pub is_connected: bool,
+    /// The time since the copy was last confirmed current by a quorum, or `None` if unknown.
+    pub staleness_ms: Option<u64>,
+    /// An upper bound of the authority's clock that a monotonic clock proves.
+    pub latest_cloud_ms: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LocalVerdict {
+    Commit(Consistency),
+    Refuse(Cause),
+    /// Only the gate decides the action. `expiry_ms` is its lifetime under this copy's policy.
+    Hold {
+        cause: Cause,
+        expiry_ms: i64,
+    },
+}
+
+/// Evaluates an action that has no record, without side effects.
+pub fn evaluate_locally(
+    view: &mut dyn ItemView,
+    context: &LocalContext<'_>,
+    submission: &Submission,
+) -> Result<LocalVerdict> {
+    let terms = Terms::evaluate(view, context.principal, submission)?;
+    let hold = |cause| Ok(LocalVerdict::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
+    // This copy of the policy or the grant may be outdated, so a reachable gate has the last word.
+    let refuse_unless_connected = |cause: Cause| match context.is_connected {
+        true => hold(Cause { reason: Reason::NeedsGate, ..cause }),
+        false => Ok(LocalVerdict::Refuse(cause)),
+    };
+    if let Some(cause) = terms.violation.clone() {
+        return refuse_unless_connected(cause);
+    }
+    if let Some(cause) = find_flagged_reads(submission) {
+        return Ok(LocalVerdict::Refuse(cause));
+    }
+    let class = submission.consistency.unwrap_or(terms.policy.consistency);
+    if let Some(detail) = find_gate_requirement(class, &terms, submission) {
+        // The keys only warn the caller: the gate decides against its own state.
+        let changed_keys = if context.is_connected { Vec::new() } else { submission.reads.find_stale_keys(view)? };
+        return hold(Cause { changed_keys, ..Cause::new(Reason::NeedsGate, detail) });
+    }
+    if context.is_restored {
+        return hold(Cause::new(Reason::StoreRestored, "the store was restored from a backup and must synchronize"));
+    }
+    match find_changed_state(view, &terms.policy, &submission.reads, &[])? {
+        Some(cause) if cause.reason == Reason::NoGrant => return refuse_unless_connected(cause),
+        Some(cause) => return Ok(LocalVerdict::Refuse(cause)),
+        None => {}
+    }
+    if let Some(limit_s) = terms.policy.max_staleness_s
+        && context.staleness_ms.is_none_or(|staleness_ms| staleness_ms > limit_s.saturating_mul(1000))
+    {
+        let age = context.staleness_ms.map_or("unknown".to_owned(), |age_ms| format!("{} s", age_ms / 1000));
+        return hold(Cause::new(Reason::StaleCopy, format!("the copy's age is {age}; max_staleness_s is {limit_s}")));
+    }
+    if let Some(spend) = &submission.spend {
+        let share = escrow::get_share(view, &spend.budget, context.process.holder)?;
+        if share.is_none_or(|share| spend.amount > share) {
+            let detail = format!("the share of budget {:?} is {}", spend.budget, share.unwrap_or(0));
+            return hold(Cause::new(Reason::InsufficientShare, format!("{detail}; the amount is {}", spend.amount)));
+        }
+    }
+    Ok(LocalVerdict::Commit(class))
+}
+
+fn find_gate_requirement(class: Consistency, terms: &Terms, submission: &Submission) -> Option<&'static str> {
+    if class == Consistency::Gated {
+        Some("the action is gated")
+    } else if submission.idempotency_hash.is_some() {
+        Some("idempotency_key forces the gate")
+    } else if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
+        Some("fresh_from forces the gate")
+    } else {
+        (submission.executor == Executor::Cloud).then_some("the cloud executor forces the gate")
+    }
+}
+
+/// Debits the share, applies the writes and records the commit. [`evaluate_locally`] has returned
+/// `Commit(class)` in the same transaction.
+pub fn commit_locally(
+    transaction: &mut dyn Transaction,
+    context: &LocalContext<'_>,
+    submission: &Submission,
+    class: Consistency,
+) -> Result<ActionRecord> {
+    let mut commit = Commit { class, executor: submission.executor, ..Commit::default() };
+    commit.process = (submission.executor == Executor::Device).then_some(context.process);
+    if let Some(spend) = &submission.spend {
+        let holder = context.process.holder;
+        let funding = escrow::spend_share(transaction, holder, spend, context.latest_cloud_ms, context.is_connected)?;
+        commit.charge = Some(Charge::new(spend.clone(), funding));
+    }
+    commit.writes = apply_writes(transaction, submission.writes.iter().cloned())?;
+    record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)))
+}
+
+/// Records the device's own decision on an action that has no record and was never sent.
+pub fn record_locally(
+    transaction: &mut dyn Transaction,
+    principal: &Principal,
+    submission: &Submission,
+    decision: Decision,
+) -> Result<ActionRecord> {
+    let position = transaction.get_knowledge()?.cursor.position;
+    let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
+    let record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision };
+    insert_record(transaction, &ActionId::new(&submission.request_id, principal.device), &record)?;
+    Ok(record)
+}

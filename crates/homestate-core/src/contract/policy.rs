@@ -1,0 +1,114 @@
+//! The household's policy: the terms of each action kind, and who may write each key prefix.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Consistency, action::validate_name};
+use crate::{
+    Error, Principal, Result, Role, escrow::validate_budget_name, item::PreparedWrite, limits, request::Context,
+    system, view::ItemView,
+};
+
+pub const POLICY_KEY: &str = "\0policy";
+/// Only an owner puts an item under this prefix. Any member may delete one.
+pub const GRANT_PREFIX: &str = "grant/";
+/// The gate decodes the policy for each action.
+const MAX_POLICY_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// A kind that is not listed is gated.
+    pub kinds: BTreeMap<String, KindPolicy>,
+    /// By key prefix. A write must be allowed by every prefix that matches its key.
+    pub writers: BTreeMap<String, Writers>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct KindPolicy {
+    /// The weakest allowed class.
+    pub consistency: Consistency,
+    /// Keys, and prefixes (which end in `/`), that the action's reads must cover.
+    pub required_reads: Vec<String>,
+    /// A key that must have exactly one live version, a put.
+    pub grant: Option<String>,
+    /// The only budget from which the kind may spend.
+    pub budget: Option<String>,
+    pub max_amount: Option<u64>,
+    /// `None` allows every role.
+    pub roles: Option<Vec<Role>>,
+    /// The expiry of an action that states none.
+    pub expires_in_s: Option<u64>,
+    /// Members, each standing for all of their devices, that are added to each action's `fresh_from`.
+    pub fresh_from: Vec<String>,
+    /// The greatest age of the local copy at which the kind runs without the gate.
+    pub max_staleness_s: Option<u64>,
+}
+
+/// A principal may write if its role or its member is listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Writers {
+    pub roles: Vec<Role>,
+    pub members: Vec<String>,
+}
+
+/// Of concurrent versions, the one that was set last wins.
+#[derive(Serialize, Deserialize)]
+struct StoredPolicy {
+    set_at_ms: i64,
+    policy: Policy,
+}
+
+impl Policy {
+    pub fn validate(&self) -> Result<()> {
+        limits::validate_size("policy", postcard::to_stdvec(self)?.len(), MAX_POLICY_BYTES)?;
+        self.writers.keys().try_for_each(|prefix| limits::validate_prefix(prefix))?;
+        for (kind, terms) in &self.kinds {
+            validate_name("a kind", kind)?;
+            terms.required_reads.iter().chain(&terms.grant).try_for_each(|key| limits::validate_key(key))?;
+            terms.budget.as_deref().map(validate_budget_name).transpose()?;
+            terms.fresh_from.iter().try_for_each(|member| validate_name("a fresh_from member", member))?;
+        }
+        Ok(())
+    }
+
+    /// Describes the first of `writes` that `principal` may not make.
+    pub(super) fn find_forbidden_write(&self, principal: &Principal, writes: &[PreparedWrite]) -> Option<String> {
+        writes.iter().find_map(|write| {
+            if write.key.starts_with(GRANT_PREFIX) {
+                write.value.as_ref()?;
+                if principal.role != Role::Owner {
+                    return Some(format!("only an owner may put the grant {:?}", write.key));
+                }
+            }
+            let (prefix, _) = self.writers.iter().find(|(prefix, writers)| {
+                write.key.starts_with(*prefix)
+                    && !writers.roles.contains(&principal.role)
+                    && !writers.members.contains(&principal.member)
+            })?;
+            Some(format!("the policy does not list member {:?} as a writer of {prefix:?}", principal.member))
+        })
+    }
+}
+
+/// Returns the household's policy, which is empty until an owner sets one.
+pub fn get_policy(view: &mut dyn ItemView) -> Result<Policy> {
+    let select_latest = |left, right| std::cmp::max_by_key(left, right, |stored: &StoredPolicy| stored.set_at_ms);
+    Ok(system::read_value(view, POLICY_KEY, select_latest)?.map(|stored| stored.policy).unwrap_or_default())
+}
+
+pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
+    policy.validate()?;
+    system::write_value(context.transaction, POLICY_KEY, &StoredPolicy { set_at_ms: context.now_ms, policy })
+}
+
+/// Checks that `principal` may make these user writes. Called before the local save.
+pub fn check_write_permission(view: &mut dyn ItemView, principal: &Principal, writes: &[PreparedWrite]) -> Result<()> {
+    match get_policy(view)?.find_forbidden_write(principal, writes) {
+        Some(description) => Err(Error::PermissionDenied(description)),
+        None => Ok(()),
+    }
+}

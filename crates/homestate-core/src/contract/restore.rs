@@ -1,0 +1,88 @@
+//! The hold after a cloud restore, and the end of a removed device's pending work.
+//!
+//! A restored cloud may have lost decisions, debits and grants that devices still hold. Until every
+//! device has uploaded them, the gate decides nothing and no ledger is written.
+
+use super::{
+    Cause, Consistency, Executor, Outcome, Reason,
+    barrier::{Subject, refuse_waiting_action, select_devices, update_barriers},
+    outbox,
+    outcome::{credit_action, record_outcome},
+    record::find_records,
+};
+use crate::{DeviceId, Result, escrow, membership::list_devices, request::Context};
+
+/// Starts or extends the hold. `witness` is the device whose cursor showed the loss.
+pub(super) fn hold_for_restore(context: &mut Context<'_>, witness: Option<DeviceId>) -> Result<()> {
+    update_barriers(context, |context, barriers| {
+        let awaited = barriers.get_restore_devices();
+        let only_device = match witness {
+            Some(device) if awaited.as_ref().is_some_and(|awaited| awaited.contains(&device)) => return Ok(()),
+            // The other devices have already answered for this restore, or were excused.
+            Some(device) if barriers.excused_devices.remove(&device) || awaited.is_some() => Some(device),
+            _ => {
+                barriers.excused_devices.clear();
+                None
+            }
+        };
+        let enrolled = list_devices(context.transaction)?;
+        let devices = select_devices(&enrolled, |record| only_device.is_none_or(|device| device == record.device));
+        barriers.open_barrier(context.now_ms, Subject::Restore, devices);
+        Ok(())
+    })?;
+    outbox::abandon_effects(context, None)
+}
+
+pub(super) fn override_hold(context: &mut Context<'_>) -> Result<()> {
+    update_barriers(context, |_, barriers| {
+        for device in barriers.get_restore_devices().unwrap_or_default() {
+            barriers.remove_device(device, |_, subject| *subject == Subject::Restore);
+            barriers.excused_devices.insert(device);
+        }
+        Ok(())
+    })
+}
+
+/// Rebuilds the ledgers from what the devices uploaded. Pending effects become `unknown`.
+pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
+    outbox::abandon_effects(context, None)?;
+    mark_effects_unknown(context, None)?;
+    escrow::rebuild_ledgers(context)?;
+    let reduced = find_records(context.transaction, |_, commit| {
+        commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
+    })?;
+    reduced.iter().try_for_each(|(id, _)| credit_action(context, id))
+}
+
+/// Cancels the pending actions of a removed device. Its shares stay reserved.
+pub(super) fn handle_removal(context: &mut Context<'_>, device: DeviceId) -> Result<()> {
+    update_barriers(context, |context, barriers| {
+        barriers.remove_device(device, |_, _| true);
+        let is_own = |subject: &Subject| matches!(subject, Subject::Action(action) if action.id.device == device);
+        barriers.remove_subjects(is_own).into_iter().try_for_each(|subject| match subject {
+            Subject::Action(action) => refuse_waiting_action(context, action, build_removal_cause()),
+            _ => Ok(()),
+        })
+    })?;
+    outbox::abandon_effects(context, Some(device))?;
+    mark_effects_unknown(context, Some(device))?;
+    escrow::reconcile_ledgers(context, None)
+}
+
+/// The refusal of every undecided action of a removed device.
+pub fn build_removal_cause() -> Cause {
+    Cause::new(Reason::Cancelled, "the device was removed from the household")
+}
+
+fn mark_effects_unknown(context: &mut Context<'_>, device: Option<DeviceId>) -> Result<()> {
+    let pending = find_records(context.transaction, |id, commit| {
+        let is_selected = match device {
+            Some(device) => id.device == device && commit.executor == Executor::Device,
+            None => commit.class == Consistency::Gated && commit.executor != Executor::None,
+        };
+        is_selected && commit.outcome.is_none()
+    })?;
+    pending.into_iter().try_for_each(|(id, record)| {
+        record_outcome(context.transaction, &id, record, Outcome::Unknown.into()).map(drop)
+    })
+}

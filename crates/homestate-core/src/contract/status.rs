@@ -1,0 +1,184 @@
+//! What a caller learns about an action: its state, the reason for it, and the effect's outcome.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Consistency, JsonText, Spend, Submission};
+use crate::{DeviceId, Error, Position, Result, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ActionState {
+    Committed,
+    Held,
+    Refused,
+}
+
+/// Why an action was refused, or what a held action waits for. Stored by index: append only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// Refused: a declared read has changed.
+    StaleRead,
+    /// Refused: a declared read was in conflict.
+    Conflict,
+    /// Refused: a read that the policy requires is not declared.
+    MissingRead,
+    /// Refused: the grant is absent or in conflict.
+    NoGrant,
+    /// Refused: the amount exceeds what the budget has outside of unreachable shares.
+    OverBudget,
+    /// Refused: another action has committed with the idempotency key.
+    Duplicate,
+    Expired,
+    Cancelled,
+    /// Refused: the class, role, amount, budget or a write is not allowed.
+    Policy,
+    /// Refused: the action needs the gate, cannot be sent, and asked not to be held.
+    Unavailable,
+    /// Held: waits for the gate's decision.
+    NeedsGate,
+    /// Held: the amount exceeds this device's share, so the gate decides.
+    InsufficientShare,
+    /// Held: the local copy is older than `max_staleness_s` or of unknown age, so the gate decides.
+    StaleCopy,
+    /// Held: the store was restored from a backup and has not synchronized, so the gate decides.
+    StoreRestored,
+    /// Held: this process has no effect handler.
+    NoHandler,
+    /// Held: a `fresh_from` device has not synchronized.
+    FreshFrom,
+    /// Held: connected devices are releasing the escrowed money that the action needs.
+    EscrowRecall,
+    /// Held: the cloud was restored and waits for the devices to upload what it lost.
+    CloudRestored,
+    /// Held: the household's outbox or its list of waiting actions is full.
+    QueueFull,
+    /// Held: the action was sent earlier, so only the gate can cancel it.
+    Cancelling,
+}
+
+/// What became of a committed action's effect. A later variant wins a merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The effect may have happened. It stays charged and never runs again.
+    Unknown,
+    /// The effect was never started.
+    NotRun,
+    /// The handler stated that nothing happened.
+    Failed,
+    Succeeded,
+}
+
+impl Outcome {
+    /// Reports whether the effect certainly did not happen, which refunds the action and releases
+    /// its idempotency key.
+    pub fn is_void(self) -> bool {
+        matches!(self, Self::NotRun | Self::Failed)
+    }
+}
+
+impl FromStr for Outcome {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Self::deserialize(serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text))
+            .map_err(|error| Error::InvalidInput(format!("invalid outcome: {error}")))
+    }
+}
+
+macro_rules! display_as_serialized {
+    ($($name:ty),*) => {$(
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.serialize(formatter)
+            }
+        }
+    )*};
+}
+
+display_as_serialized!(ActionState, Reason, Outcome);
+
+/// A [`Reason`] with its particulars.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cause {
+    pub reason: Reason,
+    /// One sentence for a person or a language model. Empty if `changed_keys` says it all.
+    pub detail: String,
+    /// The keys and prefixes to read again.
+    pub changed_keys: Vec<String>,
+}
+
+impl Cause {
+    pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
+        Self { reason, detail: detail.into(), changed_keys: Vec::new() }
+    }
+
+    pub fn for_keys(reason: Reason, changed_keys: Vec<String>) -> Self {
+        Self { reason, detail: String::new(), changed_keys }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActionStatus {
+    pub request_id: String,
+    /// The submitter.
+    pub device: DeviceId,
+    pub kind: String,
+    pub state: ActionState,
+    /// Why the action was refused or is held, or why its effect was not run.
+    pub reason: Option<Reason>,
+    pub detail: Option<String>,
+    pub changed_keys: Vec<String>,
+    /// `None` until the effect ends, and for an action with no executor and no report.
+    pub outcome: Option<Outcome>,
+    /// A write that was concurrent with the action's reads arrived after the commit.
+    pub contested: bool,
+    /// The class in which the action committed.
+    pub consistency: Option<Consistency>,
+    pub spend: Option<Spend>,
+    /// What a committed spend costs after its outcome and refunds.
+    pub charged: Option<u64>,
+    pub result: Option<JsonText>,
+    /// The authority's clock at the decision. `None` if the device decided.
+    pub decided_at_ms: Option<i64>,
+    /// The end of the log prefix against which the action was decided.
+    pub decided_at_position: Option<Position>,
+    /// The versions of a committed action's writes, in order.
+    pub write_versions: Vec<Version>,
+}
+
+impl ActionStatus {
+    pub(super) fn new(request_id: &str, device: DeviceId, kind: &str, state: ActionState) -> Self {
+        Self {
+            request_id: request_id.to_owned(),
+            device,
+            kind: kind.to_owned(),
+            state,
+            reason: None,
+            detail: None,
+            changed_keys: Vec::new(),
+            outcome: None,
+            contested: false,
+            consistency: None,
+            spend: None,
+            charged: None,
+            result: None,
+            decided_at_ms: None,
+            decided_at_position: None,
+            write_versions: Vec::new(),
+        }
+    }
+
+    /// Returns the status of a submission that has no record.
+    pub fn for_submission(submission: &Submission, device: DeviceId, state: ActionState) -> Self {
+        Self { spend: submission.spend.clone(), ..Self::new(&submission.request_id, device, &submission.kind, state) }
+    }
+
+    pub fn with_cause(self, cause: Cause) -> Self {
+        let detail = Some(cause.detail).filter(|detail| !detail.is_empty());
+        Self { reason: Some(cause.reason), detail, changed_keys: cause.changed_keys, ..self }
+    }
+}

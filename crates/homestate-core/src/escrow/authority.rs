@@ -1,0 +1,335 @@
+//! The authority's operations on ledgers: configuration, debits, credits and reconciliation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Account, BudgetDefinition, Funding, HolderId, Ledger, Period,
+    holder::{Holders, clamp_amount},
+    ledger::{
+        Reservation, StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers,
+    },
+    list_ledgers,
+    split::{SplitInputs, rebalance_shares},
+    validate_amount, validate_budget_name,
+};
+use crate::{
+    DeviceId, Error, Result,
+    contract::{ActionId, Charge, Spend, find_records, get_restore_hold},
+    membership,
+    request::Context,
+    system,
+    view::ItemView,
+};
+
+const DIRECTIVE_KEY: &str = "\0directive";
+const MAX_BUDGETS: usize = 32;
+/// Bounds the holders of one budget: devices, removed devices and copies of stores.
+const MAX_ACCOUNTS: usize = 256;
+const MAX_RESERVATIONS: usize = 64;
+/// How long a gated spend waits for connected holders to release.
+const RECALL_TIMEOUT_MS: i64 = 5_000;
+/// How long an expired reservation is kept, so that its action is refused instead of recalling again.
+const RESERVATION_RETENTION_MS: i64 = 5_000;
+
+/// A fleet-wide order by the operator. A shard keeps the last one, and applies it to each household
+/// when that household is next active.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Directive {
+    /// Grows with each order.
+    pub generation: u64,
+    /// Recalls every share and stops grants. A later order without it splits the escrow again.
+    pub is_escrow_revoked: bool,
+}
+
+/// The result of a gated spend.
+pub(crate) enum Debit {
+    Charged(Funding),
+    /// Connected holders have been asked to release the missing amount.
+    Recalling {
+        timeout_ms: u64,
+    },
+    Insufficient {
+        available: u64,
+    },
+    UnknownBudget,
+}
+
+/// Brings a ledger up to date, applies `change`, rebalances the shares and writes the ledger if it
+/// differs from the stored one.
+fn update_ledger<T>(
+    context: &mut Context<'_>,
+    stored: StoredLedger,
+    change: impl FnOnce(&mut Ledger) -> Result<T>,
+) -> Result<T> {
+    let holders = Holders::load(context.transaction)?;
+    let mut ledger = stored.ledger.clone();
+    ledger.roll_over(context.now_ms)?;
+    ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
+    ledger.absorb_counters(&holders);
+    ledger.absorb_demand(&holders, context.now_ms);
+    if stored.is_forked || !holders.forked.is_empty() {
+        audit_charges(context.transaction, &mut ledger, stored.is_forked)?;
+    }
+    let output = change(&mut ledger)?;
+    let devices = membership::list_devices(context.transaction)?;
+    let enrolled: Vec<DeviceId> =
+        devices.iter().filter(|record| !record.is_removed()).map(|record| record.device).collect();
+    let inputs = SplitInputs {
+        enrolled_devices: &enrolled,
+        connected_devices: context.connected_devices,
+        is_revoked_fleet_wide: get_directive(context.transaction)?.is_escrow_revoked,
+        holders: &holders,
+    };
+    rebalance_shares(&mut ledger, &inputs);
+    if stored.is_forked || ledger != stored.ledger {
+        store_ledger(context, &ledger)?;
+    }
+    Ok(output)
+}
+
+fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
+    system::write_value(context.transaction, &build_budget_key(&ledger.name), ledger)
+}
+
+/// Compares the ledger with every action record, after a restore of a holder or of the cloud.
+fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger, is_forked: bool) -> Result<()> {
+    let records = find_records(view, |_, commit| {
+        commit.charge.as_ref().is_some_and(|charge| charge.spend.budget == ledger.name)
+    })?;
+    let charges: Vec<&Charge> = records.iter().filter_map(|(_, record)| record.get_commit()?.charge.as_ref()).collect();
+    for account in &mut ledger.accounts {
+        let is_own =
+            |charge: &&&Charge| matches!(charge.funding, Funding::Share { holder, .. } if holder == account.holder);
+        let recorded: i128 = charges.iter().filter(is_own).map(|charge| i128::from(charge.spend.amount)).sum();
+        let new_overdraft = clamp_amount(recorded - i128::from(account.spent) - i128::from(account.overdraft));
+        account.overdraft = account.overdraft.saturating_add(new_overdraft);
+        ledger.charged = ledger.charged.saturating_add(new_overdraft);
+    }
+    if is_forked {
+        let escrow_spends =
+            ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
+        let mut total: i128 = escrow_spends.map(i128::from).sum();
+        for charge in charges.iter().filter(|charge| ledger.is_charged_now(charge.funding)) {
+            let debit = if matches!(charge.funding, Funding::Gate { .. }) { charge.spend.amount } else { 0 };
+            total += i128::from(debit) - i128::from(charge.credited);
+        }
+        ledger.charged = ledger.charged.max(clamp_amount(total));
+    }
+    Ok(())
+}
+
+/// Absorbs the holders' counters, starts new periods and rebalances. With `settling_holder`, it
+/// first gives that holder of the principal's device an account. Does nothing in a restore hold.
+pub(crate) fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<HolderId>) -> Result<()> {
+    let ledgers = list_stored_ledgers(context.transaction)?;
+    if ledgers.is_empty() || get_restore_hold(context.transaction)?.is_some() {
+        return Ok(());
+    }
+    let device = context.principal.device;
+    ledgers.into_iter().try_for_each(|stored| {
+        update_ledger(context, stored, |ledger| {
+            let new_holder = settling_holder.filter(|&holder| ledger.get_account(holder).is_none());
+            if let Some(holder) = new_holder.filter(|_| ledger.accounts.len() < MAX_ACCOUNTS) {
+                ledger.accounts.push(Account::new(holder, device));
+            }
+            Ok(())
+        })
+    })
+}
+
+/// Reconciles every ledger against the action records, at the end of a restore hold.
+pub(crate) fn rebuild_ledgers(context: &mut Context<'_>) -> Result<()> {
+    list_stored_ledgers(context.transaction)?
+        .into_iter()
+        .try_for_each(|stored| update_ledger(context, StoredLedger { is_forked: true, ..stored }, |_| Ok(())))
+}
+
+/// Charges a gated spend to the free pool, or recalls what is missing from connected holders.
+pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: &Spend) -> Result<Debit> {
+    let Some(mut stored) = get_stored_ledger(context.transaction, &spend.budget)? else {
+        return Ok(Debit::UnknownBudget);
+    };
+    let (now_ms, connected_devices) = (context.now_ms, context.connected_devices);
+    let charge = |ledger: &mut Ledger| {
+        ledger.charged += spend.amount;
+        Debit::Charged(Funding::Gate { period_start_ms: ledger.period.start_ms })
+    };
+    // Counters are absorbed as they arrive, so the common case reads and writes only the ledger.
+    let is_current = !stored.is_forked && now_ms < stored.ledger.period.end_ms && stored.ledger.reservations.is_empty();
+    if is_current && spend.amount <= stored.ledger.get_available() {
+        let debit = charge(&mut stored.ledger);
+        return store_ledger(context, &stored.ledger).map(|()| debit);
+    }
+    update_ledger(context, stored, |ledger| {
+        let index = ledger.reservations.iter().position(|reservation| reservation.action == *action);
+        let deadline_ms = index.map_or(now_ms + RECALL_TIMEOUT_MS, |index| ledger.reservations[index].deadline_ms);
+        let available = ledger.get_available();
+        let connected = connected_devices.iter().collect::<BTreeSet<_>>().into_iter();
+        let recallable: u64 = connected.filter_map(|&device| Some(ledger.get_active_account(device)?.share)).sum();
+        let unreachable = ledger.get_outstanding().saturating_sub(recallable);
+        let obtainable = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(unreachable);
+        let has_capacity = index.is_some() || ledger.reservations.len() < MAX_RESERVATIONS;
+        if spend.amount > available && spend.amount <= obtainable && now_ms < deadline_ms && has_capacity {
+            if index.is_none() {
+                ledger.reservations.push(Reservation { action: action.clone(), amount: spend.amount, deadline_ms });
+            }
+            return Ok(Debit::Recalling { timeout_ms: deadline_ms.abs_diff(now_ms) });
+        }
+        ledger.reservations.retain(|reservation| reservation.action != *action);
+        Ok(if spend.amount <= available { charge(ledger) } else { Debit::Insufficient { available } })
+    })
+}
+
+/// Returns `credit` to the period that `funding` was charged to. An earlier period is closed, so
+/// its credit frees nothing. A negative credit charges again.
+pub(crate) fn credit_budget(context: &mut Context<'_>, name: &str, funding: Funding, credit: i128) -> Result<()> {
+    let Some(stored) = get_stored_ledger(context.transaction, name)? else { return Ok(()) };
+    update_ledger(context, stored, |ledger| {
+        if ledger.is_charged_now(funding) {
+            ledger.charged = clamp_amount(i128::from(ledger.charged) - credit);
+        }
+        Ok(())
+    })
+}
+
+fn check_not_held(context: &mut Context<'_>) -> Result<()> {
+    match get_restore_hold(context.transaction)? {
+        None => Ok(()),
+        Some(devices) => Err(Error::PermissionDenied(format!(
+            "budgets are held after a cloud restore until devices {devices:?} synchronize or an owner overrides the hold"
+        ))),
+    }
+}
+
+/// Loads a ledger for a change by an owner that names `devices`.
+fn load_for_owner(context: &mut Context<'_>, name: &str, devices: &[DeviceId]) -> Result<StoredLedger> {
+    validate_budget_name(name)?;
+    check_not_held(context)?;
+    for &device in devices {
+        if membership::get_device(context.transaction, device)?.is_none() {
+            return Err(Error::NotFound(format!("device {device} is not in this household")));
+        }
+    }
+    get_stored_ledger(context.transaction, name)?.ok_or_else(|| build_unknown_budget_error(name))
+}
+
+/// Creates or changes a budget. A change keeps the current period's charges and every share.
+pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefinition) -> Result<()> {
+    validate_budget_name(name)?;
+    definition.validate()?;
+    check_not_held(context)?;
+    let now_ms = context.now_ms;
+    let Some(stored) = get_stored_ledger(context.transaction, name)? else {
+        return create_budget(context, name, definition);
+    };
+    update_ledger(context, stored, |ledger| {
+        if definition.currency != ledger.definition.currency {
+            let currency = &ledger.definition.currency;
+            return Err(Error::InvalidInput(format!("budget {name:?} is in {currency}; a currency cannot change")));
+        }
+        ledger.period.end_ms = Period::find_containing(now_ms, definition.period, &ledger.time_zone)?.end_ms;
+        (ledger.definition, ledger.configured_at_ms) = (definition, now_ms);
+        Ok(())
+    })
+}
+
+fn create_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefinition) -> Result<()> {
+    if list_ledgers(context.transaction)?.len() >= MAX_BUDGETS {
+        return Err(Error::InvalidInput(format!("the household has {MAX_BUDGETS} budgets, the limit")));
+    }
+    let time_zone = membership::get_household(context.transaction)?.map_or("UTC".to_owned(), |record| record.time_zone);
+    let ledger = Ledger {
+        name: name.to_owned(),
+        period: Period::find_containing(context.now_ms, definition.period, &time_zone)?,
+        definition,
+        time_zone,
+        configured_at_ms: context.now_ms,
+        targets: None,
+        revoked: BTreeSet::new(),
+        charged: 0,
+        accounts: Vec::new(),
+        reservations: Vec::new(),
+        demand_decayed_at_ms: context.now_ms,
+    };
+    store_ledger(context, &ledger)
+}
+
+pub(crate) fn split_budget(context: &mut Context<'_>, name: &str, targets: &[(DeviceId, u64)]) -> Result<()> {
+    let by_device: BTreeMap<DeviceId, u64> = targets.iter().copied().collect();
+    if by_device.len() != targets.len() {
+        return Err(Error::InvalidInput("the split names a device twice".to_owned()));
+    }
+    let stored = load_for_owner(context, name, &by_device.keys().copied().collect::<Vec<_>>())?;
+    by_device.values().try_for_each(|&target| validate_amount("a target share", target))?;
+    let (total, cap) =
+        (by_device.values().fold(0, |sum: u64, target| sum.saturating_add(*target)), stored.ledger.definition.escrow);
+    if total > cap {
+        return Err(Error::InvalidInput(format!("the target shares total {total}; the escrow cap is {cap}")));
+    }
+    let now_ms = context.now_ms;
+    update_ledger(context, stored, |ledger| {
+        ledger.targets = Some(by_device).filter(|targets| !targets.is_empty());
+        ledger.revoked.clear();
+        ledger.configured_at_ms = now_ms;
+        Ok(())
+    })
+}
+
+pub(crate) fn revoke_share(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<()> {
+    let (stored, now_ms) = (load_for_owner(context, name, &[device])?, context.now_ms);
+    update_ledger(context, stored, |ledger| {
+        ledger.revoked.insert(device);
+        ledger.configured_at_ms = now_ms;
+        Ok(())
+    })
+}
+
+/// Returns the holders of `device` that a write-off applies to: those that a copy of the store has
+/// replaced, and the active one if the device is removed or has no others.
+pub(crate) fn find_lost_holders(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<Vec<HolderId>> {
+    let ledger = load_for_owner(context, name, &[device])?.ledger;
+    let accounts = ledger.accounts.iter().filter(|account| account.device == device && account.share > 0);
+    let mut holders: Vec<HolderId> = accounts.map(|account| account.holder).collect();
+    let is_removed = membership::get_device(context.transaction, device)?.is_some_and(|record| record.is_removed());
+    if holders.len() > 1 && !is_removed {
+        holders.retain(|&holder| ledger.get_active_account(device).is_none_or(|active| active.holder != holder));
+    }
+    Ok(holders)
+}
+
+/// Charges a lost holder's share to the current period, since it may have been spent.
+pub(crate) fn write_off_share(context: &mut Context<'_>, name: &str, holder: HolderId) -> Result<()> {
+    let Some(stored) = get_stored_ledger(context.transaction, name)? else { return Ok(()) };
+    update_ledger(context, stored, |ledger| {
+        if let Some(account) = ledger.accounts.iter_mut().find(|account| account.holder == holder) {
+            let share = std::mem::take(&mut account.share);
+            account.written_off = account.written_off.saturating_add(share);
+            ledger.charged = ledger.charged.saturating_add(share);
+        }
+        Ok(())
+    })
+}
+
+fn get_directive(view: &mut dyn ItemView) -> Result<Directive> {
+    Ok(system::read_value(view, DIRECTIVE_KEY, Directive::max)?.unwrap_or_default())
+}
+
+pub(crate) fn apply_directive(context: &mut Context<'_>, directive: Directive) -> Result<()> {
+    let applied = get_directive(context.transaction)?;
+    if directive.generation <= applied.generation {
+        return Ok(());
+    }
+    system::write_value(context.transaction, DIRECTIVE_KEY, &directive)?;
+    reconcile_ledgers(context, None)
+}
+
+/// Returns the next end of a period or of a reservation.
+pub(crate) fn get_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
+    let get_deadline = |ledger: &Ledger| {
+        let expiries = ledger.reservations.iter().map(|reservation| reservation.deadline_ms + RESERVATION_RETENTION_MS);
+        expiries.fold(ledger.period.end_ms, i64::min)
+    };
+    Ok(list_ledgers(view)?.iter().map(get_deadline).min())
+}

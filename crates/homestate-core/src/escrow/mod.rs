@@ -1,0 +1,43 @@
+//! Budgets and escrow: bounded counters that let a device spend offline.
+//!
+//! | Key | Writer | Value |
+//! |---|---|---|
+//! | `\0budget/<name>` | authority | [`Ledger`]: the period's charges and each holder's cumulative grant |
+//! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers |
+//! | `\0directive` | authority | the last fleet-wide [`Directive`] |
+//!
+//! A holder's share is what it was granted or received, minus what it spent, released or
+//! transferred. Every term only grows, so a replayed or reordered message changes nothing. The
+//! authority grants or debits only if afterwards `charged + outstanding <= limit`, and grants only
+//! if afterwards `outstanding <= escrow`. Money returns only with the holder's release.
+
+mod authority;
+mod budget;
+mod holder;
+mod ledger;
+mod split;
+mod status;
+
+pub use self::{
+    authority::Directive,
+    budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
+    holder::{
+        Counters, HOLDER_PREFIX, HolderCounters, HolderId, find_recalls, get_counters, get_share, merge_counters,
+        record_demand, release_shares, transfer_share,
+    },
+    ledger::{Account, BUDGET_PREFIX, Funding, Ledger, list_ledgers},
+    status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses},
+};
+pub(crate) use self::{
+    authority::{
+        Debit, apply_directive, credit_budget, debit_budget, find_lost_holders, get_deadline_ms, rebuild_ledgers,
+        reconcile_ledgers, revoke_share, set_budget, split_budget, write_off_share,
+    },
+    budget::{validate_amount, validate_budget_name},
+    holder::spend_share,
+};
+
+/// Reports whether `key` holds a ledger or a holder's counters.
+pub fn is_escrow_key(key: &str) -> bool {
+    key.starts_with(HOLDER_PREFIX) || key.starts_with(BUDGET_PREFIX)
+}

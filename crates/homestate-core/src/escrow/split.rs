@@ -1,0 +1,105 @@
+//! Splitting a budget's escrow among its holders: targets, recalls and grants.
+//!
+//! Only a connected holder is granted money, because a grant to an unreachable one could not be
+//! taken back. Any holder may be asked to release. The result is a fixed point: a second call with
+//! the same counters changes nothing, so an idle reconnect writes nothing.
+
+use super::{Ledger, holder::Holders};
+use crate::DeviceId;
+
+/// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
+const GATE_RESERVE_DIVISOR: u64 = 4;
+/// The automatic split adds this fraction (1/n) of the mean demand to each device's weight.
+const BASE_WEIGHT_DIVISOR: u64 = 10;
+/// The automatic split tolerates an excess of this fraction (1/n) of the target before it recalls.
+const RECALL_TOLERANCE_DIVISOR: u64 = 8;
+
+pub(super) struct SplitInputs<'a> {
+    /// The devices that are not removed.
+    pub enrolled_devices: &'a [DeviceId],
+    pub connected_devices: &'a [DeviceId],
+    pub is_revoked_fleet_wide: bool,
+    pub holders: &'a Holders,
+}
+
+/// Recalls the shares that exceed their targets, and grants what is safely available to the rest.
+pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
+    let reserved = ledger.reservations.iter().fold(0, |sum: u64, reservation| sum.saturating_add(reservation.amount));
+    let unspent = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(reserved);
+    let ceiling = if inputs.is_revoked_fleet_wide { 0 } else { unspent.min(ledger.definition.escrow) };
+    let requests = compute_requests(ledger, inputs, ceiling.min(unspent - unspent / GATE_RESERVE_DIVISOR));
+    let is_active = |index: usize| {
+        let account = &ledger.accounts[index];
+        ledger.get_active_account(account.device).is_some_and(|active| active.holder == account.holder)
+    };
+    let get_request = |index: usize| {
+        let request = requests.iter().find(|(device, _)| *device == ledger.accounts[index].device);
+        request.filter(|_| is_active(index)).map_or(0, |(_, amount)| *amount)
+    };
+    let is_connected =
+        |index: usize| is_active(index) && inputs.connected_devices.contains(&ledger.accounts[index].device);
+    let indexes = 0..ledger.accounts.len();
+    let requested: u64 = requests.iter().map(|(_, amount)| amount).sum();
+    let connected_requested: u64 = indexes.clone().filter(|&index| is_connected(index)).map(get_request).sum();
+    let unreachable = indexes.clone().filter(|&index| !is_connected(index));
+    let reachable_ceiling = unreachable.fold(ceiling, |rest, index| rest.saturating_sub(ledger.accounts[index].share));
+    let is_over_limit = ledger.get_outstanding() > unspent;
+    let is_over_ceiling = ledger.get_outstanding() > ceiling;
+
+    // For each account: the share to grant up to, and the share above which to recall.
+    let bounds: Vec<(u64, u64)> = indexes
+        .map(|index| {
+            let fair_target = scale_down(get_request(index), ceiling, requested);
+            if !is_connected(index) {
+                return (0, fair_target);
+            }
+            let target = scale_down(get_request(index), reachable_ceiling, connected_requested);
+            (target, if is_over_limit { target } else { target.max(fair_target) })
+        })
+        .collect();
+
+    let is_tolerant = ledger.targets.is_none() && !is_over_ceiling;
+    let mut grantable = ceiling.saturating_sub(ledger.get_outstanding());
+    for (account, (target, kept)) in ledger.accounts.iter_mut().zip(bounds) {
+        let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
+        account.recall_to = (account.share > kept + tolerance).then_some(kept);
+        // A holder in debt would absorb a grant without a rise in the outstanding total.
+        let is_in_debt = account.get_net_grant() + inputs.holders.get_net_flow(account.holder, &ledger.name) < 0;
+        let grant = target.saturating_sub(account.share).min(grantable);
+        if let Some(granted) = account.granted.checked_add(grant).filter(|_| !is_in_debt) {
+            account.granted = granted;
+            account.share += grant;
+            grantable -= grant;
+        }
+    }
+}
+
+/// Returns each eligible device's explicit target, or its part of `pool` by recent offline demand.
+fn compute_requests(ledger: &Ledger, inputs: &SplitInputs<'_>, pool: u64) -> Vec<(DeviceId, u64)> {
+    let eligible = inputs.enrolled_devices.iter().copied().filter(|device| !ledger.revoked.contains(device));
+    if let Some(targets) = &ledger.targets {
+        return eligible.filter_map(|device| Some((device, *targets.get(&device)?))).collect();
+    }
+    let get_demand = |device| ledger.get_active_account(device).map_or(0, |account| account.recent_demand);
+    let demands: Vec<(DeviceId, u64)> =
+        eligible.map(|device| (device, get_demand(device).min(super::MAX_AMOUNT))).collect();
+    let device_count = demands.len().max(1) as u64;
+    let total_demand: u64 = demands.iter().map(|(_, demand)| demand).sum();
+    // Demand counts for little until it is comparable to the cap, so one purchase moves little.
+    let base_weight = (total_demand.max(ledger.definition.escrow) / device_count / BASE_WEIGHT_DIVISOR).max(1);
+    let total_weight = total_demand + base_weight * device_count;
+    demands
+        .into_iter()
+        .map(|(device, demand)| (device, scale_amount(pool, demand + base_weight, total_weight)))
+        .collect()
+}
+
+/// Scales `amount` so that a `total` that exceeds `available` fits into it.
+fn scale_down(amount: u64, available: u64, total: u64) -> u64 {
+    if total <= available { amount } else { scale_amount(amount, available, total) }
+}
+
+/// `numerator` is at most `denominator`, which is positive.
+fn scale_amount(amount: u64, numerator: u64, denominator: u64) -> u64 {
+    (u128::from(amount) * u128::from(numerator) / u128::from(denominator)) as u64
+}

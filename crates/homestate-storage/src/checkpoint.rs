@@ -64,7 +64,7 @@ impl Node {
         drop(state);
 
         for (household, write) in writes {
-            let mark_unsynced = |path| drop(writer.unsynced_paths.insert(path));
+            let mark_unsynced = |path| writer.unsynced_paths.extend([path]);
             match household.write_pending(&self.households_directory, &write, &mut writer.buffer, mark_unsynced) {
                 // The catalog must not advance past records that are in no file, but one damaged
                 // shard must not stop the others.

@@ -217,6 +217,7 @@ impl LazyRecord {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every frame is a record")]
 pub enum LazyFrame {
     Record(LazyRecord),
     Metadata(Metadata),

@@ -127,8 +127,6 @@ pub enum TableKind {
 }
 
 impl TableKind {
-    pub const ALL: [Self; 3] = [Self::Actors, Self::SystemKeys, Self::UserKeys];
-
     pub fn for_key(key: &str) -> Self {
         if homestate_core::system::is_system_key(key) { Self::SystemKeys } else { Self::UserKeys }
     }

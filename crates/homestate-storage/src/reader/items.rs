@@ -3,26 +3,23 @@
 use bytes::Bytes;
 use homestate_core::{
     item::{Item, LiveVersion},
+    system::is_system_key,
     token::is_under_prefix,
 };
 
 use super::{LogCache, log_cache::Columns, overlay::KeyFilter};
 use crate::{
     Result, StorageError,
-    format::{manifest::TableKind, table::BlockCaching},
-    index::{
-        IndexCursor,
-        versions::{Payload, StoredVersion, Versions, is_absent},
-    },
+    format::table::BlockCaching,
+    index::versions::{Payload, StoredVersion, Versions, is_absent},
 };
 
 impl LogCache {
     pub(super) fn get_item(&mut self, key: &str) -> Result<Item> {
-        let files = &mut self.files;
-        let mut cursor = IndexCursor::open(files, &self.manifest.runs, TableKind::for_key(key), BlockCaching::Enabled)?;
+        let (changes, mut cursor, files) = self.open_keys(KeyFilter::Key(key), BlockCaching::Enabled)?;
         cursor.find_key(files, key.as_bytes())?;
         let mut versions = cursor.read_versions(files)?;
-        for change in self.find_tail_changes(KeyFilter::Key(key))?.values() {
+        if let Some(change) = changes.get(key) {
             change.apply_to(&mut versions);
         }
         self.load_payloads(versions.iter_mut())?;
@@ -31,10 +28,10 @@ impl LogCache {
 
     pub(super) fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {
         let start = after_key.map_or(prefix, |after_key| after_key.max(prefix));
-        let mut changes = self.find_tail_changes(KeyFilter::Prefix { prefix, start })?.into_iter().peekable();
-        let (files, kind) = (&mut self.files, TableKind::for_key(prefix));
-        let caching = if kind == TableKind::SystemKeys { BlockCaching::Enabled } else { BlockCaching::Disabled };
-        let mut cursor = IndexCursor::open(files, &self.manifest.runs, kind, caching)?;
+        let filter = KeyFilter::Prefix { prefix, start };
+        let caching = if is_system_key(prefix) { BlockCaching::Enabled } else { BlockCaching::Disabled };
+        let (all_changes, mut cursor, files) = self.open_keys(filter, caching)?;
+        let mut changes = filter.iter_matches(&all_changes).peekable();
         cursor.seek(files, start.as_bytes())?;
         let mut items = Vec::new();
         while items.len() < limit {
@@ -57,6 +54,7 @@ impl LogCache {
                 items.push((key, versions));
             }
         }
+        drop(changes);
         self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
         Ok(items.into_iter().map(|(key, versions)| build_item(key, versions)).collect())
     }

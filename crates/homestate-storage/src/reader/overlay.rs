@@ -4,12 +4,16 @@
 //! some. User keys are found by scanning the key columns, until the scans have cost as much as
 //! folding them would.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{borrow::Cow, collections::BTreeMap, ops::Bound};
 
 use homestate_core::token::is_under_prefix;
 
 use super::LogCache;
-use crate::{Result, format::manifest::TableKind, index::versions::KeyChange};
+use crate::{
+    Result,
+    format::{file::FileSet, manifest::TableKind, table::BlockCaching},
+    index::{IndexCursor, versions::KeyChange},
+};
 
 /// Relative costs, roughly in nanoseconds.
 const SCAN_COST_PER_RECORD: usize = 40;
@@ -17,7 +21,7 @@ const SCAN_COST_PER_WRITE: usize = 3;
 const FOLD_COST_PER_WRITE: usize = 400;
 const ENTRY_MEMORY_BYTES: usize = 192;
 
-pub type KeyChanges = BTreeMap<Box<str>, KeyChange>;
+pub type KeyChanges = BTreeMap<String, KeyChange>;
 
 #[derive(Default)]
 pub struct Overlay {
@@ -33,15 +37,6 @@ impl Overlay {
     pub fn get_memory_bytes(&self) -> usize {
         self.changes.len() * ENTRY_MEMORY_BYTES + self.key_bytes
     }
-
-    fn iter_from<'a>(
-        &'a self,
-        start: &str,
-        prefix: &'a str,
-    ) -> impl Iterator<Item = (&'a Box<str>, &'a KeyChange)> + use<'a> {
-        let range = self.changes.range::<str, _>((Bound::Included(start), Bound::Unbounded));
-        range.take_while(move |(key, _)| key.starts_with(prefix))
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -54,36 +49,53 @@ pub enum KeyFilter<'a> {
     },
 }
 
+impl<'a> KeyFilter<'a> {
+    pub fn iter_matches(self, changes: &'a KeyChanges) -> impl Iterator<Item = (&'a String, &'a KeyChange)> {
+        let (Self::Key(start) | Self::Prefix { start, .. }) = self;
+        let range = changes.range::<str, _>((Bound::Included(start), Bound::Unbounded));
+        range.take_while(move |(key, _)| self.matches(key.as_bytes()))
+    }
+
+    fn matches(self, key: &[u8]) -> bool {
+        match self {
+            Self::Key(expected_key) => key == expected_key.as_bytes(),
+            Self::Prefix { prefix, start } => is_under_prefix(key, prefix) && key >= start.as_bytes(),
+        }
+    }
+}
+
 impl LogCache {
-    /// Returns the tail's changes to the keys that `filter` selects.
-    pub(super) fn find_tail_changes(&mut self, filter: KeyFilter<'_>) -> Result<KeyChanges> {
+    /// Returns a map that has all of the tail's changes to the keys that `filter` selects, and a
+    /// cursor over the index that they apply to.
+    pub(super) fn open_keys(
+        &mut self,
+        filter: KeyFilter<'_>,
+        caching: BlockCaching,
+    ) -> Result<(Cow<'_, KeyChanges>, IndexCursor, &mut FileSet)> {
         let (KeyFilter::Key(name) | KeyFilter::Prefix { prefix: name, .. }) = filter;
-        let overlay = self.update_overlay(TableKind::for_key(name))?;
-        let clone_entry = |(key, change): (&Box<str>, &KeyChange)| (key.clone(), change.clone());
-        let mut changes: KeyChanges = match filter {
-            KeyFilter::Key(key) => overlay.changes.get_key_value(key).map(clone_entry).into_iter().collect(),
-            KeyFilter::Prefix { prefix, start } => overlay.iter_from(start, prefix).map(clone_entry).collect(),
-        };
-        let first_index = overlay.record_count;
-        for record in &mut self.tail[first_index..] {
-            if !record.load_keys(&mut self.files)?.may_contain(name) {
-                continue;
-            }
-            let entries = record.find_entries(|_, key| match filter {
-                KeyFilter::Key(expected_key) => key == expected_key.as_bytes(),
-                KeyFilter::Prefix { prefix, start } => is_under_prefix(key, prefix) && key >= start.as_bytes(),
-            });
-            for (position, entry) in entries {
-                get_or_insert_change(&mut changes, entry.header.key).push(position, &entry);
-                self.user_overlay.scan_cost +=
-                    if matches!(filter, KeyFilter::Key(_)) { 0 } else { FOLD_COST_PER_WRITE };
+        let kind = TableKind::for_key(name);
+        self.update_overlay(kind)?;
+        let files = &mut self.files;
+        let cursor = IndexCursor::open(files, &self.manifest.runs, kind, caching)?;
+        let overlay = if kind == TableKind::SystemKeys { &mut self.system_overlay } else { &mut self.user_overlay };
+        if overlay.record_count == self.tail.len() {
+            return Ok((Cow::Borrowed(&overlay.changes), cursor, files));
+        }
+        let folded_changes = filter.iter_matches(&overlay.changes);
+        let mut changes: KeyChanges = folded_changes.map(|(key, change)| (key.clone(), change.clone())).collect();
+        for record in &mut self.tail[overlay.record_count..] {
+            if record.load_keys(files)?.may_contain(name) {
+                for (position, entry) in record.find_entries(|_, key| filter.matches(key)) {
+                    get_or_insert_change(&mut changes, entry.header.key).push(position, &entry);
+                }
             }
         }
-        Ok(changes)
+        overlay.scan_cost += changes.len() * FOLD_COST_PER_WRITE;
+        Ok((Cow::Owned(changes), cursor, files))
     }
 
     /// Extends the overlay of `kind` over the whole tail, unless a scan is cheaper.
-    fn update_overlay(&mut self, kind: TableKind) -> Result<&Overlay> {
+    fn update_overlay(&mut self, kind: TableKind) -> Result<()> {
         let is_system = kind == TableKind::SystemKeys;
         let overlay = if is_system { &mut self.system_overlay } else { &mut self.user_overlay };
         let records = &mut self.tail[overlay.record_count..];
@@ -91,7 +103,7 @@ impl LogCache {
             let write_count: usize = records.iter().map(|record| record.versions.get_write_count()).sum();
             overlay.scan_cost += records.len() * SCAN_COST_PER_RECORD + write_count * SCAN_COST_PER_WRITE;
             if overlay.scan_cost < write_count * FOLD_COST_PER_WRITE {
-                return Ok(overlay);
+                return Ok(());
             }
             overlay.scan_cost = 0;
         }
@@ -106,7 +118,7 @@ impl LogCache {
             }
             overlay.record_count += 1;
         }
-        Ok(overlay)
+        Ok(())
     }
 }
 

@@ -1,0 +1,183 @@
+//! Disk space, erased values, tombstones and memory follow the live data and the active households.
+
+mod support;
+
+use std::{fs, time::Duration};
+
+use homestate_core::{
+    ActorId, DeviceId, EpochId, HouseholdId, Version,
+    batch::{BatchBuilder, Operation, WriteHeader},
+    log::{HouseholdLog, LogSource},
+    memory_log::MemoryLog,
+    record::{Append, Positions, Record},
+    view::ItemView,
+};
+use homestate_storage::{HouseholdHandle, Storage, StorageOptions};
+use support::*;
+use tempfile::TempDir;
+
+struct Fixture {
+    directory: TempDir,
+    storage: Storage,
+}
+
+impl Fixture {
+    fn new(options: StorageOptions) -> Self {
+        let directory = TempDir::new().unwrap();
+        Self { storage: Storage::open(directory.path(), options).unwrap(), directory }
+    }
+
+    fn get_household(&self) -> HouseholdHandle {
+        self.storage.get_household(HOUSEHOLD).unwrap()
+    }
+
+    fn apply_append(&self, household: HouseholdId, append: Append) {
+        assert!(self.storage.apply(SHARD, self.storage.get_applied_index(SHARD) + 1, household, append).unwrap());
+    }
+
+    fn write_batch(&self, writes: impl IntoIterator<Item = Write>) {
+        let batches = [writes.into_iter().collect()];
+        let append = match self.storage.get_household(HOUSEHOLD) {
+            Some(household) => build_append(&mut household.lock().unwrap(), 1, &batches),
+            None => build_append(&mut MemoryLog::default(), 1, &batches),
+        };
+        self.apply_append(HOUSEHOLD, append);
+        self.storage.run_maintenance().unwrap();
+    }
+
+    fn contains_bytes(&self, bytes: &[u8]) -> bool {
+        let paths = list_files(self.directory.path());
+        paths.iter().any(|path| fs::read(path).unwrap().windows(bytes.len()).any(|window| window == bytes))
+    }
+}
+
+#[test]
+fn dropping_a_superseding_write_does_not_revive_a_held_one() {
+    let fixture = Fixture::new(build_tiny_options());
+    let stable_writes = (0..30).map(|number| Write::put(format!("stable/{number}"), generate_bytes(number, 500)));
+    fixture.write_batch(stable_writes.chain([Write::put("key", "first")]));
+    fixture.write_batch((0..30).map(|number| Write::put("key", format!("overwrite {number}"))));
+
+    let household = fixture.get_household();
+    let mut reader = household.lock().unwrap();
+    let records = reader.read_records(30, usize::MAX).unwrap();
+    let held_positions: Vec<_> =
+        records.iter().flat_map(|record| record.positions.iter()).filter(|position| *position > 30).collect();
+    assert_eq!((held_positions, reader.get_compaction_horizon().unwrap()), (vec![31, 61], 60));
+    assert!(reader.get_item("key").unwrap().iter_values().eq(["overwrite 29"]));
+    assert!(reader.get_live_positions().unwrap().iter().eq((1..=30).chain([61])));
+}
+
+#[test]
+fn deleted_values_leave_the_files_after_the_erase_interval() {
+    let secrets = [("secret", generate_bytes(1000, 32)), ("\0secret", generate_bytes(1001, 32))];
+    for (erase_interval, is_erased) in [(Duration::from_secs(3600), false), (Duration::ZERO, true)] {
+        let fixture = Fixture::new(StorageOptions { erase_interval, ..build_tiny_options() });
+        let stable_writes = (0..30).map(|number| Write::put(format!("stable/{number}"), generate_bytes(number, 500)));
+        fixture.write_batch(stable_writes.chain(secrets.iter().map(|(key, value)| Write::put(*key, value.clone()))));
+        fixture.write_batch(secrets.iter().map(|(key, _)| Write::delete(*key)));
+        assert!(secrets.iter().all(|(_, value)| fixture.contains_bytes(value) != is_erased));
+    }
+}
+
+#[test]
+fn deleting_large_values_or_the_household_returns_disk_space() {
+    let fixture = Fixture::new(build_manual_options());
+    (0..20).for_each(|number| {
+        fixture.write_batch([Write::put(format!("large/{number}"), generate_bytes(number, 1 << 20))])
+    });
+    fixture.write_batch((1..20).map(|number| Write::delete(format!("large/{number}"))));
+    let file_bytes = get_household_file_bytes(fixture.directory.path());
+    assert!(file_bytes < 3 << 19, "{file_bytes} bytes hold one value of 1 MiB");
+    assert_eq!(fixture.storage.get_stored_bytes(), file_bytes);
+
+    assert!(fixture.storage.delete_household(100, HOUSEHOLD));
+    fixture.storage.checkpoint().unwrap();
+    assert_eq!(fs::read_dir(fixture.directory.path().join("households")).unwrap().count(), 0);
+}
+
+#[test]
+fn disk_use_follows_live_data_over_a_million_create_and_delete_cycles() {
+    const CYCLES_PER_APPEND: u64 = 2000;
+    let (fixture, actor) = (Fixture::new(build_manual_options()), ActorId(1));
+    fixture.write_batch([Write::put("stable", "value")]);
+    let household = fixture.get_household();
+    let (mut sequence, mut max_file_bytes) = (0, 0);
+    for first_cycle in (0..1_000_000).step_by(CYCLES_PER_APPEND as usize) {
+        let mut builder = BatchBuilder::default();
+        let mut push_write = |operation, key: &str, superseded: Option<Version>, value: &[u8]| {
+            sequence += 1;
+            let version = Version { actor, sequence };
+            let header = WriteHeader {
+                version,
+                device: DeviceId(1),
+                operation,
+                key,
+                supersedes: superseded.into_iter().collect(),
+                read_position: 0,
+                timestamp_ms: 0,
+                ends_transaction: true,
+            };
+            builder.push(&header, value);
+            version
+        };
+        for tombstone in household.lock().unwrap().find_purgeable_tombstones(usize::MAX).unwrap() {
+            push_write(Operation::Retire, &tombstone.key, Some(tombstone.version), &[]);
+        }
+        for cycle in first_cycle..first_cycle + CYCLES_PER_APPEND {
+            let key = format!("item/{cycle:08}");
+            let version = push_write(Operation::Put, &key, None, &generate_bytes(cycle, 64));
+            push_write(Operation::Delete, &key, Some(version), &[]);
+        }
+        let positions = Positions::new_contiguous(household.get_head().position + 1, builder.get_write_count());
+        let records = vec![Record { positions, batch: builder.finish() }];
+        fixture.apply_append(HOUSEHOLD, Append { epoch: EpochId(1), records });
+        fixture.storage.run_maintenance().unwrap();
+        max_file_bytes = max_file_bytes.max(get_household_file_bytes(fixture.directory.path()));
+    }
+    assert!(max_file_bytes < 6_000_000, "the files reached {max_file_bytes} bytes");
+    let live_count = household.lock().unwrap().get_live_positions().unwrap().len();
+    assert!((50_001..70_000).contains(&live_count), "{live_count} writes are live");
+}
+
+#[test]
+fn tombstones_beyond_the_item_count_are_purgeable_oldest_first() {
+    let fixture = Fixture::new(build_tiny_options());
+    let conflict = [Write::put("conflict", "value"), Write { supersedes_mask: 0, ..Write::delete("conflict") }];
+    let deletes = (0..20).rev().map(|number| Write::delete(format!("deleted/{number}")));
+    fixture.write_batch(conflict.into_iter().chain([Write::put("item", "value")]).chain(deletes));
+    let find_positions = |limit| -> Vec<_> {
+        let tombstones = fixture.get_household().lock().unwrap().find_purgeable_tombstones(limit).unwrap();
+        tombstones.iter().map(|tombstone| tombstone.position).collect()
+    };
+    assert_eq!(find_positions(100), Vec::from_iter(4..=21));
+    fixture.write_batch([Write { supersedes_mask: 0, ..Write::put("deleted/18", "value") }]);
+    assert_eq!(find_positions(2), [4, 6]);
+}
+
+#[test]
+fn a_tail_of_overwrites_is_mostly_superseded() {
+    for (key_count, is_expected) in [(50, true), (700, false)] {
+        let fixture = Fixture::new(build_manual_options());
+        fixture.write_batch((0..1000).map(|number| Write::put(format!("status/{}", number % key_count), "value")));
+        assert_eq!(fixture.get_household().lock().unwrap().is_mostly_superseded(0).unwrap(), is_expected);
+    }
+}
+
+#[test]
+fn memory_and_descriptors_stay_bounded_after_touching_every_household() {
+    for (cache_bytes, max_open_files) in [(200_000, 1000), (1 << 30, 10)] {
+        let fixture = Fixture::new(StorageOptions { cache_bytes, max_open_files, ..build_manual_options() });
+        let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("key", generate_bytes(1, 20_000))]]);
+        (0..100).for_each(|suffix| fixture.apply_append(HouseholdId { shard: SHARD, suffix }, append.clone()));
+        fixture.storage.checkpoint().unwrap();
+        assert_eq!((fixture.storage.get_cache_bytes(), fixture.storage.get_buffered_bytes()), (0, 0));
+        for id in fixture.storage.list_households(SHARD) {
+            let household = fixture.storage.get_household(id).unwrap();
+            assert!(!household.lock().unwrap().get_item("key").unwrap().is_absent());
+            assert!(household.is_cached());
+            assert!(fixture.storage.get_cache_bytes() <= cache_bytes);
+            assert!(fixture.storage.get_open_file_count() <= max_open_files);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Damaged files, damaged snapshots, other format versions and a second process.
+
+mod support;
+
+use std::{fs, path::Path};
+
+use homestate_core::{HouseholdId, log::LogSource, memory_log::MemoryLog, view::ItemView};
+use homestate_storage::{Storage, StorageError};
+use support::*;
+use tempfile::TempDir;
+
+/// Creates a household that has a segment, an index run and a tail.
+fn create_household(directory: &Path) -> (Storage, MemoryLog) {
+    let (storage, mut expected) = (Storage::open(directory, build_tiny_options()).unwrap(), MemoryLog::default());
+    for (index, write_count) in [(1, 20), (2, 2)] {
+        let writes = (0..write_count).map(|number| Write::put(format!("a/{index}/{number}"), [number; 9])).collect();
+        let append = build_append(&mut expected, 1, &[writes]);
+        expected.apply(&append).unwrap();
+        assert!(storage.apply(SHARD, index, HOUSEHOLD, append).unwrap());
+        storage.run_maintenance().unwrap();
+    }
+    (storage, expected)
+}
+
+fn read_stream(storage: &Storage) -> Vec<u8> {
+    let (export, mut stream) = (storage.export_shard(SHARD).unwrap(), Vec::new());
+    while (stream.len() as u64) < export.get_length() {
+        stream.extend(export.read_chunk(stream.len() as u64, 1 << 20).unwrap());
+    }
+    stream
+}
+
+#[test]
+fn every_flipped_bit_is_reported() {
+    let directory = TempDir::new().unwrap();
+    let mut expected = create_household(directory.path()).1;
+    let read_all = |log: &mut dyn LogSource| -> homestate_core::Result<_> {
+        let items = log.list_items("", None, usize::MAX)?;
+        Ok((items, log.read_records(0, usize::MAX)?, log.get_live_positions()?, log.get_actor_changes(0)?))
+    };
+    let expected_result = read_all(&mut expected).unwrap();
+    let paths = list_files(&directory.path().join("households"));
+    assert_eq!(paths.len(), 4);
+    for path in paths {
+        let original = fs::read(&path).unwrap();
+        for offset in 8..original.len() {
+            let mut damaged = original.clone();
+            damaged[offset] ^= 1 << (offset % 8);
+            fs::write(&path, damaged).unwrap();
+            let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
+            let household = storage.get_household(HOUSEHOLD).unwrap();
+            let result = household.lock().map_err(Into::into).and_then(|mut reader| read_all(&mut reader));
+            assert!(result.is_err(), "damage at offset {offset} of {path:?} was not detected");
+            assert_eq!(storage.list_corrupt_shards(), [SHARD]);
+        }
+        fs::write(&path, original).unwrap();
+    }
+    let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
+    assert_eq!(read_all(&mut storage.get_household(HOUSEHOLD).unwrap().lock().unwrap()).unwrap(), expected_result);
+}
+
+#[test]
+fn a_truncated_tail_stops_only_its_own_shard() {
+    let directory = TempDir::new().unwrap();
+    let (storage, mut expected) = create_household(directory.path());
+    for path in list_files(directory.path()).iter().filter(|path| path.extension().is_some_and(|name| name == "log")) {
+        fs::File::options().write(true).open(path).unwrap().set_len(10).unwrap();
+    }
+    let writes = [vec![Write::put("key", "value")]];
+    let other = HouseholdId { shard: SHARD + 1, suffix: 1 };
+    storage.apply(SHARD, 3, HOUSEHOLD, build_append(&mut expected, 1, &writes)).unwrap();
+    storage.apply(other.shard, 9, other, build_append(&mut MemoryLog::default(), 1, &writes)).unwrap();
+    storage.checkpoint().unwrap();
+    assert_eq!((storage.get_durable_index(SHARD), storage.get_durable_index(other.shard)), (2, 9));
+    assert_eq!(storage.list_corrupt_shards(), [SHARD]);
+    assert!(matches!(storage.export_shard(SHARD), Err(StorageError::Corrupt { .. })));
+
+    storage.remove_shard(SHARD).unwrap();
+    assert_eq!((storage.list_corrupt_shards(), storage.list_shards()), (vec![], vec![other.shard]));
+    assert_eq!(
+        (storage.get_buffered_bytes(), storage.get_stored_bytes()),
+        (0, get_household_file_bytes(directory.path()))
+    );
+}
+
+#[test]
+fn a_failed_write_keeps_the_records_readable_and_is_retried() {
+    let directory = TempDir::new().unwrap();
+    let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+    let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("key", "value")]]);
+    storage.apply(SHARD, 1, HOUSEHOLD, append).unwrap();
+    let has_item = |storage: &Storage| {
+        !storage.get_household(HOUSEHOLD).unwrap().lock().unwrap().get_item("key").unwrap().is_absent()
+    };
+    fs::remove_dir(directory.path().join("households")).unwrap();
+    assert!(matches!(storage.checkpoint(), Err(StorageError::Io { .. })));
+    assert!(storage.get_durable_index(SHARD) == 0 && has_item(&storage) && !storage.is_idle());
+
+    fs::create_dir(directory.path().join("households")).unwrap();
+    storage.checkpoint().unwrap();
+    assert!(storage.is_idle());
+    drop(storage);
+    assert!(has_item(&Storage::open(directory.path(), build_manual_options()).unwrap()));
+}
+
+#[test]
+fn a_damaged_or_newer_catalog_is_refused_and_no_data_is_deleted() {
+    let directory = TempDir::new().unwrap();
+    drop(create_household(directory.path()));
+    let (path, file_bytes) = (directory.path().join("catalog"), get_household_file_bytes(directory.path()));
+    let mut catalog = fs::read(&path).unwrap();
+    let open = || Storage::open(directory.path(), build_manual_options()).err();
+    catalog[12] ^= 1;
+    fs::write(&path, &catalog).unwrap();
+    assert!(matches!(open(), Some(StorageError::Corrupt { .. })));
+    catalog[4] = 2;
+    fs::write(&path, &catalog).unwrap();
+    assert!(matches!(open(), Some(StorageError::UnsupportedVersion { version: 2, .. })));
+    fs::remove_file(&path).unwrap();
+    assert!(matches!(open(), Some(StorageError::Corrupt { .. })));
+    assert_eq!(get_household_file_bytes(directory.path()), file_bytes);
+}
+
+#[test]
+fn a_directory_has_one_owner() {
+    let directory = TempDir::new().unwrap();
+    let _storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+    assert!(matches!(Storage::open(directory.path(), build_manual_options()), Err(StorageError::Locked { .. })));
+}
+
+#[test]
+fn a_damaged_snapshot_leaves_the_shard_unchanged() {
+    let (source_directory, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let stream = read_stream(&create_household(source_directory.path()).0);
+    let (storage, _) = create_household(directory.path());
+    let (old_handle, old_paths) = (storage.get_household(HOUSEHOLD).unwrap(), list_files(directory.path()));
+    let import_stream = |shard, bytes: &[u8]| {
+        let mut import = storage.import_shard(shard);
+        import.write_chunk(0, bytes).and_then(|()| import.finish())
+    };
+    for offset in (0..stream.len()).step_by(13) {
+        let mut damaged = stream.clone();
+        damaged[offset] ^= 0x10;
+        assert!(import_stream(SHARD, &damaged).is_err(), "damage at offset {offset} was not detected");
+        assert!(matches!(import_stream(SHARD, &stream[..offset]), Err(StorageError::InvalidSnapshot(_))));
+    }
+    assert!(matches!(import_stream(SHARD + 1, &stream), Err(StorageError::InvalidSnapshot(_))));
+    assert!(matches!(storage.import_shard(SHARD).write_chunk(1, &stream[1..]), Err(StorageError::InvalidSnapshot(_))));
+    assert_eq!((list_files(directory.path()), storage.list_corrupt_shards()), (old_paths, vec![]));
+
+    assert_eq!(import_stream(SHARD, &stream).unwrap(), 2);
+    assert!(matches!(old_handle.lock(), Err(StorageError::HouseholdRemoved(_))));
+    assert_eq!(storage.get_stored_bytes(), get_household_file_bytes(directory.path()));
+}

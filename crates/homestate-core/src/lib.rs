@@ -18,6 +18,7 @@ pub mod membership;
 pub mod memory_log;
 pub mod record;
 pub mod request;
+mod schema;
 pub mod sync;
 pub mod system;
 pub mod token;

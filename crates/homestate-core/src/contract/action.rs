@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 use sha2::{Digest, Sha256};
 
@@ -24,7 +25,7 @@ pub const MAX_RESULT_BYTES: usize = 16 << 10;
 pub type ContentHash = [u8; 16];
 
 /// The class of an action, ordered from the weakest to the strictest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Consistency {
     /// Runs at once on the local copy, and spends nothing.
@@ -43,7 +44,7 @@ impl fmt::Display for Consistency {
 }
 
 /// Who runs the external effect of a committed action.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Executor {
     #[default]
@@ -55,7 +56,7 @@ pub enum Executor {
 }
 
 /// What happens to an action that needs the gate and cannot be sent to it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OnUnavailable {
     #[default]
@@ -63,7 +64,7 @@ pub enum OnUnavailable {
     Refuse,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Spend {
     pub budget: String,
@@ -109,12 +110,13 @@ impl<'de> Deserialize<'de> for JsonText {
 }
 
 /// A put or delete that applies atomically with a commit or an outcome report.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ActionWrite {
     pub key: String,
     /// `None` (JSON `null`) deletes. The JSON field is required, so that a typo deletes nothing.
     #[serde(serialize_with = "serialize_value", deserialize_with = "deserialize_value")]
+    #[schemars(with = "crate::schema::NullableString")]
     pub value: Option<Bytes>,
 }
 
@@ -131,7 +133,7 @@ fn deserialize_value<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Optio
 }
 
 /// A request to do something once, provided that what the caller read is still current.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Action {
     /// Identifies the action among those of its principal. A retry passes the same content.

@@ -4,6 +4,7 @@
 //! authority moves money: it credits the difference between the declared amount and the net charge,
 //! and notes in the record what it has credited.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -36,7 +37,7 @@ impl From<Outcome> for EffectResult {
 }
 
 /// The application's word on a committed action, at any time after the commit.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Report {
     pub outcome: Outcome,

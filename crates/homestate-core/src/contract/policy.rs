@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{Consistency, action::validate_name};
@@ -16,7 +17,7 @@ pub const GRANT_PREFIX: &str = "grant/";
 /// The gate decodes the policy for each action.
 const MAX_POLICY_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// A kind that is not listed is gated.
@@ -25,7 +26,7 @@ pub struct Policy {
     pub writers: BTreeMap<String, Writers>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct KindPolicy {
     /// The weakest allowed class.
@@ -48,7 +49,7 @@ pub struct KindPolicy {
 }
 
 /// A principal may write if its role or its member is listed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Writers {
     pub roles: Vec<Role>,

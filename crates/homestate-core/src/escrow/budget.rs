@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use jiff::{Timestamp, ToSpan, tz::TimeZoneDatabase};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, contract::validate_name};
@@ -10,7 +11,7 @@ use crate::{Error, Result, contract::validate_name};
 /// The largest limit or amount. It is exact in a JSON number.
 pub const MAX_AMOUNT: u64 = 1_000_000_000_000_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PeriodLength {
     Day,

@@ -1,5 +1,6 @@
 //! A budget as one replica knows it.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
 use crate::{DeviceId, Result, view::ItemView};
 
 /// Amounts are in minor units. `spent + escrowed + available = limit + exposure`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct BudgetStatus {
     pub name: String,
     pub limit: u64,
@@ -37,7 +38,7 @@ pub struct BudgetStatus {
     pub shares: Vec<ShareStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ShareStatus {
     pub device: DeviceId,
     pub share: u64,

@@ -1,0 +1,85 @@
+//! The HTTP binding: `POST <base>/<operation>` with a JSON body, or GET with a query string for a
+//! read. The daemon and the cloud nodes supply the base path, the token and the [`Backend`].
+
+mod openapi;
+mod stream;
+
+use axum::{
+    body::to_bytes,
+    extract::Request as HttpRequest,
+    http::{self, HeaderMap, StatusCode, header},
+    response::{IntoResponse, Response as HttpResponse},
+};
+use subtle::ConstantTimeEq;
+
+pub use self::openapi::build_openapi_document;
+use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Result, Scope};
+
+/// A full transaction, with room for JSON escapes and read tokens.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+const CHANGE_STREAM_PATH: &str = "changes/stream";
+
+impl IntoResponse for Error {
+    fn into_response(self) -> HttpResponse {
+        let status = match self.code {
+            ErrorCode::InvalidInput => StatusCode::BAD_REQUEST,
+            ErrorCode::Unauthenticated => StatusCode::UNAUTHORIZED,
+            ErrorCode::PermissionDenied => StatusCode::FORBIDDEN,
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, axum::Json(self)).into_response()
+    }
+}
+
+/// Checks the `Authorization: Bearer` header in constant time.
+pub fn verify_bearer_token(headers: &HeaderMap, expected: &str) -> Result<()> {
+    let presented = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    match presented {
+        Some((scheme, token))
+            if scheme.eq_ignore_ascii_case("bearer") && token.trim().as_bytes().ct_eq(expected.as_bytes()).into() =>
+        {
+            Ok(())
+        }
+        _ => Err(Error::new(ErrorCode::Unauthenticated, "the Authorization header has no valid bearer token")),
+    }
+}
+
+/// Serves one authenticated request. `name` is the path after the base. A cloud node passes
+/// [`Scope::DeviceAndCloud`], which excludes the operations that only a device has.
+pub async fn serve_operation(
+    backend: impl Backend,
+    scope: Scope,
+    name: &str,
+    request: HttpRequest,
+) -> Result<HttpResponse> {
+    let (parts, body) = request.into_parts();
+    let query = parts.uri.query().unwrap_or("");
+    if name == CHANGE_STREAM_PATH && parts.method == http::Method::GET {
+        return stream::stream_changes(backend, query, &parts.headers).await;
+    }
+    let descriptor = OPERATIONS
+        .iter()
+        .find(|descriptor| descriptor.name == name && descriptor.is_served(scope))
+        .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no operation {name:?}; see /openapi.json")))?;
+    let request = match parts.method {
+        http::Method::GET if descriptor.method == Method::Get => (descriptor.parse_query)(query)?,
+        http::Method::POST if !query.is_empty() => {
+            return Err(Error::invalid_input("a POST takes its parameters in the JSON body, not in the query string"));
+        }
+        http::Method::POST => {
+            let body = to_bytes(body, MAX_BODY_BYTES).await.map_err(|error| {
+                Error::invalid_input(format!("cannot read the body (limit {MAX_BODY_BYTES} bytes): {error}"))
+            })?;
+            (descriptor.parse_body)(if body.is_empty() { b"{}" } else { &body })?
+        }
+        method => {
+            let error = Error::invalid_input(format!("operation {name:?} does not accept {method}; use POST"));
+            return Ok((StatusCode::METHOD_NOT_ALLOWED, [(header::ALLOW, "POST")], error).into_response());
+        }
+    };
+    let response = backend.execute(request).await?;
+    let body = serde_json::to_vec(&response).map_err(|error| Error::new(ErrorCode::Internal, error))?;
+    Ok(([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], body).into_response())
+}

@@ -1,0 +1,73 @@
+//! The OpenAPI 3.1 document, generated from the table of operations.
+
+use schemars::{JsonSchema, Schema, generate::SchemaSettings};
+use serde_json::{Map, Value, json};
+
+use super::CHANGE_STREAM_PATH;
+use crate::{Changes, Error, Method, OPERATIONS, Scope, StreamEffects};
+
+/// Describes the daemon's API for [`Scope::Device`], and a cloud node's otherwise.
+pub fn build_openapi_document(scope: Scope) -> Value {
+    let mut generator = SchemaSettings::draft2020_12()
+        .with(|settings| settings.definitions_path = "/components/schemas".into())
+        .into_generator();
+    let error = json!({ "description": "An error", "content": build_json_content(generator.subschema_for::<Error>()) });
+    let mut paths = Map::new();
+    let mut add_path = |name: &str, method: &str, mut operation: Value, content: Value| {
+        operation["operationId"] = name.replace(['/', '-'], "_").into();
+        operation["responses"] =
+            json!({ "200": { "description": "The result", "content": content }, "default": error });
+        let mut item = json!({ method: operation });
+        if scope == Scope::Device {
+            paths.insert(format!("/v1/{name}"), item);
+        } else {
+            item["parameters"] =
+                json!([{ "name": "household", "in": "path", "required": true, "schema": { "type": "string" } }]);
+            paths.insert(format!("/v1/households/{{household}}/{name}"), item);
+        }
+    };
+    for descriptor in OPERATIONS.iter().filter(|descriptor| descriptor.is_served(scope)) {
+        let request = (descriptor.build_request_schema)(&mut generator);
+        let content = build_json_content((descriptor.build_response_schema)(&mut generator));
+        let (method, operation) = match descriptor.method {
+            Method::Get => ("get", build_query_operation(descriptor.summary, &request)),
+            Method::Post => {
+                let body = json!({ "required": true, "content": build_json_content(request) });
+                ("post", json!({ "summary": descriptor.summary, "requestBody": body }))
+            }
+        };
+        add_path(descriptor.name, method, operation, content);
+    }
+    let event_content = json!({ "text/event-stream": { "schema": { "type": "string" } } });
+    let summary = "Follow changes as `item`, `checkpoint` and `reset` events. `Last-Event-ID` resumes the stream.";
+    let operation = build_query_operation(summary, &Changes::json_schema(&mut generator));
+    add_path(CHANGE_STREAM_PATH, "get", operation, event_content.clone());
+    if scope == Scope::Device {
+        let summary = "Act as the effect handler: receive `effect` events, and answer each with effect/finish.";
+        let operation = build_query_operation(summary, &StreamEffects::json_schema(&mut generator));
+        add_path("effect/stream", "get", operation, event_content);
+    }
+    json!({
+        "openapi": "3.1.0",
+        "info": { "title": "homestate", "version": env!("CARGO_PKG_VERSION") },
+        "security": [{ "bearer": [] }],
+        "paths": paths,
+        "components": {
+            "securitySchemes": { "bearer": { "type": "http", "scheme": "bearer" } },
+            "schemas": generator.take_definitions(true),
+        },
+    })
+}
+
+fn build_json_content(schema: Schema) -> Value {
+    json!({ "application/json": { "schema": schema } })
+}
+
+fn build_query_operation(summary: &str, request: &Schema) -> Value {
+    let required = request.get("required").and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
+    let properties = request.get("properties").and_then(Value::as_object).into_iter().flatten();
+    let parameters = properties.map(|(name, schema)| {
+        json!({ "name": name, "in": "query", "required": required.contains(&json!(name)), "schema": schema })
+    });
+    json!({ "summary": summary, "parameters": parameters.collect::<Vec<_>>() })
+}

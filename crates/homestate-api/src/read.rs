@@ -1,0 +1,195 @@
+//! Key reads, paged lists and the change feed, on any [`ItemView`]: a device's or a leader's.
+//!
+//! Pages are read from successive snapshots. The token of a list holds the knowledge of its first
+//! page, so a write that lands between two pages makes it stale and is never missed.
+
+use std::{collections::BTreeSet, ops::Bound};
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use homestate_core::{
+    item, limits,
+    system::get_purge_horizon,
+    token::{ReadToken, Selector, SelectorSet, has_seen},
+    view::ItemView,
+};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Item, Result};
+
+const DEFAULT_PAGE_ITEMS: usize = 1_000;
+pub const MAX_PAGE_ITEMS: usize = 10_000;
+/// A page ends after the item with which its values reach this size.
+const MAX_PAGE_VALUE_BYTES: usize = 4 << 20;
+/// The items requested from the view at once, which bounds memory if values are large.
+const FETCH_ITEMS: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Get {
+    pub key: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct List {
+    #[serde(default)]
+    pub prefix: String,
+    /// The most items in the page: 1 to 10,000, by default 1,000.
+    pub limit: Option<usize>,
+    /// `next_page` of the previous page.
+    pub page: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ItemPage {
+    /// In key order.
+    pub items: Vec<Item>,
+    /// On the last page only: the read of the whole prefix, including the keys that are absent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<ReadToken>,
+    /// On every page but the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_page: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Changes {
+    #[serde(default)]
+    pub prefix: String,
+    /// The `cursor` of an earlier response, or the token of a list. By default the feed starts now.
+    pub after: Option<String>,
+    /// The most items in the page: 1 to 10,000, by default 1,000.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ChangePage {
+    /// The current state of each key that changed, in key order. A deleted key has no versions.
+    pub items: Vec<Item>,
+    /// Pass it as `after`.
+    pub cursor: String,
+    /// The changes continue in the next page.
+    pub has_more: bool,
+    /// The changes since `after` are no longer known. List the prefix again.
+    pub reset: bool,
+}
+
+pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {
+    limits::validate_key(&request.key)?;
+    Ok(Item::new(view.get_item(&request.key)?, view.get_knowledge()?))
+}
+
+pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
+    limits::validate_prefix(&request.prefix)?;
+    let mut page = PageBuilder::new(request.limit)?;
+    let knowledge = view.get_knowledge()?;
+    let (mut token, mut after_key) = match &request.page {
+        None => (ReadToken::for_prefix(&request.prefix, false, knowledge.clone()), None),
+        Some(text) => decode_page(text).map(|(token, key)| (token, Some(key)))?,
+    };
+    validate_token_prefix(&token, &request.prefix)?;
+    loop {
+        let fetch_count = FETCH_ITEMS.min(page.limit - page.items.len() + 1);
+        let items = view.list_items(&request.prefix, after_key.as_deref(), fetch_count)?;
+        let is_exhausted = items.len() < fetch_count;
+        for item in items {
+            if let Some(last_key) = page.get_last_key_if_full() {
+                let next_page = Some(encode_page(&token, last_key));
+                return Ok(ItemPage { items: page.items, token: None, next_page });
+            }
+            token.read.is_flagged |= item.is_conflict();
+            page.push(item, &knowledge);
+        }
+        if is_exhausted {
+            return Ok(ItemPage { items: page.items, token: Some(token), next_page: None });
+        }
+        after_key = page.items.last().map(|item| item.key.clone());
+    }
+}
+
+/// A cursor is a prefix token. Between two pages it also holds the token at which the first page
+/// was read, which becomes the cursor after the last page, and the last key returned.
+pub fn list_changes(view: &mut dyn ItemView, request: &Changes) -> Result<ChangePage> {
+    limits::validate_prefix(&request.prefix)?;
+    let mut page = PageBuilder::new(request.limit)?;
+    let knowledge = view.get_knowledge()?;
+    let current = ReadToken::for_prefix(&request.prefix, false, knowledge.clone());
+    let finish =
+        |items, cursor: &ReadToken, reset| ChangePage { items, cursor: cursor.to_string(), has_more: false, reset };
+    let (base, (target, after_key)): (ReadToken, _) = match request.after.as_deref() {
+        None => return Ok(finish(Vec::new(), &current, false)),
+        Some(text) => match text.split_once('.') {
+            None => (text.parse()?, (current.clone(), String::new())),
+            Some((base, page)) => (base.parse()?, decode_page(page)?),
+        },
+    };
+    validate_token_prefix(&base, &request.prefix)?;
+    if base.knowledge.cursor.position < get_purge_horizon(view)? || !has_seen(view, &base.knowledge)? {
+        return Ok(finish(Vec::new(), &current, true));
+    }
+    let mut keys = BTreeSet::new();
+    let selectors = SelectorSet { prefixes: vec![&request.prefix], ..SelectorSet::default() };
+    view.scan_changes(base.knowledge.cursor.position, &selectors, &mut |key, version| {
+        if !base.knowledge.unpositioned.contains(version) {
+            keys.insert(key.to_owned());
+        }
+    })?;
+    for key in keys.range((Bound::Excluded(after_key), Bound::Unbounded)) {
+        if let Some(last_key) = page.get_last_key_if_full() {
+            let cursor = format!("{base}.{}", encode_page(&target, last_key));
+            return Ok(ChangePage { items: page.items, cursor, has_more: true, reset: false });
+        }
+        page.push(view.get_item(key)?, &knowledge);
+    }
+    // Keys before `after_key` may have changed since the first page.
+    Ok(ChangePage { has_more: target != current, ..finish(page.items, &target, false) })
+}
+
+struct PageBuilder {
+    items: Vec<Item>,
+    limit: usize,
+    value_bytes: usize,
+}
+
+impl PageBuilder {
+    fn new(limit: Option<usize>) -> Result<Self> {
+        match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
+            limit @ 1..=MAX_PAGE_ITEMS => Ok(Self { items: Vec::new(), limit, value_bytes: 0 }),
+            limit => Err(Error::invalid_input(format!("limit is {limit}; it must be 1 to {MAX_PAGE_ITEMS}"))),
+        }
+    }
+
+    fn push(&mut self, item: item::Item, knowledge: &homestate_core::Knowledge) {
+        self.value_bytes += item.iter_values().map(|value| value.len()).sum::<usize>();
+        self.items.push(Item::new(item, knowledge.clone()));
+    }
+
+    fn get_last_key_if_full(&self) -> Option<&str> {
+        let is_full = self.items.len() >= self.limit || self.value_bytes >= MAX_PAGE_VALUE_BYTES;
+        self.items.last().filter(|_| is_full).map(|item| item.key.as_str())
+    }
+}
+
+fn encode_page(token: &ReadToken, last_key: &str) -> String {
+    format!("{token}.{}", URL_SAFE_NO_PAD.encode(last_key))
+}
+
+fn decode_page(text: &str) -> Result<(ReadToken, String)> {
+    let decode = || {
+        let (token, key) = text.split_once('.')?;
+        Some((token.parse().ok()?, String::from_utf8(URL_SAFE_NO_PAD.decode(key).ok()?).ok()?))
+    };
+    decode().ok_or_else(|| Error::invalid_input("the page cursor is malformed; pass it unchanged"))
+}
+
+fn validate_token_prefix(token: &ReadToken, prefix: &str) -> Result<()> {
+    match &token.read.selector {
+        Selector::Prefix(name) if name == prefix => Ok(()),
+        _ => Err(Error::invalid_input(format!(
+            "the cursor belongs to a read of {:?}, not to prefix {prefix:?}",
+            token.read.get_name()
+        ))),
+    }
+}

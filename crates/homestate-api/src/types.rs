@@ -1,0 +1,210 @@
+//! The requests and responses for synchronization, devices, budgets, actions and effects.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use homestate_core::{
+    DeviceId, HouseholdId, Role,
+    contract::{Effect, JsonText},
+    escrow::PeriodLength,
+    membership::DeviceRecord,
+};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, ActionStatus, BudgetStatus, Error, Outcome, Policy, Report, Result};
+
+pub const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
+pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
+const MAX_TIMEOUT_S: f64 = 7.0 * 86_400.0;
+
+pub fn convert_timeout(timeout_s: f64) -> Result<Duration> {
+    if !(0.0..=MAX_TIMEOUT_S).contains(&timeout_s) {
+        return Err(Error::invalid_input(format!("timeout is {timeout_s}; it must be 0 to {MAX_TIMEOUT_S} seconds")));
+    }
+    Ok(Duration::from_secs_f64(timeout_s))
+}
+
+/// A request rejects unknown fields, so that a misspelled one is not silently ignored.
+macro_rules! define_requests {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+        #[serde(deny_unknown_fields)]
+        $item
+    )*};
+}
+
+define_requests! {
+    pub struct ListConflicts {}
+    pub struct GetStatus {}
+    pub struct Compact {}
+    pub struct ListDevices {}
+    pub struct ShowPolicy {}
+    pub struct ListBudgets {}
+    pub struct ListActions {}
+    pub struct OverrideRestoreHold {}
+
+    pub struct Synchronize {
+        /// The `host:port` of a device of this household. The cloud is then not contacted.
+        pub peer: Option<String>,
+        /// By default 60.
+        pub timeout_s: Option<f64>,
+    }
+
+    pub struct RemoveDevice {
+        pub device: DeviceId,
+    }
+
+    pub struct SetPolicy {
+        pub policy: Policy,
+    }
+
+    pub struct ShowBudget {
+        pub name: String,
+    }
+
+    /// Amounts are in minor units.
+    pub struct SetBudget {
+        pub name: String,
+        pub limit: u64,
+        pub currency: String,
+        pub period: PeriodLength,
+        /// The cap on the sum of the devices' offline shares.
+        #[serde(default)]
+        pub escrow: u64,
+    }
+
+    pub struct SplitBudget {
+        pub name: String,
+        /// The target share of each device. An empty object returns to the automatic split.
+        pub shares: BTreeMap<DeviceId, u64>,
+    }
+
+    pub struct RevokeShare {
+        pub name: String,
+        pub device: DeviceId,
+    }
+
+    pub struct WriteOffShare {
+        pub name: String,
+        pub device: DeviceId,
+    }
+
+    pub struct TransferShare {
+        pub name: String,
+        pub device: DeviceId,
+        pub amount: u64,
+    }
+
+    pub struct SubmitAction {
+        pub action: Action,
+        /// Do not connect or wait for the gate. Ignored by a cloud node.
+        #[serde(default)]
+        pub offline: bool,
+        /// How long to wait for a decision before the action is returned as held. By default 15.
+        pub timeout_s: Option<f64>,
+    }
+
+    pub struct ExplainAction {
+        pub action: Action,
+    }
+
+    pub struct GetActionStatus {
+        pub request_id: String,
+    }
+
+    pub struct CancelAction {
+        pub request_id: String,
+    }
+
+    pub struct ReportOutcome {
+        pub request_id: String,
+        pub report: Report,
+    }
+
+    pub struct RefundAction {
+        pub request_id: String,
+        /// A retry with the same id refunds once.
+        pub refund_id: String,
+        pub amount: u64,
+    }
+
+    /// Selects the effects that a client of the effect stream handles. By default all.
+    #[derive(Default)]
+    pub struct StreamEffects {
+        pub request_id: Option<String>,
+        pub kind: Option<String>,
+    }
+
+    pub struct FinishEffect {
+        pub effect_id: String,
+        /// `failed` states that certainly nothing happened.
+        pub outcome: Outcome,
+        /// The amount really charged, if it is less than the declared amount.
+        pub charged: Option<u64>,
+        pub result: Option<JsonText>,
+    }
+}
+
+/// An event of the effect stream. It is delivered to one client, once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PendingEffect {
+    pub effect_id: String,
+    pub action: Effect,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Empty {}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Status {
+    pub household: HouseholdId,
+    pub device: DeviceId,
+    /// A session with the cloud is open.
+    pub connected: bool,
+    /// The writes on this device that the cloud has not confirmed.
+    pub unsynced_writes: u64,
+    pub held_actions: u64,
+    pub conflict_count: u64,
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct SyncReport {
+    pub sent_writes: u64,
+    pub received_writes: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct DeviceInfo {
+    pub device: DeviceId,
+    pub name: String,
+    pub member: String,
+    pub role: Role,
+    pub enrolled_at_ms: i64,
+    pub removed: bool,
+}
+
+impl From<DeviceRecord> for DeviceInfo {
+    fn from(record: DeviceRecord) -> Self {
+        let removed = record.is_removed();
+        let DeviceRecord { device, name, member, role, enrolled_at_ms, .. } = record;
+        Self { device, name, member, role, enrolled_at_ms, removed }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct DeviceList {
+    pub devices: Vec<DeviceInfo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct BudgetList {
+    pub budgets: Vec<BudgetStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ActionList {
+    pub actions: Vec<ActionStatus>,
+}

@@ -1,0 +1,152 @@
+//! P3, P5 and P6 for each action: its decisions, its declared reads and its effects. Amounts are
+//! checked in `budgets`.
+
+use rustc_hash::FxHashMap;
+
+use crate::history::{ActionState, Consistency, RefusalReason, Replica, Selector};
+use crate::household::{ActionRecord, Author, GATE, Household, Status};
+use crate::registers::Registers;
+use crate::report::{Category, Report};
+
+pub fn check_actions(registers: &Registers, report: &mut Report) {
+    let household = registers.household;
+    let mut actions_by_key = FxHashMap::<u64, Vec<&ActionRecord>>::default();
+    for record in &household.actions {
+        if let Some(key) = record.action.idempotency_key {
+            actions_by_key.entry(key).or_default().push(record);
+        }
+    }
+    for record in &household.actions {
+        let id = record.action.id;
+        let same_key = record.action.idempotency_key.map_or(&[][..], |key| &actions_by_key[&key]);
+        check_effects(household, record, report);
+        let Some((decided_ns, decision)) = record.find_decision() else {
+            if !household.is_retired(Replica::Device(record.action.device)) {
+                report.add_finding(Category::UndecidedAction, format!("action {id} has no final decision"));
+            }
+            continue;
+        };
+        let is_changed = |state: &ActionState| *state != ActionState::Held && state != decision;
+        if let Some((_, state)) = record.replies.iter().find(|(_, state)| is_changed(state)) {
+            report.add_finding(Category::P3, format!("action {id} was decided as {decision:?}, then as {state:?}"));
+        }
+        if let ActionState::Refused(reason) = decision {
+            report.coverage.refusal_count += 1;
+            if !is_refusal_justified(registers, record, reason, decided_ns, same_key) {
+                let message =
+                    format!("action {id} was refused with {reason:?} at {decided_ns} ns, but its contract was met");
+                report.add_finding(Category::P6, message);
+            }
+        } else {
+            report.coverage.commit_count += 1;
+            check_commit(registers, record, report);
+            check_idempotency_key(record, same_key, report);
+        }
+    }
+}
+
+fn check_effects(household: &Household, record: &ActionRecord, report: &mut Report) {
+    let (id, effect_count) = (record.action.id, record.effect_times_ns.len());
+    let transaction = &household.transactions[record.transaction];
+    report.coverage.effect_count += effect_count as u64;
+    if effect_count > 1 {
+        report.add_finding(Category::P3, format!("action {id} took effect {effect_count} times"));
+    }
+    if effect_count > 0 && transaction.status == Status::Rejected {
+        report.add_finding(Category::P5, format!("action {id} was refused but took effect"));
+    }
+    if record.effect_times_ns.iter().any(|&time_ns| time_ns < transaction.start_ns) {
+        report.add_finding(Category::P5, format!("action {id} took effect before its device could reach the gate"));
+    }
+}
+
+fn check_idempotency_key(record: &ActionRecord, same_key: &[&ActionRecord], report: &mut Report) {
+    // An action that failed or did not run releases its key.
+    let keeps_key = |record: &ActionRecord| record.is_certainly_charged() && record.refunded_amount == 0;
+    if keeps_key(record)
+        && let Some(first) = same_key.iter().find(|other| keeps_key(other))
+        && first.action.id != record.action.id
+    {
+        let message =
+            format!("actions {} and {} committed with one idempotency key", first.action.id, record.action.id);
+        report.add_finding(Category::P3, message);
+    }
+}
+
+fn check_commit(registers: &Registers, record: &ActionRecord, report: &mut Report) {
+    let (household, action) = (registers.household, record.action);
+    let transaction = &household.transactions[record.transaction];
+    let needs_gate = action.consistency == Consistency::Gated || action.idempotency_key.is_some();
+    if needs_gate && household.connectivity.find_cloud_link(action.device, record.submitted_ns) > transaction.end_ns {
+        report.add_finding(Category::P5, format!("action {} committed without a link to the gate", action.id));
+    }
+    let category = if transaction.author == GATE { Category::P3 } else { Category::P5 };
+    let held = &registers.knowledge.pasts[record.transaction];
+    for &index in &record.reads {
+        let read = &household.reads[index];
+        if read.is_flagged() && !action.accepts_conflicts {
+            let message = format!("action {} committed on a flagged {}", action.id, household.describe_read(index));
+            report.add_finding(Category::P5, message);
+        }
+        let unseen = (read.keys.clone()).find_map(|key| {
+            registers.find_missing(key, read.find_item(key), held, transaction.author, transaction.end_ns)
+        });
+        if let Some(write) = unseen {
+            let message = format!(
+                "action {} committed although its {} had not seen the {}",
+                action.id,
+                household.describe_read(index),
+                household.describe_write(write)
+            );
+            report.add_finding(category, message);
+        }
+    }
+}
+
+fn is_refusal_justified(
+    registers: &Registers,
+    record: &ActionRecord,
+    reason: &RefusalReason,
+    decided_ns: u64,
+    same_key: &[&ActionRecord],
+) -> bool {
+    let (household, action) = (registers.household, record.action);
+    let may_have_invalid_read = || {
+        record.reads.iter().any(|&read| {
+            (household.reads[read].is_flagged() && !action.accepts_conflicts)
+                || may_be_stale(registers, read, Replica::Device(action.device), decided_ns)
+        })
+    };
+    match reason {
+        RefusalReason::StaleRead | RefusalReason::Conflict => may_have_invalid_read(),
+        RefusalReason::OverBudget => action.spend.is_some(),
+        RefusalReason::Duplicate => same_key.iter().any(|other| {
+            let transaction = &household.transactions[other.transaction];
+            transaction.status != Status::Rejected && transaction.start_ns <= decided_ns
+        }),
+        RefusalReason::Other(_) => {
+            action.expects_refusal || household.is_retired(Replica::Device(action.device)) || may_have_invalid_read()
+        }
+    }
+}
+
+/// Returns true if a write that `read` may not have seen can have reached the submitter or the
+/// authority by `time_ns`.
+fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns: u64) -> bool {
+    let household = registers.household;
+    let (record, seen) = (&household.reads[read], &registers.knowledge.read_clocks[read]);
+    let is_prefix = matches!(record.selector, Some(Selector::Prefix(_)));
+    if is_prefix && household.may_purge {
+        return true;
+    }
+    record.keys.clone().any(|key| {
+        let was_present = record.find_item(key).is_some();
+        let mut reachable = registers.find_reachable(key, GATE, time_ns);
+        reachable.merge(&registers.find_reachable(key, Author::Replica(submitter), time_ns));
+        // Only a put makes an absent-key read stale.
+        (was_present && household.may_have_marker(key))
+            || registers
+                .list_between(key, seen, &reachable)
+                .any(|write| is_prefix || was_present || registers.is_put(write))
+    })
+}

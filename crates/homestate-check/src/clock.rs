@@ -1,0 +1,43 @@
+//! Vector clocks over chains. A chain is a sequence of transactions by one author in which each
+//! transaction causally depends on the previous one.
+
+use smallvec::SmallVec;
+
+/// A transaction's chain, and its index in that chain, starting at 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Dot {
+    pub chain: usize,
+    pub index: u32,
+}
+
+/// A set of transactions: a prefix of each chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Clock(SmallVec<[u32; 8]>);
+
+impl Clock {
+    /// Returns the length of the prefix of `chain`.
+    pub fn get(&self, chain: usize) -> u32 {
+        self.0.get(chain).copied().unwrap_or(0)
+    }
+
+    pub fn contains(&self, dot: Dot) -> bool {
+        self.get(dot.chain) >= dot.index
+    }
+
+    /// Adds `dot` and its predecessors in its chain.
+    pub fn insert(&mut self, dot: Dot) {
+        if self.0.len() <= dot.chain {
+            self.0.resize(dot.chain + 1, 0);
+        }
+        self.0[dot.chain] = self.0[dot.chain].max(dot.index);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        if self.0.len() < other.0.len() {
+            self.0.resize(other.0.len(), 0);
+        }
+        for (length, other_length) in self.0.iter_mut().zip(&other.0) {
+            *length = (*length).max(*other_length);
+        }
+    }
+}

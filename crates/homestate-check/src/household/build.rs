@@ -1,0 +1,288 @@
+//! Builds a [`Household`] from its events, and reports references that do not resolve.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::versions::VersionResolver;
+use super::{ActionRecord, Author, GATE, Household, ReadRecord, Status, Transaction, WriteRecord};
+use crate::connectivity::{Connectivity, NEVER};
+use crate::history::{
+    ActionState, Consistency, Event, Item, Operation, ReadId, Replica, Selector, Write, WriteOutcome,
+};
+use crate::report::{Category, Report};
+
+const DEFAULT_TOMBSTONE_RETENTION: u64 = 50_000;
+
+struct Builder<'a, 'r> {
+    household: Household<'a>,
+    key_indexes: FxHashMap<&'a str, usize>,
+    read_indexes: FxHashMap<ReadId, usize>,
+    /// The unresolved items of each read.
+    read_items: Vec<&'a [Item]>,
+    report: &'r mut Report,
+}
+
+impl<'a> Household<'a> {
+    pub fn build(events: &'a [Event], report: &mut Report) -> Self {
+        let keys = collect_keys(events);
+        let mut builder = Builder {
+            key_indexes: keys.iter().enumerate().map(|(index, key)| (*key, index)).collect(),
+            read_indexes: FxHashMap::default(),
+            read_items: Vec::new(),
+            report,
+            household: Household {
+                events,
+                connectivity: Connectivity::build(events),
+                keys,
+                transactions: Vec::new(),
+                writes: Vec::new(),
+                reads: Vec::new(),
+                actions: Vec::new(),
+                devices: events.iter().filter_map(find_device).collect(),
+                retirement_times_ns: FxHashMap::default(),
+                may_purge: false,
+                retired_keys: Default::default(),
+            },
+        };
+        builder.add_reads();
+        builder.add_client_transactions();
+        builder.add_actions();
+        builder.find_marker_causes();
+
+        let Builder { mut household, key_indexes, read_items, report, .. } = builder;
+        let mut resolver = VersionResolver::new(&household, key_indexes, report);
+        for (read, items) in read_items.into_iter().enumerate() {
+            household.reads[read].items = resolver.resolve_items(&mut household, read, items, report);
+        }
+        report.coverage.write_count = household.writes.len() as u64;
+        household
+    }
+}
+
+fn collect_keys(events: &[Event]) -> Vec<&str> {
+    let writes = events.iter().flat_map(|event| match &event.operation {
+        Operation::Transaction { writes, .. } => &writes[..],
+        Operation::Submit(action) => &action.writes[..],
+        _ => &[],
+    });
+    let mut keys: Vec<_> = writes.map(|write| write.key.as_str()).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+fn find_device(event: &Event) -> Option<u32> {
+    match &event.operation {
+        Operation::Transaction { replica: Replica::Device(device), .. }
+        | Operation::Read { replica: Replica::Device(device), .. }
+        | Operation::Progress { replica: Replica::Device(device), .. }
+        | Operation::Sync { device, .. }
+        | Operation::Connectivity { device, .. } => Some(*device),
+        Operation::Submit(action) => Some(action.device),
+        _ => None,
+    }
+}
+
+impl<'a> Builder<'a, '_> {
+    fn report_invalid(&mut self, message: String) {
+        self.report.add_finding(Category::InvalidHistory, message);
+    }
+
+    fn find_keys(&self, selector: &Selector) -> Range<usize> {
+        match selector {
+            Selector::Key(key) => self.key_indexes.get(key.as_str()).map_or(0..0, |&key| key..key + 1),
+            Selector::Prefix(prefix) => {
+                let keys = &self.household.keys;
+                let start = keys.partition_point(|key| *key < prefix.as_str());
+                start..start + keys[start..].partition_point(|key| key.starts_with(prefix.as_str()))
+            }
+        }
+    }
+
+    fn add_read(&mut self, event: &Event, replica: Replica, selector: Option<&'a Selector>, items: &'a [Item]) {
+        let keys = selector.map_or(0..self.household.keys.len(), |selector| self.find_keys(selector));
+        let (start_ns, end_ns) = (event.start_ns, event.end_ns);
+        self.household.reads.push(ReadRecord { replica, start_ns, end_ns, selector, keys, items: Vec::new() });
+        self.read_items.push(items);
+    }
+
+    fn add_reads(&mut self) {
+        for event in self.household.events {
+            if event.start_ns > event.end_ns {
+                self.report_invalid(format!("start_ns {} exceeds end_ns {}", event.start_ns, event.end_ns));
+            }
+            match &event.operation {
+                Operation::Read { replica, id, selector, items } => {
+                    if self.read_indexes.insert(*id, self.household.reads.len()).is_some() {
+                        self.report_invalid(format!("read id {id} is recorded twice"));
+                    }
+                    self.add_read(event, *replica, Some(selector), items);
+                }
+                Operation::FailedRead { device, error } => {
+                    self.report.add_finding(Category::P6, format!("read on device {device} failed: {error}"));
+                }
+                _ => {}
+            }
+        }
+        for event in self.household.events {
+            if let Operation::FinalState { replica, items: Some(items), .. } = &event.operation {
+                self.add_read(event, *replica, None, items);
+            }
+        }
+    }
+
+    fn resolve_read(&mut self, id: ReadId, used_ns: u64) -> Option<usize> {
+        let read = self.read_indexes.get(&id).copied();
+        let read = read.filter(|&read| self.household.reads[read].end_ns <= used_ns);
+        if read.is_none() {
+            self.report_invalid(format!("read id {id} is used at {used_ns} ns but not completed by then"));
+        }
+        read
+    }
+
+    /// Adds the writes of the transaction that the caller pushes next.
+    fn add_writes(&mut self, writes: &[Write], invoked_ns: u64, declared_reads: &[usize]) -> Range<usize> {
+        let start = self.household.writes.len();
+        for write in writes {
+            let key = self.key_indexes[write.key.as_str()];
+            // A commit implies that its declared reads are current, so an unflagged declared read
+            // lists exactly the versions that the action's write supersedes.
+            let read = match write.replaces {
+                Some(id) => self.resolve_read(id, invoked_ns),
+                None => declared_reads.iter().copied().find(|&read| {
+                    self.household.reads[read].keys.contains(&key)
+                        && !self.read_items[read].iter().any(|item| item.conflict)
+                }),
+            };
+            if read.is_some_and(|read| !self.household.reads[read].keys.contains(&key)) {
+                self.report_invalid(format!("write of {:?} replaces a read of other keys", write.key));
+            }
+            let transaction = self.household.transactions.len();
+            let (value, version) = (write.value, write.version);
+            self.household.writes.push(WriteRecord { transaction, key, value, version, read });
+        }
+        start..self.household.writes.len()
+    }
+
+    fn add_client_transactions(&mut self) {
+        for event in self.household.events {
+            let Operation::Transaction { replica, writes, outcome } = &event.operation else { continue };
+            let status = match outcome {
+                WriteOutcome::Saved => Status::Saved,
+                WriteOutcome::Indeterminate => Status::Indeterminate,
+                WriteOutcome::Failed(error) => {
+                    if let Replica::Device(device) = replica {
+                        let message = format!("write on device {device} failed: {error}");
+                        self.report.add_finding(Category::P6, message);
+                    }
+                    Status::Rejected
+                }
+            };
+            // A request to the cloud may still be applied after its client has timed out.
+            let is_open = status == Status::Indeterminate && *replica == Replica::Cloud;
+            let writes = self.add_writes(writes, event.start_ns, &[]);
+            self.household.transactions.push(Transaction {
+                client: *replica,
+                author: Author::Replica(*replica),
+                status,
+                start_ns: event.start_ns,
+                end_ns: if is_open { NEVER } else { event.end_ns },
+                writes,
+                action: None,
+            });
+        }
+    }
+
+    fn add_actions(&mut self) {
+        let events = self.household.events;
+        let mut submissions: Vec<_> = events
+            .iter()
+            .filter_map(|event| match &event.operation {
+                Operation::Submit(action) => Some((event.start_ns, &**action)),
+                _ => None,
+            })
+            .collect();
+        submissions.sort_by_key(|(start_ns, _)| *start_ns);
+        let mut indexes = FxHashMap::default();
+        let mut actions = Vec::new();
+        for (submitted_ns, action) in submissions {
+            indexes.entry(action.id).or_insert_with(|| {
+                actions.push(ActionRecord {
+                    action,
+                    submitted_ns,
+                    replies: Vec::new(),
+                    effect_times_ns: Vec::new(),
+                    refunded_amount: 0,
+                    reads: action.reads.iter().filter_map(|&id| self.resolve_read(id, submitted_ns)).collect(),
+                    transaction: 0,
+                });
+                actions.len() - 1
+            });
+        }
+        for event in events {
+            let (Operation::Reply { action, .. } | Operation::Effect { action } | Operation::Refund { action, .. }) =
+                &event.operation
+            else {
+                continue;
+            };
+            let record = indexes.get(action).map(|&index| &mut actions[index]);
+            let Some(record) = record.filter(|record| record.submitted_ns <= event.end_ns) else {
+                self.report_invalid(format!("{:?} has no earlier submission", event.operation));
+                continue;
+            };
+            match &event.operation {
+                Operation::Reply { state, .. } => record.replies.push((event.end_ns, state)),
+                Operation::Refund { amount, .. } => {
+                    record.refunded_amount = record.refunded_amount.saturating_add(*amount);
+                }
+                _ => record.effect_times_ns.push(event.end_ns),
+            }
+        }
+        for (index, record) in actions.iter_mut().enumerate() {
+            record.replies.sort_by_key(|(time_ns, _)| *time_ns);
+            record.transaction = self.household.transactions.len();
+            self.add_action_transaction(index, record);
+        }
+        self.household.actions = actions;
+    }
+
+    fn add_action_transaction(&mut self, index: usize, record: &ActionRecord) {
+        let (end_ns, status) = match record.find_decision() {
+            Some((time_ns, ActionState::Committed)) => (time_ns, Status::Saved),
+            Some((time_ns, _)) => (time_ns, Status::Rejected),
+            None => (NEVER, Status::Indeterminate),
+        };
+        let client = Replica::Device(record.action.device);
+        let sent_ns = self.household.connectivity.find_cloud_link(record.action.device, record.submitted_ns);
+        let was_offline = sent_ns > end_ns;
+        let (author, start_ns) = match record.action.consistency {
+            Consistency::Gated if !was_offline => (GATE, sent_ns),
+            Consistency::Escrow if !was_offline => (Author::DeviceOrGate, record.submitted_ns),
+            _ => (Author::Replica(client), record.submitted_ns),
+        };
+        let writes = self.add_writes(&record.action.writes, record.submitted_ns, &record.reads);
+        let action = Some(index);
+        self.household.transactions.push(Transaction { client, author, status, start_ns, end_ns, writes, action });
+    }
+
+    fn find_marker_causes(&mut self) {
+        let household = &mut self.household;
+        let mut retention = DEFAULT_TOMBSTONE_RETENTION;
+        for event in household.events {
+            match event.operation {
+                Operation::TombstoneRetention { count } => retention = count,
+                Operation::DeviceRetired { device } => {
+                    household.retirement_times_ns.insert(device, event.start_ns);
+                }
+                _ => {}
+            }
+        }
+        let delete_count = household.writes.iter().filter(|write| write.value.is_none()).count();
+        household.may_purge = delete_count as u64 > retention;
+        household.retired_keys = (household.writes.iter())
+            .filter(|write| household.is_retired(household.transactions[write.transaction].client))
+            .map(|write| write.key)
+            .collect();
+    }
+}

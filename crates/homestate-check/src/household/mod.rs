@@ -1,0 +1,167 @@
+//! A household's events, cross-referenced: each observed version resolved to its write, each read
+//! identifier to its read, and each action to its replies.
+
+mod build;
+mod versions;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use crate::connectivity::Connectivity;
+use crate::history::{Action, ActionState, DeviceIndex, Event, Replica, Selector, ValueHash, Version};
+
+/// Who created a transaction's versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Author {
+    /// A device, or the cloud for a gate commit.
+    Replica(Replica),
+    /// An escrow action of a connected device, which either the device or the gate committed.
+    DeviceOrGate,
+}
+
+pub const GATE: Author = Author::Replica(Replica::Cloud);
+
+/// Whether a transaction's writes exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Saved,
+    Indeterminate,
+    Rejected,
+}
+
+/// A client transaction, or the commit of an action.
+pub struct Transaction {
+    /// The replica that the client called.
+    pub client: Replica,
+    pub author: Author,
+    pub status: Status,
+    /// For a gated action, the earliest time at which it can have been sent.
+    pub start_ns: u64,
+    pub end_ns: u64,
+    pub writes: Range<usize>,
+    pub action: Option<usize>,
+}
+
+pub struct WriteRecord {
+    pub transaction: usize,
+    pub key: usize,
+    pub value: Option<ValueHash>,
+    pub version: Option<Version>,
+    /// The read whose versions this write supersedes.
+    pub read: Option<usize>,
+}
+
+/// An item that a read returned.
+pub struct ObservedItem {
+    pub key: usize,
+    pub conflict: bool,
+    pub writes: SmallVec<[usize; 2]>,
+    /// The item is flagged by a delete marker, which no client wrote.
+    pub has_marker: bool,
+}
+
+pub struct ReadRecord<'a> {
+    pub replica: Replica,
+    pub start_ns: u64,
+    pub end_ns: u64,
+    /// `None` for a final state.
+    pub selector: Option<&'a Selector>,
+    /// The written keys that the selector covers.
+    pub keys: Range<usize>,
+    /// In key order.
+    pub items: Vec<ObservedItem>,
+}
+
+impl ReadRecord<'_> {
+    pub fn find_item(&self, key: usize) -> Option<&ObservedItem> {
+        self.items.binary_search_by_key(&key, |item| item.key).ok().map(|index| &self.items[index])
+    }
+
+    pub fn is_flagged(&self) -> bool {
+        self.items.iter().any(|item| item.conflict)
+    }
+}
+
+pub struct ActionRecord<'a> {
+    pub action: &'a Action,
+    /// The start of the first submission.
+    pub submitted_ns: u64,
+    /// In time order.
+    pub replies: Vec<(u64, &'a ActionState)>,
+    pub effect_times_ns: Vec<u64>,
+    pub refunded_amount: u64,
+    pub reads: Vec<usize>,
+    pub transaction: usize,
+}
+
+impl<'a> ActionRecord<'a> {
+    /// Returns the first final decision and its time.
+    pub fn find_decision(&self) -> Option<(u64, &'a ActionState)> {
+        self.replies.iter().copied().find(|(_, state)| **state != ActionState::Held)
+    }
+
+    /// Returns true if the action committed and cannot have been refunded for not running.
+    pub fn is_certainly_charged(&self) -> bool {
+        matches!(self.find_decision(), Some((_, ActionState::Committed)))
+            && (!self.action.has_executor || !self.effect_times_ns.is_empty())
+    }
+}
+
+pub struct Household<'a> {
+    pub events: &'a [Event],
+    pub connectivity: Connectivity,
+    /// Every written key, sorted. Other structures hold indexes into it.
+    pub keys: Vec<&'a str>,
+    pub transactions: Vec<Transaction>,
+    pub writes: Vec<WriteRecord>,
+    /// Reads, followed by the distinct final states.
+    pub reads: Vec<ReadRecord<'a>>,
+    /// In submission order.
+    pub actions: Vec<ActionRecord<'a>>,
+    pub devices: BTreeSet<DeviceIndex>,
+    pub retirement_times_ns: FxHashMap<DeviceIndex, u64>,
+    /// There are more deletes than the household must keep tombstones for.
+    pub may_purge: bool,
+    /// Keys that a retired device wrote.
+    retired_keys: FxHashSet<usize>,
+}
+
+impl Household<'_> {
+    /// Returns true if the authority may flag `key` without a concurrent write.
+    pub fn may_have_marker(&self, key: usize) -> bool {
+        self.may_purge || self.retired_keys.contains(&key)
+    }
+
+    pub fn is_retired(&self, replica: Replica) -> bool {
+        matches!(replica, Replica::Device(device) if self.retirement_times_ns.contains_key(&device))
+    }
+
+    pub fn get_transaction(&self, write: usize) -> &Transaction {
+        &self.transactions[self.writes[write].transaction]
+    }
+
+    pub fn describe_write(&self, write: usize) -> String {
+        let (record, transaction) = (&self.writes[write], self.get_transaction(write));
+        let kind = if record.value.is_some() { "put" } else { "delete" };
+        let origin = match (transaction.action, record.version) {
+            (Some(action), _) => format!("action {}", self.actions[action].action.id),
+            (None, Some(version)) => format!("version {:x}:{}", version.actor, version.sequence),
+            (None, None) => "unknown version".to_owned(),
+        };
+        format!(
+            "{kind} of {:?} ({origin}, by {:?} at {} ns)",
+            self.keys[record.key], transaction.client, transaction.start_ns
+        )
+    }
+
+    pub fn describe_read(&self, read: usize) -> String {
+        let record = &self.reads[read];
+        match record.selector {
+            Some(selector) => format!("read of {selector:?} on {:?} at {} ns", record.replica, record.start_ns),
+            None => format!("final state of {:?}", record.replica),
+        }
+    }
+}

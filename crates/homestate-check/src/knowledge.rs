@@ -1,0 +1,243 @@
+//! Lower bounds on what each replica held, derived by one pass over the history in time order.
+//!
+//! An operation takes its replica's clock when it starts and extends that clock when it ends.
+//! Every clock is causally closed: with a transaction it contains that transaction's past.
+
+use rustc_hash::FxHashMap;
+
+use crate::clock::{Clock, Dot};
+use crate::history::{Operation, Replica, SyncDirection, Version};
+use crate::household::{Author, GATE, Household, Status};
+
+pub struct Chain {
+    pub author: Author,
+    length: u32,
+}
+
+#[derive(Default)]
+pub struct Knowledge {
+    pub chains: Vec<Chain>,
+    /// Per transaction. `None` if it was rejected or has no writes.
+    pub dots: Vec<Option<Dot>>,
+    /// Per transaction: what its author must have held when it ran.
+    pub pasts: Vec<Clock>,
+    /// Per read: what its replica must have held.
+    pub read_clocks: Vec<Clock>,
+    /// The transactions that have a dot, each after its past.
+    pub causal_order: Vec<usize>,
+}
+
+/// At equal times, all starts sort before all ends.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    StartRead(usize),
+    StartSync(usize),
+    StartTransaction(usize),
+    EndRead(usize),
+    EndTransaction(usize),
+    EndSync(usize),
+    Progress(usize),
+}
+
+struct Derivation<'a> {
+    household: &'a Household<'a>,
+    knowledge: Knowledge,
+    replicas: FxHashMap<Replica, Clock>,
+    is_transaction_started: Vec<bool>,
+    is_read_resolved: Vec<bool>,
+    /// Per synchronization in progress: the clocks of the device and the peer at its start.
+    syncs: FxHashMap<usize, [Clock; 2]>,
+    /// Every known version with its transaction, sorted.
+    versions: Vec<(Version, usize)>,
+}
+
+impl Knowledge {
+    pub fn derive(household: &Household) -> Self {
+        let (transaction_count, read_count) = (household.transactions.len(), household.reads.len());
+        let mut versions: Vec<_> =
+            household.writes.iter().filter_map(|write| Some((write.version?, write.transaction))).collect();
+        versions.sort_unstable();
+        let mut derivation = Derivation {
+            household,
+            knowledge: Self {
+                dots: vec![None; transaction_count],
+                pasts: vec![Clock::default(); transaction_count],
+                read_clocks: vec![Clock::default(); read_count],
+                ..Self::default()
+            },
+            replicas: FxHashMap::default(),
+            is_transaction_started: vec![false; transaction_count],
+            is_read_resolved: vec![false; read_count],
+            syncs: FxHashMap::default(),
+            versions,
+        };
+        for (_, step) in list_steps(household) {
+            derivation.apply_step(step);
+        }
+        derivation.resolve_final_states();
+        derivation.knowledge
+    }
+
+    /// Adds `transaction` and its past to `clock`.
+    fn add_transaction(&self, clock: &mut Clock, transaction: usize) {
+        if let Some(dot) = self.dots[transaction].filter(|&dot| !clock.contains(dot)) {
+            clock.merge(&self.pasts[transaction]);
+            clock.insert(dot);
+        }
+    }
+}
+
+fn list_steps(household: &Household) -> Vec<(u64, Step)> {
+    let mut steps = Vec::new();
+    for (index, read) in household.reads.iter().enumerate().filter(|(_, read)| read.selector.is_some()) {
+        steps.extend([(read.start_ns, Step::StartRead(index)), (read.end_ns, Step::EndRead(index))]);
+    }
+    for (index, transaction) in household.transactions.iter().enumerate() {
+        steps.push((transaction.start_ns, Step::StartTransaction(index)));
+        if transaction.status == Status::Saved {
+            steps.push((transaction.end_ns, Step::EndTransaction(index)));
+        }
+    }
+    for (index, event) in household.events.iter().enumerate() {
+        match event.operation {
+            Operation::Sync { .. } => {
+                steps.extend([(event.start_ns, Step::StartSync(index)), (event.end_ns, Step::EndSync(index))]);
+            }
+            Operation::Progress { .. } => steps.push((event.end_ns, Step::Progress(index))),
+            _ => {}
+        }
+    }
+    steps.sort_unstable();
+    steps
+}
+
+impl Derivation<'_> {
+    fn get_clock(&self, replica: Replica) -> Clock {
+        self.replicas.get(&replica).cloned().unwrap_or_default()
+    }
+
+    fn apply_step(&mut self, step: Step) {
+        let household = self.household;
+        match step {
+            Step::StartRead(read) => self.knowledge.read_clocks[read] = self.get_clock(household.reads[read].replica),
+            Step::EndRead(read) => {
+                self.resolve_read(read);
+                let clock = self.replicas.entry(household.reads[read].replica).or_default();
+                clock.merge(&self.knowledge.read_clocks[read]);
+            }
+            Step::StartTransaction(transaction) => self.start_transaction(transaction),
+            Step::EndTransaction(transaction) => {
+                if let Author::Replica(replica) = household.transactions[transaction].author {
+                    let clock = self.replicas.entry(replica).or_default();
+                    clock.merge(&self.knowledge.pasts[transaction]);
+                    self.knowledge.add_transaction(clock, transaction);
+                }
+            }
+            Step::StartSync(event) => {
+                if let Operation::Sync { device, peer, .. } = household.events[event].operation {
+                    self.syncs.insert(event, [self.get_clock(Replica::Device(device)), self.get_clock(peer)]);
+                }
+            }
+            Step::EndSync(event) => {
+                if let Operation::Sync { device, peer, direction } = household.events[event].operation
+                    && let Some([device_clock, peer_clock]) = self.syncs.remove(&event)
+                {
+                    if direction != SyncDirection::Download {
+                        self.replicas.entry(peer).or_default().merge(&device_clock);
+                    }
+                    if direction != SyncDirection::Upload {
+                        self.replicas.entry(Replica::Device(device)).or_default().merge(&peer_clock);
+                    }
+                }
+            }
+            Step::Progress(event) => {
+                if let Operation::Progress { replica, versions } = &household.events[event].operation {
+                    self.apply_progress(*replica, versions);
+                }
+            }
+        }
+    }
+
+    fn apply_progress(&mut self, replica: Replica, versions: &[Version]) {
+        let clock = self.replicas.entry(replica).or_default();
+        for highest in versions {
+            let count = self.versions.partition_point(|(version, _)| version <= highest);
+            if let Some(&(version, transaction)) = self.versions[..count].last()
+                && version.actor == highest.actor
+            {
+                self.knowledge.add_transaction(clock, transaction);
+            }
+        }
+    }
+
+    /// Adds the versions that `read` returned to its clock.
+    fn resolve_read(&mut self, read: usize) {
+        if std::mem::replace(&mut self.is_read_resolved[read], true) {
+            return;
+        }
+        let household = self.household;
+        let mut clock = self.knowledge.read_clocks[read].clone();
+        for &write in household.reads[read].items.iter().flat_map(|item| &item.writes) {
+            let transaction = household.writes[write].transaction;
+            // The transaction is already started unless its start time equals the read's end time.
+            self.start_transaction(transaction);
+            self.knowledge.add_transaction(&mut clock, transaction);
+        }
+        self.knowledge.read_clocks[read] = clock;
+    }
+
+    fn start_transaction(&mut self, index: usize) {
+        if std::mem::replace(&mut self.is_transaction_started[index], true) {
+            return;
+        }
+        let household = self.household;
+        let transaction = &household.transactions[index];
+        // The gate decides an action only after it has received the submitter's whole backlog.
+        let mut past = self.get_clock(transaction.client);
+        if transaction.author == GATE {
+            past.merge(&self.get_clock(Replica::Cloud));
+        }
+        let replaced_reads = household.writes[transaction.writes.clone()].iter().filter_map(|write| write.read);
+        let declared_reads = transaction.action.iter().flat_map(|&action| &household.actions[action].reads);
+        for read in replaced_reads.chain(declared_reads.copied()) {
+            self.resolve_read(read);
+            past.merge(&self.knowledge.read_clocks[read]);
+        }
+        if transaction.status != Status::Rejected && !transaction.writes.is_empty() {
+            self.knowledge.dots[index] = Some(self.extend_chain(transaction.author, &past));
+            self.knowledge.causal_order.push(index);
+        }
+        self.knowledge.pasts[index] = past;
+    }
+
+    /// Appends to a chain of `author` that `past` contains entirely, or starts a new one.
+    fn extend_chain(&mut self, author: Author, past: &Clock) -> Dot {
+        let chains = &mut self.knowledge.chains;
+        let existing =
+            (0..chains.len()).find(|&chain| chains[chain].author == author && past.get(chain) == chains[chain].length);
+        let chain = existing.unwrap_or_else(|| {
+            chains.push(Chain { author, length: 0 });
+            chains.len() - 1
+        });
+        chains[chain].length += 1;
+        Dot { chain, index: chains[chain].length }
+    }
+
+    /// After the drain, every replica must hold what any remaining replica held, and every commit.
+    fn resolve_final_states(&mut self) {
+        let household = self.household;
+        let mut required = Clock::default();
+        for (_, clock) in self.replicas.iter().filter(|(replica, _)| !household.is_retired(**replica)) {
+            required.merge(clock);
+        }
+        for (index, transaction) in household.transactions.iter().enumerate() {
+            if transaction.status == Status::Saved && !household.is_retired(transaction.client) {
+                self.knowledge.add_transaction(&mut required, index);
+            }
+        }
+        for read in (0..household.reads.len()).filter(|&read| household.reads[read].selector.is_none()) {
+            self.knowledge.read_clocks[read] = required.clone();
+            self.resolve_read(read);
+        }
+    }
+}

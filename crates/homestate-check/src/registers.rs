@@ -1,0 +1,226 @@
+//! The reference model of an item: a multi-value register.
+//!
+//! A history does not list what a write superseded. It names the read that the write replaces,
+//! which hides tombstones, or no read at all. So each write gets two bounds: the writes to its key
+//! that are `certain` to be superseded wherever it is present, and those for which that is
+//! `possible`. Both are transitive, and both grow along a chain.
+
+use smallvec::SmallVec;
+
+use crate::clock::{Clock, Dot};
+use crate::history::Replica;
+use crate::household::{Author, Household, ObservedItem};
+use crate::knowledge::Knowledge;
+
+/// One chain's writes to one key.
+pub struct Run {
+    pub chain: usize,
+    /// Chain indexes with their writes, in chain order.
+    entries: SmallVec<[(u32, usize); 1]>,
+}
+
+impl Run {
+    fn count_contained(&self, clock: &Clock) -> usize {
+        let length = clock.get(self.chain);
+        self.entries.partition_point(|(index, _)| *index <= length)
+    }
+
+    /// Lists the writes that are in `upper` but not in `lower`.
+    pub fn list_between(&self, lower: &Clock, upper: &Clock) -> impl DoubleEndedIterator<Item = usize> + use<'_> {
+        let entries = self.entries.get(self.count_contained(lower)..self.count_contained(upper));
+        entries.unwrap_or_default().iter().map(|(_, write)| *write)
+    }
+
+    /// Lists the writes that are in `clock`, latest first.
+    pub fn list_latest(&self, clock: &Clock) -> impl Iterator<Item = usize> + use<'_> {
+        self.list_between(&Clock::default(), clock).rev()
+    }
+}
+
+#[derive(Clone, Default)]
+struct Superseded {
+    certain: Clock,
+    possible: Clock,
+}
+
+pub struct Registers<'a> {
+    pub household: &'a Household<'a>,
+    pub knowledge: &'a Knowledge,
+    /// Per key.
+    pub runs: Vec<SmallVec<[Run; 1]>>,
+    /// Per write. `None` if it was rejected or, during construction, is not bounded yet.
+    superseded: Vec<Option<Superseded>>,
+}
+
+impl<'a> Registers<'a> {
+    pub fn build(household: &'a Household<'a>, knowledge: &'a Knowledge) -> Self {
+        let runs = household.keys.iter().map(|_| SmallVec::new()).collect();
+        let mut registers = Self { household, knowledge, runs, superseded: vec![None; household.writes.len()] };
+        let writes = knowledge.causal_order.iter().flat_map(|&index| household.transactions[index].writes.clone());
+        let mut predecessors = Vec::new();
+        for write in writes.clone() {
+            let dot = registers.get_dot(write);
+            let runs = &mut registers.runs[household.writes[write].key];
+            let run = runs.iter().position(|run| run.chain == dot.chain).unwrap_or_else(|| {
+                runs.push(Run { chain: dot.chain, entries: SmallVec::new() });
+                runs.len() - 1
+            });
+            predecessors.push(runs[run].entries.last().map(|(_, write)| *write));
+            runs[run].entries.push((dot.index, write));
+        }
+        for (write, predecessor) in writes.zip(predecessors) {
+            let mut bounds = match household.writes[write].read {
+                Some(read) => registers.bound_replacing_write(write, read),
+                None => registers.bound_blind_write(write),
+            };
+            if let Some(inherited) = predecessor.and_then(|write| registers.superseded[write].as_ref()) {
+                bounds.certain.merge(&inherited.certain);
+                bounds.possible.merge(&inherited.possible);
+            }
+            registers.superseded[write] = Some(bounds);
+        }
+        registers
+    }
+
+    pub fn get_dot(&self, write: usize) -> Dot {
+        let dot = self.knowledge.dots[self.household.writes[write].transaction];
+        dot.expect("a write that is not rejected has a dot")
+    }
+
+    pub fn is_put(&self, write: usize) -> bool {
+        self.household.writes[write].value.is_some()
+    }
+
+    /// Lists the writes to `key` that are in `upper` but not in `lower`.
+    pub fn list_between(&self, key: usize, lower: &Clock, upper: &Clock) -> impl Iterator<Item = usize> {
+        self.runs[key].iter().flat_map(move |run| run.list_between(lower, upper))
+    }
+
+    /// Returns the writes to `key` that can have reached `replica` by `time_ns`.
+    pub fn find_reachable(&self, key: usize, replica: Author, time_ns: u64) -> Clock {
+        let mut reachable = Clock::default();
+        for run in &self.runs[key] {
+            let count = run.entries.partition_point(|&(_, write)| {
+                let transaction = self.household.get_transaction(write);
+                let arrival_ns = match (transaction.author, replica) {
+                    (Author::Replica(source), Author::Replica(target)) => {
+                        self.household.connectivity.find_earliest_arrival(source, target, transaction.start_ns)
+                    }
+                    _ => transaction.start_ns,
+                };
+                arrival_ns <= time_ns
+            });
+            if let Some(&(index, _)) = run.entries[..count].last() {
+                reachable.insert(Dot { chain: run.chain, index });
+            }
+        }
+        reachable
+    }
+
+    /// Returns the writes to `key` that a read may omit if it returns `item` (`None`: absent) on
+    /// `replica` at `time_ns`.
+    pub fn find_omissible(&self, key: usize, item: Option<&ObservedItem>, replica: Author, time_ns: u64) -> Clock {
+        let mut omissible = Clock::default();
+        let mut causes = item.map_or_else(SmallVec::new, |item| item.writes.clone());
+        if item.is_none_or(|item| item.has_marker) {
+            let reachable = self.find_reachable(key, replica, time_ns);
+            for run in &self.runs[key] {
+                if let Some(delete) = run.list_latest(&reachable).find(|&write| !self.is_put(write)) {
+                    omissible.insert(self.get_dot(delete));
+                    causes.push(delete);
+                }
+            }
+        }
+        for write in causes {
+            match &self.superseded[write] {
+                Some(bounds) => omissible.merge(&bounds.possible),
+                None => return self.find_reachable(key, replica, time_ns),
+            }
+        }
+        omissible
+    }
+
+    /// Finds a write to `key` in `held` that `item` neither shows nor can have superseded.
+    pub fn find_missing(
+        &self,
+        key: usize,
+        item: Option<&ObservedItem>,
+        held: &Clock,
+        replica: Author,
+        time_ns: u64,
+    ) -> Option<usize> {
+        let omissible = self.find_omissible(key, item, replica, time_ns);
+        self.list_between(key, &omissible, held).find(|write| item.is_none_or(|item| !item.writes.contains(write)))
+    }
+
+    /// Returns the writes to `key` that the writes in `held` certainly supersede.
+    pub fn find_superseded(&self, key: usize, held: &Clock) -> Clock {
+        self.merge_latest_bounds(key, held, |_| true).certain
+    }
+
+    fn merge_latest_bounds(&self, key: usize, held: &Clock, is_selected: impl Fn(&Run) -> bool) -> Superseded {
+        let mut merged = Superseded::default();
+        let latest =
+            self.runs[key].iter().filter(|run| is_selected(run)).filter_map(|run| run.list_latest(held).next());
+        for bounds in latest.filter_map(|write| self.superseded[write].as_ref()) {
+            merged.certain.merge(&bounds.certain);
+            merged.possible.merge(&bounds.possible);
+        }
+        merged
+    }
+
+    /// Whatever the read's replica held for the key was returned or already superseded.
+    fn bound_replacing_write(&self, write: usize, read: usize) -> Superseded {
+        let (key, transaction) = (self.household.writes[write].key, self.household.get_transaction(write));
+        let item = self.household.reads[read].find_item(key);
+        let certain = self.knowledge.read_clocks[read].clone();
+        let mut possible = if item.is_none() && !self.is_put(write) {
+            // This delete is among the deletes that `find_omissible` would consider.
+            self.find_reachable(key, transaction.author, transaction.end_ns)
+        } else {
+            self.find_omissible(key, item, transaction.author, transaction.end_ns)
+        };
+        possible.merge(&certain);
+        Superseded { certain, possible }
+    }
+
+    /// A write that names no read supersedes the item's only version or, in a conflict, only its
+    /// own device's versions.
+    fn bound_blind_write(&self, write: usize) -> Superseded {
+        let record = &self.household.writes[write];
+        let (key, transaction) = (record.key, self.household.get_transaction(write));
+        let past = &self.knowledge.pasts[record.transaction];
+        let reachable = self.find_reachable(key, transaction.author, transaction.end_ns);
+        let get_author = |run: &Run| self.knowledge.chains[run.chain].author;
+        let is_device = |author| matches!(author, Author::Replica(Replica::Device(_)));
+        let select_past = |is_selected: &dyn Fn(&Run) -> bool| {
+            let mut selected = Clock::default();
+            for run in self.runs[key].iter().filter(|run| is_selected(run)) {
+                selected.insert(Dot { chain: run.chain, index: past.get(run.chain) });
+            }
+            selected
+        };
+        let own = select_past(&|run| is_device(transaction.author) && get_author(run) == transaction.author);
+
+        let is_state_known = !self.household.may_have_marker(key)
+            && self.list_between(key, past, &reachable).all(|other| other == write);
+        if is_state_known {
+            let is_conflict = |superseded: &Clock| {
+                let live: SmallVec<[usize; 4]> = self.list_between(key, superseded, past).collect();
+                live.len() > 1 && live.iter().any(|&write| self.is_put(write))
+            };
+            let superseded = self.merge_latest_bounds(key, past, |_| true);
+            if !is_conflict(&superseded.certain) {
+                return Superseded { certain: past.clone(), possible: past.clone() };
+            }
+            if is_device(transaction.author) && is_conflict(&superseded.possible) {
+                // The gate may attribute an action's writes to the submitting device.
+                let may_be_own = |run: &Run| get_author(run) == transaction.author || !is_device(get_author(run));
+                let mut possible = select_past(&may_be_own);
+                possible.merge(&self.merge_latest_bounds(key, past, may_be_own).possible);
+                return Superseded { certain: own, possible };
+            }
+        }
+        Superseded { certain: own, possible: reachable }
+    }
+}

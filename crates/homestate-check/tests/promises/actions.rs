@@ -1,0 +1,181 @@
+//! P3, P5 and P6 for declared reads and effects.
+
+use homestate_check::Category::{self, *};
+use homestate_check::history::ActionState::{Committed, Held, Refused};
+use homestate_check::history::*;
+
+use crate::scenario::*;
+
+const STALE: ActionState = Refused(RefusalReason::StaleRead);
+
+fn build_action(device: DeviceIndex, reads: &[ReadId]) -> Action {
+    Action { device, reads: reads.to_vec(), ..Action::default() }
+}
+
+/// The offline laptop holds a booking. The phone saves a new rule and uploads it or not.
+fn check_held_booking(is_rule_uploaded: bool, decision: ActionState) -> Vec<Category> {
+    let mut scenario = Scenario::new();
+    scenario.set_online(LAPTOP, false);
+    scenario.set_online(PHONE, false);
+    let own_rule = scenario.put(LAPTOP, "rule/seat", None);
+    let read = scenario.list(LAPTOP, "rule/", &[&own_rule]);
+    let booking = scenario.run_action(build_action(LAPTOP, &[read]), Held);
+    scenario.put(PHONE, "rule/no-red-eye", None);
+    if is_rule_uploaded {
+        scenario.set_online(PHONE, true);
+        scenario.sync(&[PHONE]);
+    }
+    scenario.set_online(LAPTOP, true);
+    scenario.reply(booking, decision);
+    scenario.check()
+}
+
+#[test]
+fn prefix_read_is_stale_exactly_when_the_insert_reached_the_authority() {
+    assert_eq!(check_held_booking(true, STALE), []);
+    assert_eq!(check_held_booking(true, Committed), [P3]);
+    assert_eq!(check_held_booking(false, Committed), []);
+    assert_eq!(check_held_booking(false, STALE), [P6]);
+    assert_eq!(check_held_booking(false, Refused(RefusalReason::Other("expired".into()))), [P6]);
+    assert_eq!(check_held_booking(false, Held), [UndecidedAction]);
+}
+
+#[test]
+fn held_action_is_decided_after_the_whole_backlog() {
+    let run = |decision| {
+        let mut scenario = Scenario::new();
+        scenario.set_online(LAPTOP, false);
+        let rule = scenario.put(LAPTOP, "rule", None);
+        let read = scenario.get(LAPTOP, "rule", &[&rule]);
+        let action = scenario.run_action(build_action(LAPTOP, &[read]), Held);
+        scenario.put(LAPTOP, "rule", Some(read));
+        scenario.set_online(LAPTOP, true);
+        scenario.reply(action, decision);
+        scenario.check()
+    };
+    assert_eq!(run(STALE), []);
+    assert_eq!(run(Committed), [P3]);
+}
+
+#[test]
+fn absent_read_is_current_while_the_key_is_absent() {
+    let run = |is_deleted_again: bool| {
+        let mut scenario = Scenario::new();
+        let read = scenario.get(LAPTOP, "a", &[]);
+        scenario.put(PHONE, "a", None);
+        if is_deleted_again {
+            scenario.delete(PHONE, "a", None);
+        }
+        scenario.sync(&[PHONE]);
+        scenario.run_action(build_action(LAPTOP, &[read]), Committed);
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}
+
+/// Two overlapping actions each read one key and write `written_keys[i]`.
+fn check_overlapping_commits(read_keys: [&str; 2], written_keys: [&str; 2]) -> Vec<Category> {
+    let mut scenario = Scenario::new();
+    let actions = [0, 1].map(|index| {
+        let read = scenario.get(index as u32, read_keys[index], &[]);
+        let write = Write { key: written_keys[index].into(), value: Some(index as u64), version: None, replaces: None };
+        scenario.submit(Action { writes: vec![write], ..build_action(index as u32, &[read]) })
+    });
+    for action in actions {
+        scenario.reply(action, Committed);
+    }
+    scenario.check()
+}
+
+#[test]
+fn overlapping_commits_must_be_linearizable() {
+    assert_eq!(check_overlapping_commits(["x", "y"], ["y", "z"]), []);
+    assert_eq!(check_overlapping_commits(["x", "x"], ["x", "x"]), [P3], "lost update");
+    assert_eq!(check_overlapping_commits(["x", "y"], ["y", "x"]), [P3], "write skew");
+}
+
+#[test]
+fn effect_happens_at_most_once_and_only_after_a_commit() {
+    let run = |decision, effect_count| {
+        let mut scenario = Scenario::new();
+        let action = scenario.run_action(Action { expects_refusal: true, ..Action::default() }, decision);
+        for _ in 0..effect_count {
+            scenario.record(Operation::Effect { action });
+        }
+        scenario.check()
+    };
+    let cancelled = Refused(RefusalReason::Other("cancelled".into()));
+    assert_eq!(run(Committed, 1), []);
+    assert_eq!(run(Committed, 2), [P3]);
+    assert_eq!(run(cancelled.clone(), 0), []);
+    assert_eq!(run(cancelled, 1), [P5]);
+}
+
+#[test]
+fn decision_is_final() {
+    let mut scenario = Scenario::new();
+    let action = scenario.run_action(Action::default(), Committed);
+    scenario.reply(action, STALE);
+    assert_eq!(scenario.check(), [P3]);
+}
+
+#[test]
+fn idempotency_key_commits_once() {
+    let run = |second_key, decision| {
+        let mut scenario = Scenario::new();
+        scenario.run_action(Action { idempotency_key: Some(1), ..Action::default() }, Committed);
+        scenario.run_action(Action { idempotency_key: Some(second_key), ..Action::default() }, decision);
+        scenario.check()
+    };
+    assert_eq!(run(1, Refused(RefusalReason::Duplicate)), []);
+    assert_eq!(run(1, Committed), [P3]);
+    assert_eq!(run(2, Refused(RefusalReason::Duplicate)), [P6]);
+}
+
+#[test]
+fn only_local_classes_commit_offline_and_only_on_current_reads() {
+    let run = |consistency, is_overwritten: bool| {
+        let mut scenario = Scenario::new();
+        scenario.set_online(LAPTOP, false);
+        let read = scenario.get(LAPTOP, "a", &[]);
+        if is_overwritten {
+            scenario.put(LAPTOP, "a", None);
+        }
+        scenario.run_action(Action { consistency, ..build_action(LAPTOP, &[read]) }, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(Consistency::Local, false), []);
+    assert_eq!(run(Consistency::Local, true), [P5]);
+    assert_eq!(run(Consistency::Gated, false), [P5]);
+}
+
+#[test]
+fn flagged_read_refuses_unless_the_caller_accepts_it() {
+    let run = |accepts_conflicts, decision| {
+        let mut scenario = Scenario::new();
+        let writes = [scenario.put(LAPTOP, "a", None), scenario.put(PHONE, "a", None)];
+        let read = scenario.get(LAPTOP, "a", &[&writes[0], &writes[1]]);
+        scenario.run_action(Action { accepts_conflicts, ..build_action(LAPTOP, &[read]) }, decision);
+        scenario.check()
+    };
+    assert_eq!(run(false, Refused(RefusalReason::Conflict)), []);
+    assert_eq!(run(false, Committed), [P5]);
+    assert_eq!(run(true, Committed), []);
+    assert_eq!(run(true, Refused(RefusalReason::Conflict)), [P6]);
+}
+
+#[test]
+fn action_writes_exist_exactly_if_it_committed() {
+    let run = |decision, is_visible: bool| {
+        let mut scenario = Scenario::new();
+        let stored = scenario.create_version("trip", true);
+        let write = Write { key: "trip".into(), value: stored.value, version: None, replaces: None };
+        scenario.run_action(Action { writes: vec![write], expects_refusal: true, ..Action::default() }, decision);
+        scenario.record_final_states(&[LAPTOP], &[&stored][..usize::from(is_visible)]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(Committed, true), []);
+    assert_eq!(run(Committed, false), [P1]);
+    assert_eq!(run(Refused(RefusalReason::Other("policy".into())), true), [P5]);
+}

@@ -1,0 +1,8 @@
+//! Each check accepts a correct history and rejects one that differs from it by one violation.
+
+mod actions;
+mod budgets;
+mod files;
+mod model_store;
+mod scenario;
+mod writes;

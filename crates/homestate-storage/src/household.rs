@@ -43,7 +43,7 @@ pub struct HouseholdState {
     pub pending: Vec<Frame>,
     /// The head after `pending`.
     pub head: Cursor,
-    pub is_restoring: bool,
+    pub restore_attempt: Option<u64>,
     pub is_removed: bool,
     pub is_maintenance_queued: bool,
     /// No file is deleted while a snapshot export uses the household.
@@ -54,7 +54,7 @@ pub struct HouseholdState {
 pub struct PendingWrite {
     pub frames: Vec<Frame>,
     head: Cursor,
-    is_restoring: bool,
+    restore_attempt: Option<u64>,
 }
 
 impl HouseholdState {
@@ -69,7 +69,7 @@ impl HouseholdState {
             }
             last_position += write_count;
         }
-        if append.records.is_empty() || self.is_restoring {
+        if append.records.is_empty() || self.restore_attempt.is_some() {
             return None;
         }
         let epoch = Epoch { id: append.epoch, first_position: self.head.position + 1 };
@@ -89,7 +89,7 @@ impl HouseholdState {
         (!self.pending.is_empty()).then(|| PendingWrite {
             frames: self.pending.clone(),
             head: self.head,
-            is_restoring: self.is_restoring,
+            restore_attempt: self.restore_attempt,
         })
     }
 }
@@ -97,7 +97,7 @@ impl HouseholdState {
 impl Household {
     pub fn new(HouseholdEntry { id, generation, log }: HouseholdEntry) -> Arc<Self> {
         let state =
-            HouseholdState { head: log.head, is_restoring: log.is_restoring, written: log, ..Default::default() };
+            HouseholdState { head: log.head, restore_attempt: log.restore_attempt, written: log, ..Default::default() };
         Arc::new(Self {
             id,
             generation,
@@ -164,7 +164,7 @@ impl Household {
         let written = &mut state.written;
         written.tail.pop();
         written.tail.push(tail);
-        (written.head, written.is_restoring) = (write.head, write.is_restoring);
+        (written.head, written.restore_attempt) = (write.head, write.restore_attempt);
         written.modified_since_s.get_or_insert_with(crate::background::get_unix_time_s);
         drop((state, written_frames));
         Ok(())

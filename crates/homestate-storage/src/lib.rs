@@ -27,14 +27,17 @@ mod index;
 mod maintenance;
 mod options;
 mod reader;
+mod restore;
 mod snapshot;
 mod storage;
 
 pub use self::{
     blocking::RunBlocking,
     error::{Result, StorageError},
+    format::{decode_document, encode_document},
     options::StorageOptions,
     reader::{HouseholdHandle, HouseholdReader},
+    restore::{RestoreEntry, RestoreStep},
     snapshot::{ShardExport, ShardImport},
     storage::Storage,
 };

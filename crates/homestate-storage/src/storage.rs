@@ -161,16 +161,20 @@ impl Storage {
 
     /// Returns `None` if the household does not exist on this node. It does no I/O.
     pub fn get_household(&self, id: HouseholdId) -> Option<HouseholdHandle> {
+        self.find_household(id, None)
+    }
+
+    pub(crate) fn find_household(&self, id: HouseholdId, restore_attempt: Option<u64>) -> Option<HouseholdHandle> {
         let household = self.node.find_shard(id.shard)?.state.lock().households.get(&id)?.clone();
-        let is_restoring = household.state.lock().is_restoring;
-        (!is_restoring).then(|| HouseholdHandle { node: self.node.clone(), household })
+        let is_match = household.state.lock().restore_attempt == restore_attempt;
+        is_match.then(|| HouseholdHandle { node: self.node.clone(), household })
     }
 
     /// Returns the households of `shard`, in order.
     pub fn list_households(&self, shard: u32) -> Vec<HouseholdId> {
         let Some(shard) = self.node.find_shard(shard) else { return Vec::new() };
         let state = shard.state.lock();
-        let households = state.households.values().filter(|household| !household.state.lock().is_restoring);
+        let households = state.households.values().filter(|household| household.state.lock().restore_attempt.is_none());
         households.map(|household| household.id).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
@@ -253,7 +257,7 @@ impl Node {
     }
 
     /// Calls `change` unless the entry at `index` was already applied.
-    fn apply_entry<T>(&self, shard: u32, index: u64, change: impl FnOnce(&mut ShardState) -> T) -> Option<T> {
+    pub fn apply_entry<T>(&self, shard: u32, index: u64, change: impl FnOnce(&mut ShardState) -> T) -> Option<T> {
         let shard = self.find_shard(shard).unwrap_or_else(|| self.shards.write().entry(shard).or_default().clone());
         let mut state = shard.state.lock();
         (index > state.applied_index).then(|| {
@@ -290,7 +294,7 @@ impl Node {
     }
 
     /// Ends a household that has left its shard.
-    fn retire_household(&self, household: Arc<Household>) {
+    pub fn retire_household(&self, household: Arc<Household>) {
         household.state.lock().is_removed = true;
         self.removed_households.lock().push(household);
         self.mark_dirty();

@@ -192,7 +192,7 @@ impl Harness {
         }
         assert!(storage.get_cache_bytes() <= self.options.cache_bytes);
         assert!(storage.get_open_file_count() <= self.options.max_open_files);
-        assert_eq!(storage.list_corrupt_shards(), []);
+        assert!(storage.list_corrupt_shards().is_empty());
     }
 }
 

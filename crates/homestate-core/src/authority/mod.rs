@@ -68,6 +68,17 @@ impl Household {
     }
 }
 
+/// Returns the append that holds a household restored from a backup, before any authority runs on
+/// it. `epoch` is new, so that a device that has more of the old log detects the fork.
+pub fn prepare_restore_hold(log: &mut dyn HouseholdLog, epoch: EpochId, now_ms: i64) -> Result<Option<Append>> {
+    let (mut overlay, principal) = (Overlay::new(log, epoch, now_ms)?, &Principal::for_cloud(Role::Owner));
+    overlay.run_transaction(DeviceId::CLOUD, |transaction| {
+        let mut context = crate::request::Context { transaction, principal, now_ms, connected_devices: &[] };
+        contract::handle_request(&mut context, contract::Request::HoldForRestore)
+    })?;
+    Ok(overlay.finish())
+}
+
 #[derive(Debug)]
 pub struct Authority {
     epoch: EpochId,

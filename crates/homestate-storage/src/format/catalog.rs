@@ -43,8 +43,8 @@ pub struct HouseholdEntry {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogState {
     pub head: Cursor,
-    /// The household is hidden until the last chunk of its restore.
-    pub is_restoring: bool,
+    /// Present, and the household hidden, until its restore is published.
+    pub restore_attempt: Option<u64>,
     pub manifest: Option<FileExtent>,
     /// The total length of the manifest and its files.
     pub indexed_bytes: u64,

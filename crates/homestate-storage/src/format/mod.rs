@@ -45,6 +45,7 @@ pub fn encode_document(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// Decodes the output of [`encode_document`]. `path` only names it in an error.
 pub fn decode_document<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
     let (body, _) = strip_file_header(path, bytes)?
         .split_last_chunk()

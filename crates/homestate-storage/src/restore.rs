@@ -1,0 +1,116 @@
+//! Recreates a household from a backup through the Raft log, so that every replica builds it alike.
+//!
+//! The household is hidden until the last entry, which also appends the restore hold. So no device
+//! and no gate ever sees a partial household, or a restored one that is not held.
+
+use homestate_core::{
+    HouseholdId, Position,
+    knowledge::EpochHistory,
+    log::ActorEntry,
+    record::{Append, Record},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    HouseholdHandle, Result, Storage,
+    format::{
+        catalog::LogState,
+        frame::{Frame, Metadata},
+    },
+    household::{Household, HouseholdState},
+};
+
+/// One Raft entry of a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreEntry {
+    /// Random. It fences the entries of an interrupted attempt.
+    pub attempt: u64,
+    pub step: RestoreStep,
+}
+
+/// The steps, in order. A step applies only if the hidden log ends at its `after`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Discards any earlier attempt. It does not apply if the household exists.
+    Begin,
+    /// Live writes only, because nothing in the log would supersede any other.
+    Records {
+        after: Position,
+        records: Vec<Record>,
+    },
+    End {
+        after: Position,
+        head: Position,
+        epochs: EpochHistory,
+        actors: Vec<ActorEntry>,
+    },
+    Publish {
+        after: Position,
+        append: Option<Append>,
+    },
+}
+
+impl Storage {
+    /// As [`Storage::apply`], for an entry of a restore.
+    pub fn apply_restore(&self, index: u64, household: HouseholdId, entry: RestoreEntry) -> Result<bool> {
+        let RestoreEntry { attempt, step } = entry;
+        if !matches!(step, RestoreStep::Begin) {
+            return self.node.apply_to_household(household.shard, index, household, |state| {
+                (state.restore_attempt == Some(attempt)).then(|| state.push_restore_step(step)).flatten()
+            });
+        }
+        let is_applied = self.node.apply_entry(household.shard, index, |shard| {
+            if shard.households.get(&household).is_some_and(|old| old.state.lock().restore_attempt.is_none()) {
+                return false;
+            }
+            let new =
+                Household::generate(household, LogState { restore_attempt: Some(attempt), ..LogState::default() });
+            let byte_count = new.state.lock().push_metadata(Metadata::default());
+            self.node.signals.charge_buffer(byte_count, &self.node.options);
+            if let Some(old) = shard.households.insert(household, new) {
+                self.node.retire_household(old);
+            }
+            true
+        });
+        Ok(is_applied == Some(true))
+    }
+
+    /// Returns the hidden household that `attempt` is restoring.
+    pub fn get_restoring_household(&self, id: HouseholdId, attempt: u64) -> Option<HouseholdHandle> {
+        self.find_household(id, Some(attempt))
+    }
+}
+
+impl HouseholdState {
+    fn push_restore_step(&mut self, step: RestoreStep) -> Option<usize> {
+        match step {
+            RestoreStep::Records { after, records } if after == self.head.position => {
+                self.head.position = records.iter().try_fold(after, |previous, record| {
+                    record.positions.validate(record.batch.get_write_count()).ok()?;
+                    (record.positions.get_first() > previous).then_some(record.positions.get_last())
+                })?;
+                Some(self.push_frames(records.into_iter().map(Frame::Record)))
+            }
+            RestoreStep::End { after, head, epochs, actors } if after == self.head.position && head >= after => {
+                self.head = epochs.get_cursor(head);
+                let epochs = epochs.get_range(0, head).to_vec();
+                Some(self.push_metadata(Metadata { epochs, actors, compaction_horizon: head }))
+            }
+            RestoreStep::Publish { after, append } if after == self.head.position => {
+                let attempt = self.restore_attempt.take();
+                // A frame is pushed in either case, because the catalog follows written frames.
+                let byte_count = match append {
+                    Some(append) => self.push_append(append),
+                    None => Some(self.push_metadata(Metadata::default())),
+                };
+                self.restore_attempt = attempt.filter(|_| byte_count.is_none());
+                byte_count
+            }
+            _ => None,
+        }
+    }
+
+    fn push_metadata(&mut self, metadata: Metadata) -> usize {
+        self.push_frames([Frame::Metadata(metadata)].into_iter())
+    }
+}

@@ -174,9 +174,6 @@ impl Action {
 
     /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
-        if let Some(key) = &self.idempotency_key {
-            validate_name("idempotency_key", key)?;
-        }
         let submission = Submission {
             request_id: self.request_id.clone(),
             content_hash: compute_hash(self)?,
@@ -186,7 +183,7 @@ impl Action {
             accept_conflicts: self.accept_conflicts,
             spend: self.spend.clone(),
             writes: prepare_writes(view, device, &self.writes, &self.reads)?,
-            idempotency_hash: self.idempotency_key.as_ref().map(compute_hash).transpose()?,
+            idempotency_key: self.idempotency_key.clone(),
             fresh_from: self.fresh_from.clone(),
             expires_in_s: self.expires_in_s,
             executor: self.executor,
@@ -209,7 +206,7 @@ pub struct Submission {
     pub accept_conflicts: bool,
     pub spend: Option<Spend>,
     pub writes: Vec<PreparedWrite>,
-    pub idempotency_hash: Option<ContentHash>,
+    pub idempotency_key: Option<String>,
     pub fresh_from: Vec<DeviceId>,
     pub expires_in_s: Option<u64>,
     pub executor: Executor,
@@ -221,6 +218,7 @@ impl Submission {
     pub fn validate(&self) -> Result<()> {
         validate_name("request_id", &self.request_id)?;
         validate_name("kind", &self.kind)?;
+        self.idempotency_key.iter().try_for_each(|key| validate_name("idempotency_key", key))?;
         validate_count("reads", self.reads.iter().count(), limits::MAX_READS_PER_ACTION)?;
         validate_count("fresh_from", self.fresh_from.len(), limits::MAX_DEVICES_PER_HOUSEHOLD)?;
         self.reads.iter().try_for_each(|read| limits::validate_prefix(read.get_name()))?;

@@ -7,18 +7,19 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, ContentHash, Decision, Executor, Process, Reason,
-    Submission,
+    ActionId, ActionRecord, BARRIERS_KEY, Cause, Charge, Commit, Consistency, ContentHash, Decision, Executor,
+    OUTBOX_KEY, Process, Reason, Submission,
     barrier::{Barriers, WaitingAction},
     checks::{Terms, find_changed_state, find_flagged_reads},
     get_record, outbox,
     record::{apply_writes, insert_record},
 };
 use crate::{
-    Error, Result,
+    Error, Position, Result,
     escrow::{self, Debit},
     request::Context,
     system,
+    view::ItemView,
 };
 
 const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
@@ -103,8 +104,8 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
         Ruling::Hold(cause, retry_after_ms) => return Ok(Verdict::Held { cause, retry_after_ms }),
         Ruling::Refuse(cause) => Decision::Refused(cause),
         Ruling::Commit(charge) => {
-            if let Some(hash) = &submission.idempotency_hash {
-                system::write_value(context.transaction, &build_idempotency_key(hash), &id)?;
+            if let Some(key) = build_idempotency_key(&submission)? {
+                system::write_value(context.transaction, &key, &id)?;
             }
             if submission.executor == Executor::Cloud {
                 outbox::enqueue_effect(context, &id, &submission, expires_at_ms)?;
@@ -183,8 +184,8 @@ fn check_action(
 
 /// An idempotency key is taken while the action that it names has not ended without an effect.
 fn find_duplicate(context: &mut Context<'_>, submission: &Submission) -> Result<Option<Cause>> {
-    let Some(hash) = &submission.idempotency_hash else { return Ok(None) };
-    for value in context.transaction.get_item(&build_idempotency_key(hash))?.iter_values() {
+    let Some(key) = build_idempotency_key(submission)? else { return Ok(None) };
+    for value in context.transaction.get_item(&key)?.iter_values() {
         let id: ActionId = system::decode_value(value)?;
         let record = get_record(context.transaction, &id)?;
         if !record.as_ref().and_then(ActionRecord::get_commit).is_some_and(Commit::is_void) {
@@ -233,10 +234,24 @@ pub(super) fn refuse_action(
     Ok(record)
 }
 
+/// Reports whether an item that a hold of `submission` may depend on has changed after `position`.
+pub fn has_hold_changed(view: &mut dyn ItemView, submission: &Submission, position: Position) -> Result<bool> {
+    let budget_key = submission.spend.as_ref().map(|spend| escrow::build_budget_key(&spend.budget));
+    let outbox_key = (submission.executor == Executor::Cloud).then_some(OUTBOX_KEY);
+    for key in [Some(BARRIERS_KEY), budget_key.as_deref(), outbox_key].into_iter().flatten() {
+        if view.get_item(key)?.versions.iter().any(|live| live.position > Some(position)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 pub(super) fn build_expiry_cause() -> Cause {
     Cause::new(Reason::Expired, "")
 }
 
-fn build_idempotency_key(hash: &ContentHash) -> String {
-    format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(*hash))
+/// Returns the system key that stands for the submission's idempotency key, if it has one.
+pub(super) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
+    let hash = submission.idempotency_key.as_ref().map(super::action::compute_hash).transpose()?;
+    Ok(hash.map(|hash| format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(hash))))
 }

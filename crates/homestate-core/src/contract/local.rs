@@ -18,6 +18,8 @@ pub struct LocalContext<'a> {
     /// The rollback guard is ahead of the store.
     pub is_restored: bool,
     pub is_connected: bool,
+    /// The action needs no effect handler, or this process has one for it.
+    pub has_handler: bool,
     /// The time since the copy was last confirmed current by a quorum, or `None` if unknown.
     pub staleness_ms: Option<u64>,
     /// An upper bound of the authority's clock that a monotonic clock proves.
@@ -81,13 +83,18 @@ pub fn evaluate_locally(
             return hold(Cause::new(Reason::InsufficientShare, format!("{detail}; the amount is {}", spend.amount)));
         }
     }
-    Ok(LocalVerdict::Commit(class))
+    if context.has_handler { Ok(LocalVerdict::Commit(class)) } else { hold(build_no_handler_cause()) }
+}
+
+/// Why an action whose executor is `device` is neither run nor sent.
+pub fn build_no_handler_cause() -> Cause {
+    Cause::new(Reason::NoHandler, "this process has no effect handler for the action")
 }
 
 fn find_gate_requirement(class: Consistency, terms: &Terms, submission: &Submission) -> Option<&'static str> {
     if class == Consistency::Gated {
         Some("the action is gated")
-    } else if submission.idempotency_hash.is_some() {
+    } else if submission.idempotency_key.is_some() {
         Some("idempotency_key forces the gate")
     } else if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
         Some("fresh_from forces the gate")

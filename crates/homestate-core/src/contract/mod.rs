@@ -33,16 +33,16 @@ pub use self::{
         Submission,
     },
     barrier::{BARRIERS_KEY, get_restore_hold, list_tickets},
-    gate::{Attempt, Permit, Verdict},
-    local::{LocalContext, LocalVerdict, commit_locally, evaluate_locally, record_locally},
+    gate::{Attempt, Permit, Verdict, has_hold_changed},
+    local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
     outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome, update_commit},
     policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
     record::{
-        ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, list_actions,
-        resolve_action, write_record,
+        ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, get_record_position,
+        list_actions, resolve_action, write_record,
     },
-    restore::build_removal_cause,
+    restore::{build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
 };
 use crate::{

@@ -29,6 +29,7 @@ pub struct Effect {
     pub device: DeviceId,
     pub kind: String,
     pub spend: Option<Spend>,
+    pub idempotency_key: Option<String>,
     pub payload: Option<JsonText>,
 }
 
@@ -39,6 +40,7 @@ impl Effect {
             device,
             kind: submission.kind.clone(),
             spend: submission.spend.clone(),
+            idempotency_key: submission.idempotency_key.clone(),
             payload: submission.payload.clone(),
         }
     }

@@ -204,6 +204,11 @@ pub fn get_record(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Actio
     system::read_value(view, &id.build_key(ACTION_PREFIX), ActionRecord::merge)
 }
 
+/// Returns the position of the oldest live version of the record of `id`, if one has a position.
+pub fn get_record_position(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Position>> {
+    Ok(view.get_item(&id.build_key(ACTION_PREFIX))?.versions.iter().filter_map(|live| live.position).min())
+}
+
 /// Replaces every version of the record of `id`.
 pub fn write_record(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
     system::write_value(transaction, &id.build_key(ACTION_PREFIX), record)

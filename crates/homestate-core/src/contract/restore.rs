@@ -4,13 +4,15 @@
 //! device has uploaded them, the gate decides nothing and no ledger is written.
 
 use super::{
-    Cause, Consistency, Executor, Outcome, Reason,
+    ActionId, ActionRecord, Cause, Consistency, Executor, Outcome, Reason, Submission,
     barrier::{Subject, refuse_waiting_action, select_devices, update_barriers},
-    outbox,
+    gate::build_idempotency_key,
+    get_record, outbox,
     outcome::{credit_action, record_outcome},
-    record::find_records,
+    record::{apply_writes, find_records},
+    write_record,
 };
-use crate::{DeviceId, Result, escrow, membership::list_devices, request::Context};
+use crate::{DeviceId, Result, escrow, membership::list_devices, request::Context, system, view::Transaction};
 
 /// Starts or extends the hold. `witness` is the device whose cursor showed the loss.
 pub(super) fn hold_for_restore(context: &mut Context<'_>, witness: Option<DeviceId>) -> Result<()> {
@@ -52,6 +54,34 @@ pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
         commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
     })?;
     reduced.iter().try_for_each(|(id, _)| credit_action(context, id))
+}
+
+/// Writes the parts of a gate decision that the submitter's log should show by now and does not,
+/// because a restore lost them before the submitter downloaded them. Returns whether any was missing.
+pub fn restore_decision(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    submission: &Submission,
+    record: &ActionRecord,
+) -> Result<bool> {
+    let mut is_lost = get_record(transaction, id)?.is_none();
+    if is_lost {
+        write_record(transaction, id, record)?;
+    }
+    let Some(commit) = record.get_commit() else { return Ok(is_lost) };
+    if let Some((last, _)) = commit.writes
+        && transaction.get_highest_sequence(last.actor)? < last.sequence
+    {
+        apply_writes(transaction, submission.writes.iter().cloned())?;
+        is_lost = true;
+    }
+    if let Some(key) = build_idempotency_key(submission)?
+        && transaction.get_item(&key)?.is_absent()
+    {
+        system::write_value(transaction, &key, id)?;
+        is_lost = true;
+    }
+    Ok(is_lost)
 }
 
 /// Cancels the pending actions of a removed device. Its shares stay reserved.

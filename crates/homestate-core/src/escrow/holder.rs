@@ -191,7 +191,7 @@ pub fn record_demand(transaction: &mut dyn Transaction, holder: HolderId, spend:
 }
 
 /// Returns the amounts that the authority asks `holder` to release.
-pub fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>> {
+fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>> {
     let mut ledgers = list_ledgers(view)?;
     ledgers.retain(|ledger| ledger.get_account(holder).is_some_and(|account| account.recall_to.is_some()));
     if ledgers.is_empty() {
@@ -205,11 +205,13 @@ pub fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spe
     Ok(ledgers.into_iter().filter_map(find_recall).collect())
 }
 
-/// Releases every recalled amount.
-pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Result<()> {
-    find_recalls(transaction, holder)?.into_iter().try_for_each(|recall| {
-        update_counters(transaction, holder, &recall.budget, |own| increase_counter(&mut own.released, recall.amount))
-    })
+/// Releases every recalled amount, and returns whether there was any.
+pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Result<bool> {
+    let recalls = find_recalls(transaction, holder)?;
+    for recall in &recalls {
+        update_counters(transaction, holder, &recall.budget, |own| increase_counter(&mut own.released, recall.amount))?;
+    }
+    Ok(!recalls.is_empty())
 }
 
 /// Debits the holder's share in favor of `recipient`, which can spend it once this write reaches it.

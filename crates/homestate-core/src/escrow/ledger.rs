@@ -216,7 +216,7 @@ impl Ledger {
     }
 }
 
-pub(super) fn build_budget_key(name: &str) -> String {
+pub(crate) fn build_budget_key(name: &str) -> String {
     format!("{BUDGET_PREFIX}{name}")
 }
 
@@ -230,6 +230,10 @@ pub(super) fn get_ledger(view: &mut dyn ItemView, name: &str) -> Result<Option<L
 
 pub fn list_ledgers(view: &mut dyn ItemView) -> Result<Vec<Ledger>> {
     Ok(list_stored_ledgers(view)?.into_iter().map(|stored| stored.ledger).collect())
+}
+
+pub fn count_budgets(view: &mut dyn ItemView) -> Result<usize> {
+    Ok(view.list_items(BUDGET_PREFIX, None, usize::MAX)?.len())
 }
 
 pub(super) struct StoredLedger {

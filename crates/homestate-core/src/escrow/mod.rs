@@ -13,6 +13,7 @@
 
 mod authority;
 mod budget;
+mod guard;
 mod holder;
 mod ledger;
 mod split;
@@ -21,11 +22,12 @@ mod status;
 pub use self::{
     authority::Directive,
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
+    guard::GuardState,
     holder::{
-        Counters, HOLDER_PREFIX, HolderCounters, HolderId, find_recalls, get_counters, get_share, merge_counters,
-        record_demand, release_shares, transfer_share,
+        Counters, HOLDER_PREFIX, HolderCounters, HolderId, get_counters, get_share, merge_counters, record_demand,
+        release_shares, transfer_share,
     },
-    ledger::{Account, BUDGET_PREFIX, Funding, Ledger, list_ledgers},
+    ledger::{Account, BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
     status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses},
 };
 pub(crate) use self::{
@@ -35,6 +37,7 @@ pub(crate) use self::{
     },
     budget::{validate_amount, validate_budget_name},
     holder::spend_share,
+    ledger::build_budget_key,
 };
 
 /// Reports whether `key` holds a ledger or a holder's counters.

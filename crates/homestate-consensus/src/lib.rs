@@ -1,1 +1,25 @@
-//! The `homestate-consensus` crate.
+//! Multi-Raft for one node: replication, recovery, placement and the cluster map.
+//!
+//! The crate replicates opaque entries and has two layers:
+//! - [`node::Node`] is the protocol. It has no I/O, clock or randomness of its own.
+//! - [`Consensus`] drives a `Node` with a write-ahead log (WAL), peer connections and a [`StateMachine`].
+
+mod cluster_map;
+mod driver;
+mod error;
+mod ids;
+pub mod node;
+mod options;
+pub mod placement;
+mod state_machine;
+mod status;
+
+pub use cluster_map::{ClusterChange, ClusterMap, NodeInfo, NodeRecord, NodeState};
+pub use driver::{Clock, Config, Consensus, FaultInjection, SystemClock};
+pub use error::{Error, Result};
+pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
+pub use options::Options;
+pub use state_machine::{
+    CommittedEntry, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
+};
+pub use status::{ClusterStatus, NodeReport, NodeStatus, ReplicaRole, ReplicaStatus};

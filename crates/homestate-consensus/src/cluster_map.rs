@@ -1,0 +1,191 @@
+//! The cluster map: the state of the metadata group, copied to every node by gossip.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, METADATA_SHARD, NodeId, Result, ShardId, placement};
+
+const MAX_SHARD_COUNT: u32 = 1 << 20;
+const MAX_RECORD_BYTES: usize = 64 << 10;
+const MAX_REPLICATION_FACTOR: u8 = 7;
+
+/// What the operator configures for a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    /// A failure domain. A shard's replicas are in different zones where there are enough.
+    pub zone: String,
+    /// The node's share of replicas is proportional to this. At least 1.
+    pub weight: u32,
+    /// `host:port` of the consensus listener.
+    pub peer_address: String,
+    /// `host:port` for devices and proxied connections. Opaque to this crate.
+    pub address: String,
+    /// `host:port` of the HTTP API. Opaque to this crate.
+    pub http_address: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    /// Silent for longer than the repair delay. Its replicas move; it becomes active again when it returns.
+    Down,
+    /// Its replicas move, and it gets no new ones.
+    Draining,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub info: NodeInfo,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// 0 for the map built from the configuration file. Every higher version is committed.
+    pub version: u64,
+    pub replication_factor: u8,
+    pub shard_count: u32,
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The initial voters of each group that is not yet known to have elected a leader.
+    /// Only these groups may be created from nothing.
+    pub new_shards: BTreeMap<ShardId, Vec<NodeId>>,
+    /// Small operator records, such as a fleet-wide directive.
+    pub records: BTreeMap<String, Vec<u8>>,
+}
+
+/// Every change is idempotent, because a retry may apply it twice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClusterChange {
+    /// Adds a node, or updates and reactivates an existing one.
+    AddNode(NodeInfo),
+    DrainNode(NodeId),
+    /// Forgets a node that is draining or down.
+    RemoveNode(NodeId),
+    /// Raises the shard count.
+    SetShardCount(u32),
+    /// `None` deletes the record.
+    SetRecord {
+        key: String,
+        value: Option<Vec<u8>>,
+    },
+    /// Sent by the nodes themselves, for automatic repair.
+    MarkDown(NodeId),
+    /// Sent by a node that finds itself marked down.
+    MarkUp(NodeId),
+    /// Sent by the leaders of new shards.
+    MarkStarted(Vec<ShardId>),
+}
+
+impl ClusterMap {
+    /// Builds version 0. Every node of a cluster must pass the same arguments, at every start.
+    pub fn new(nodes: Vec<NodeInfo>, shard_count: u32, replication_factor: u8) -> Result<Self> {
+        if !(1..=MAX_REPLICATION_FACTOR).contains(&replication_factor) || nodes.is_empty() {
+            return Err(Error::InvalidConfig(format!(
+                "a cluster needs at least 1 node and a replication factor from 1 to {MAX_REPLICATION_FACTOR}; \
+                 got {} nodes and {replication_factor}",
+                nodes.len()
+            )));
+        }
+        let mut map = Self {
+            version: 0,
+            replication_factor,
+            shard_count: 0,
+            nodes: BTreeMap::new(),
+            new_shards: BTreeMap::new(),
+            records: BTreeMap::new(),
+        };
+        for info in nodes {
+            map.apply_change(&ClusterChange::AddNode(info))?;
+        }
+        map.apply_change(&ClusterChange::SetShardCount(shard_count))?;
+        map.new_shards.insert(METADATA_SHARD, placement::select_nodes(&map, METADATA_SHARD));
+        Ok(map)
+    }
+
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.nodes.get(&node).map(|record| &record.info)
+    }
+
+    pub fn contains_shard(&self, shard: ShardId) -> bool {
+        shard < self.shard_count || shard == METADATA_SHARD
+    }
+
+    pub fn get_node_state(&self, node: NodeId) -> Option<NodeState> {
+        self.nodes.get(&node).map(|record| record.state)
+    }
+
+    /// Leaves `version` alone, and the whole map on an error.
+    pub(crate) fn apply_change(&mut self, change: &ClusterChange) -> Result<()> {
+        let reject = |reason: String| Err(Error::InvalidChange(reason));
+        match *change {
+            ClusterChange::AddNode(ref info) => {
+                if info.id == 0 || info.id > u64::from(u32::MAX) || info.weight == 0 {
+                    return reject(format!("node id {} and weight {} must be from 1 to 2^32-1", info.id, info.weight));
+                }
+                self.nodes.insert(info.id, NodeRecord { info: info.clone(), state: NodeState::Active });
+            }
+            ClusterChange::DrainNode(node) => return self.deactivate_node(node, NodeState::Draining),
+            ClusterChange::MarkDown(node) if self.get_node_state(node) == Some(NodeState::Active) => {
+                return self.deactivate_node(node, NodeState::Down);
+            }
+            ClusterChange::MarkDown(_) => {}
+            ClusterChange::MarkUp(node) => {
+                if let Some(record) = self.nodes.get_mut(&node).filter(|record| record.state == NodeState::Down) {
+                    record.state = NodeState::Active;
+                }
+            }
+            ClusterChange::RemoveNode(node) => {
+                if self.get_node_state(node) == Some(NodeState::Active) {
+                    return reject(format!("node {node} is active; drain it first"));
+                }
+                self.nodes.remove(&node);
+            }
+            ClusterChange::SetShardCount(count) => {
+                let minimum = self.shard_count.max(1);
+                if !(minimum..=MAX_SHARD_COUNT).contains(&count) {
+                    return reject(format!("shard count {count} is not in the range {minimum} to {MAX_SHARD_COUNT}"));
+                }
+                for shard in self.shard_count..count {
+                    self.new_shards.insert(shard, placement::select_nodes(self, shard));
+                }
+                self.shard_count = count;
+            }
+            ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
+                let others = self.records.iter().filter(|(other_key, _)| *other_key != key);
+                let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
+                if total_bytes > MAX_RECORD_BYTES {
+                    return reject(format!("records would total {total_bytes} bytes; the limit is {MAX_RECORD_BYTES}"));
+                }
+                self.records.insert(key.clone(), value.clone());
+            }
+            ClusterChange::SetRecord { ref key, value: None } => {
+                self.records.remove(key);
+            }
+            ClusterChange::MarkStarted(ref shards) => {
+                for shard in shards {
+                    self.new_shards.remove(shard);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn deactivate_node(&mut self, node: NodeId, state: NodeState) -> Result<()> {
+        let other_count =
+            self.nodes.iter().filter(|(id, record)| **id != node && record.state == NodeState::Active).count();
+        let Some(record) = self.nodes.get_mut(&node) else {
+            return Err(Error::InvalidChange(format!("node {node} is not in the cluster")));
+        };
+        if record.state == NodeState::Active && other_count < usize::from(self.replication_factor) {
+            return Err(Error::InvalidChange(format!(
+                "without node {node} there are {other_count} active nodes, and the replication factor is {}",
+                self.replication_factor
+            )));
+        }
+        record.state = state;
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! What the driver needs to start, and its test controls.
+
+use std::{
+    collections::BTreeSet,
+    net::TcpListener,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use homestate_net::Credentials;
+
+use crate::{ClusterMap, NodeId, Options};
+
+/// The wall clock that contributes to the median time. No timeout depends on it.
+pub trait Clock: Send + Sync + 'static {
+    /// Milliseconds since the Unix epoch.
+    fn get_wall_time_ms(&self) -> u64;
+}
+
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn get_wall_time_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+    }
+}
+
+/// Controls for fault tests. The default injects nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FaultInjection {
+    /// Added to every message that this node sends.
+    pub send_delay: Duration,
+    /// Messages to and from these nodes are dropped silently.
+    pub blocked_peers: BTreeSet<NodeId>,
+    /// Messages to and from every node are dropped silently.
+    pub is_isolated: bool,
+    /// Added to every WAL sync.
+    pub sync_delay: Duration,
+}
+
+pub struct Config {
+    pub node: NodeId,
+    pub wal_directory: PathBuf,
+    /// Bound to the node's `peer_address`. Only consensus uses it.
+    pub listener: TcpListener,
+    pub credentials: Credentials,
+    /// The map that the cluster was created with. A node that is added later is not in it, and waits until a
+    /// [`ClusterChange::AddNode`](crate::ClusterChange) makes its peers contact it.
+    pub initial_map: ClusterMap,
+    pub options: Options,
+    pub clock: Arc<dyn Clock>,
+    pub faults: FaultInjection,
+}

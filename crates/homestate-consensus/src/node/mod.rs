@@ -1,0 +1,1 @@
+//! The protocol of one node, with no I/O.

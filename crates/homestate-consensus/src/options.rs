@@ -1,0 +1,55 @@
+//! Timeouts and limits of the protocol.
+
+use serde::{Deserialize, Serialize};
+
+/// The largest entry that can be proposed.
+pub(crate) const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+/// The defaults suit round trips of up to 100 ms between nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// The interval between ticks, and between heartbeats to each peer node.
+    pub tick_interval_ms: u64,
+    /// The silence after which a peer counts as unreachable and its shards elect another leader.
+    pub peer_timeout_ms: u64,
+    /// The silence after which a node is marked down and its replicas are rebuilt on other nodes.
+    pub repair_delay_ms: u64,
+    /// The time that a node must be reachable before leadership returns to it.
+    pub leader_return_delay_ms: u64,
+    /// The uncommitted bulk bytes that may precede an interactive entry. One larger entry is admitted alone.
+    pub max_bulk_bytes: usize,
+    /// The proposal bytes of one shard that may be queued or uncommitted.
+    pub max_queued_bytes: usize,
+    /// The payload limit of one append message or snapshot chunk.
+    pub max_message_bytes: usize,
+    /// The applied bytes after which the state machine is asked for a checkpoint.
+    pub checkpoint_bytes: u64,
+    /// The log bytes that the node retains for lagging followers. Beyond that they get snapshots.
+    pub retained_log_bytes: u64,
+    /// The rate at which the node sends snapshots, over all shards.
+    pub snapshot_bytes_per_second: u64,
+    /// The snapshots that the node sends at once, and that it receives at once.
+    pub max_snapshot_count: usize,
+    /// A node whose WAL syncs persistently take longer, and 4 times as long as a peer's, gives up leadership.
+    pub slow_sync_ms: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            tick_interval_ms: 50,
+            peer_timeout_ms: 350,
+            repair_delay_ms: 300_000,
+            leader_return_delay_ms: 1_000,
+            max_bulk_bytes: 256 << 10,
+            max_queued_bytes: 256 << 20,
+            max_message_bytes: 256 << 10,
+            checkpoint_bytes: 256 << 20,
+            retained_log_bytes: 1 << 30,
+            snapshot_bytes_per_second: 64 << 20,
+            max_snapshot_count: 4,
+            slow_sync_ms: 15,
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The interface to the replicated state.
+
+use bytes::Bytes;
+
+use crate::ShardId;
+
+pub type StateMachineError = Box<dyn std::error::Error + Send + Sync>;
+
+/// An entry that is committed, and durable in this node's WAL.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommittedEntry {
+    pub index: u64,
+    /// Empty for an entry of Raft's own, which only advances the applied index.
+    /// It may share a large allocation with other entries, so do not retain it for long.
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StateMachineHealth {
+    /// Too much is applied and not yet written. The node admits no bulk entries meanwhile.
+    pub is_backlogged: bool,
+    /// Writes are failing. The node gives up leadership and accepts no entries meanwhile.
+    pub is_disk_full: bool,
+    /// Shards whose data is damaged. Each is rebuilt from a snapshot, which must remove it from this list.
+    pub corrupt_shards: Vec<ShardId>,
+}
+
+/// The state of all shards of a node.
+///
+/// Methods marked *non-blocking* run on the Raft thread and must not wait for a disk. The others run on worker
+/// threads. A shard that was never applied to is empty, with index 0.
+pub trait StateMachine: Send + Sync + 'static {
+    /// *Non-blocking.* Applies consecutive entries, the first of which follows the shard's applied index.
+    /// After a start that index is [`get_durable_index`](Self::get_durable_index). Reads that begin after the
+    /// return must observe the entries. An error rebuilds the replica from its peers.
+    fn apply(&self, shard: ShardId, entries: &[CommittedEntry]) -> Result<(), StateMachineError>;
+
+    /// *Non-blocking.* The applied index that survives a power loss. The log is truncated up to it.
+    /// It must be 0 for the shards of a new cluster, even if they hold restored data.
+    fn get_durable_index(&self, shard: ShardId) -> u64;
+
+    /// *Non-blocking.* Polled at every tick.
+    fn get_health(&self) -> StateMachineHealth {
+        StateMachineHealth::default()
+    }
+
+    /// Makes everything applied so far durable. Called when the log has grown or the node has become idle.
+    fn checkpoint(&self) -> Result<(), StateMachineError>;
+
+    /// Captures the shard at its applied index. Later entries must not change the captured bytes.
+    fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError>;
+
+    /// Starts to stage a snapshot from offset 0. Dropping the sink leaves the shard unchanged.
+    fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError>;
+
+    /// Deletes the shard's data. The replica has moved to another node.
+    fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError>;
+}
+
+/// A snapshot as a byte stream. A transfer resumes at the receiver's offset after a lost connection.
+pub trait SnapshotSource: Send {
+    /// The index of the last entry that the snapshot includes.
+    fn get_index(&self) -> u64;
+
+    fn get_length(&self) -> u64;
+
+    /// Returns between 1 and `max_length` bytes from `offset`, which is below the length and may move backward.
+    fn read_chunk(&mut self, offset: u64, max_length: usize) -> Result<Bytes, StateMachineError>;
+}
+
+pub trait SnapshotSink: Send {
+    /// Chunks arrive in order, each once.
+    fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError>;
+
+    /// Replaces the shard atomically and durably. Its applied and durable index become the snapshot's.
+    fn finish(self: Box<Self>) -> Result<(), StateMachineError>;
+}

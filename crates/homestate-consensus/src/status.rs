@@ -1,0 +1,121 @@
+//! Status reports of single nodes, and the cluster status that is derived from them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeState, ShardId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    Leader,
+    Follower,
+    Learner,
+    /// Started, and waiting for enough other voters to rule out an old disk.
+    Recovering,
+    /// Waiting to be rebuilt from a snapshot.
+    Damaged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub shard: ShardId,
+    pub role: ReplicaRole,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub last_index: u64,
+    pub applied_index: u64,
+    /// The payload bytes in the log that are not yet truncated.
+    pub log_bytes: u64,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// On the leader: the voters, itself included, that are reachable, recovered and caught up.
+    pub ready_voters: Vec<NodeId>,
+    /// On the leader: the membership differs from the target placement, or a change is uncommitted.
+    pub is_changing_membership: bool,
+    /// On the leader: it is about to hand leadership to the preferred node.
+    pub is_moving_leadership: bool,
+}
+
+/// What one node says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub node: NodeId,
+    pub map_version: u64,
+    /// The shortest of the recent WAL syncs.
+    pub sync_latency_ms: u64,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The counts exclude the metadata group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub up: bool,
+    pub state: NodeState,
+    pub leader_count: usize,
+    pub replica_count: usize,
+    /// Every group of which the node is a voter keeps a ready quorum without it.
+    pub safe_to_stop: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Every node is up, every group has a leader and a full set of ready voters, and no membership is changing.
+    pub healthy: bool,
+    /// No leader is about to move to its preferred node.
+    pub leaders_settled: bool,
+    pub shard_count: u32,
+    pub nodes: Vec<NodeStatus>,
+    /// Groups with no leader. It may include [`METADATA_SHARD`].
+    pub stalled_shards: Vec<ShardId>,
+    /// Groups with a leader, and either a voter that is not ready or a pending membership change.
+    pub degraded_shards: Vec<ShardId>,
+}
+
+impl ClusterStatus {
+    /// A node with no report is down.
+    pub fn from_reports(map: &ClusterMap, reports: &[NodeReport]) -> Self {
+        let mut leaders = BTreeMap::<ShardId, &ReplicaStatus>::new();
+        for replica in reports.iter().flat_map(|report| &report.replicas) {
+            let is_newest = leaders.get(&replica.shard).is_none_or(|other| other.term < replica.term);
+            if replica.role == ReplicaRole::Leader && is_newest {
+                leaders.insert(replica.shard, replica);
+            }
+        }
+        let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
+        let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.contains_key(shard)).collect();
+        let is_degraded =
+            |leader: &&&ReplicaStatus| leader.is_changing_membership || leader.ready_voters.len() < leader.voters.len();
+        let degraded_shards: Vec<_> = leaders.values().filter(is_degraded).map(|leader| leader.shard).collect();
+
+        let reports: BTreeMap<_, _> = reports.iter().map(|report| (report.node, report)).collect();
+        let build_node_status = |(&id, record): (&NodeId, &crate::NodeRecord)| {
+            let replicas = reports.get(&id).map_or(&[][..], |report| &report.replicas);
+            let data_replicas = || replicas.iter().filter(|replica| replica.shard != METADATA_SHARD);
+            let keeps_quorum = |replica: &ReplicaStatus| {
+                leaders.get(&replica.shard).is_some_and(|leader| {
+                    leader.ready_voters.iter().filter(|voter| **voter != id).count() > leader.voters.len() / 2
+                })
+            };
+            NodeStatus {
+                id,
+                up: reports.contains_key(&id),
+                state: record.state,
+                leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
+                replica_count: data_replicas().count(),
+                safe_to_stop: replicas.iter().all(keeps_quorum),
+            }
+        };
+        let nodes: Vec<_> = map.nodes.iter().map(build_node_status).collect();
+        Self {
+            healthy: nodes.iter().all(|node| node.up) && stalled_shards.is_empty() && degraded_shards.is_empty(),
+            leaders_settled: leaders.values().all(|leader| !leader.is_moving_leadership),
+            shard_count: map.shard_count,
+            nodes,
+            stalled_shards,
+            degraded_shards,
+        }
+    }
+}

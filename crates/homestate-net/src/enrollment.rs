@@ -41,8 +41,13 @@ pub enum Refusal {
 /// Verifies a signing request and derives the device id from its public key, so that a device that
 /// lost the response enrolls again as the same device. The id is never [`DeviceId::CLOUD`].
 pub fn derive_device_id(signing_request: &[u8]) -> Result<DeviceId> {
-    let hash = compute_sha256(parse_signing_request(signing_request)?.der_bytes());
+    let hash = compute_key_hash(signing_request)?;
     Ok(DeviceId(u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 is 32 bytes")).max(1)))
+}
+
+/// Verifies a signing request and returns the SHA-256 of its public key.
+pub fn compute_key_hash(signing_request: &[u8]) -> Result<[u8; 32]> {
+    Ok(compute_sha256(parse_signing_request(signing_request)?.der_bytes()))
 }
 
 /// Runs the client side on `stream`. `connector` is [`Connector::for_enrollment`] for `Enroll`, and

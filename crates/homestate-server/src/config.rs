@@ -6,6 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use homestate_consensus::NodeInfo;
+use homestate_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, files};
@@ -35,6 +37,10 @@ pub struct Config {
     pub cluster: BootstrapConfig,
     #[serde(default)]
     pub admission: AdmissionConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub consensus: homestate_consensus::Options,
 }
 
 /// A node's identity and where others reach it. Each address is `host:port`.
@@ -44,6 +50,8 @@ pub struct NodeAddresses {
     pub id: NodeId,
     /// The failure domain. A shard's replicas are placed in different zones where possible.
     pub zone: String,
+    /// The node's share of the replicas is proportional to this.
+    pub weight: u32,
     /// Devices connect here, and so do nodes that forward a session or request to a leader.
     pub device_address: String,
     /// Health, metrics, the admin API and the cloud service's API.
@@ -60,7 +68,18 @@ impl NodeAddresses {
 
     pub fn from_ports(id: NodeId, zone: impl Into<String>, host: &str, ports: [u16; 3]) -> Self {
         let [device_address, http_address, peer_address] = ports.map(|port| format!("{host}:{port}"));
-        Self { id, zone: zone.into(), device_address, http_address, peer_address }
+        Self { id, zone: zone.into(), weight: 1, device_address, http_address, peer_address }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        ensure!(self.id != 0 && self.weight != 0, "a node's id and weight must be at least 1");
+        let addresses = [&self.device_address, &self.http_address, &self.peer_address];
+        addresses.into_iter().try_for_each(|address| parse_port(address).map(drop))
+    }
+
+    pub(crate) fn to_node_info(&self) -> NodeInfo {
+        let Self { id, zone, weight, device_address, http_address, peer_address } = self.clone();
+        NodeInfo { id, zone, weight, peer_address, address: device_address, http_address }
     }
 }
 
@@ -69,6 +88,7 @@ impl NodeAddresses {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BootstrapConfig {
+    pub replication_factor: u8,
     pub initial_shard_count: u32,
     pub initial_nodes: Vec<NodeAddresses>,
 }
@@ -93,10 +113,26 @@ impl Default for AdmissionConfig {
         Self {
             max_connection_count: 250_000,
             max_handshake_count: 8192,
-            max_bulk_bytes: 64 << 20,
-            max_bulk_waiter_count: 2048,
+            max_bulk_bytes: 256 << 20,
+            max_bulk_waiter_count: 512,
             retry_after_ms: 2000,
         }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// The memory of the households' read caches.
+    pub cache_bytes: usize,
+    /// The descriptors that the read caches keep open.
+    pub max_open_files: usize,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        let StorageOptions { cache_bytes, max_open_files, .. } = StorageOptions::default();
+        Self { cache_bytes, max_open_files }
     }
 }
 
@@ -125,21 +161,15 @@ impl Config {
         ensure!(self.cluster.initial_shard_count > 0, "cluster.initial_shard_count must be at least 1");
         ensure!(!self.cluster.initial_nodes.is_empty(), "cluster.initial_nodes is empty");
         ensure!(self.worker_thread_count != Some(0), "worker_thread_count must be at least 1");
-        let AdmissionConfig { max_connection_count, max_handshake_count, max_bulk_bytes, .. } = self.admission;
+        let limits = &self.admission;
         ensure!(
-            max_connection_count > 0 && max_handshake_count > 0 && max_bulk_bytes > 0,
-            "admission.max_connection_count, max_handshake_count and max_bulk_bytes must be at least 1"
+            [limits.max_connection_count, limits.max_handshake_count, limits.max_bulk_bytes, limits.max_bulk_waiter_count].iter().all(|limit| *limit > 0),
+            "every limit in [admission] must be at least 1"
         );
         let mut ids: Vec<_> = self.cluster.initial_nodes.iter().map(|node| node.id).collect();
         ids.sort_unstable();
         ensure!(ids.windows(2).all(|pair| pair[0] != pair[1]), "cluster.initial_nodes repeats an id");
-        for node in self.cluster.initial_nodes.iter().chain([&self.node]) {
-            ensure!(node.id != 0, "a node id must be at least 1");
-            for address in [&node.device_address, &node.http_address, &node.peer_address] {
-                parse_port(address)?;
-            }
-        }
-        Ok(())
+        self.cluster.initial_nodes.iter().chain([&self.node]).try_for_each(NodeAddresses::validate)
     }
 }
 

@@ -1,11 +1,37 @@
 //! The homestate cloud node, the client of its admin API, and the cluster launcher.
+//!
+//! ```text
+//! device --TLS--> listener --> household driver --> consensus --> state_machine --> storage
+//!                    |          (the shard's leader)
+//!                    +--> forward --TLS--> the leader's listener
+//! ```
+//!
+//! [`run_server`] runs one node. [`Node`] is what its HTTP handlers use.
 
 pub mod admin;
+mod admission;
 pub mod config;
+mod connection;
 pub mod credentials;
+mod enrollment;
+mod error;
 mod files;
+mod forward;
+mod household;
+mod http;
 pub mod launcher;
+mod listener;
+mod metrics;
+mod node;
+mod server;
+mod settings;
+mod state_machine;
 pub mod test_controls;
 
-/// A node's number, unique in its cluster and never 0.
-pub type NodeId = u64;
+pub use homestate_consensus::NodeId;
+
+pub use self::{
+    error::{NodeError, NodeResult},
+    node::Node,
+    server::run_server,
+};

@@ -1,8 +1,13 @@
 //! Fault injection for tests. A node has none unless its configuration names `test_controls_file`.
 
-use std::path::Path;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
+use homestate_consensus::{Clock, FaultInjection, SystemClock};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, files};
@@ -34,5 +39,49 @@ impl TestControls {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         files::write_private_file(path, serde_json::to_vec(self)?)
+    }
+}
+
+/// The controls of a running node.
+pub(crate) struct ActiveTestControls {
+    path: PathBuf,
+    current: RwLock<TestControls>,
+}
+
+impl ActiveTestControls {
+    pub fn load(path: &Path) -> Result<Self> {
+        Ok(Self { path: path.to_owned(), current: RwLock::new(TestControls::load(path)?) })
+    }
+
+    /// Returns whether the clock offset changed. Blocks on a disk sync.
+    pub fn replace(&self, controls: TestControls) -> Result<bool> {
+        controls.save(&self.path)?;
+        let clock_offset_ms = controls.clock_offset_ms;
+        Ok(std::mem::replace(&mut *self.current.write(), controls).clock_offset_ms != clock_offset_ms)
+    }
+
+    pub fn get_faults(&self) -> FaultInjection {
+        let controls = self.current.read();
+        FaultInjection {
+            send_delay: Duration::from_micros(controls.peer_delay_us),
+            blocked_peers: controls.blocked_peers.iter().copied().collect(),
+            is_isolated: false,
+            sync_delay: Duration::from_millis(controls.sync_delay_ms),
+        }
+    }
+
+    pub fn is_peer_blocked(&self, peer: NodeId) -> bool {
+        self.current.read().blocked_peers.contains(&peer)
+    }
+
+    pub fn draw_reply_drop(&self) -> bool {
+        let share = self.current.read().drop_reply_share;
+        share > 0.0 && rand::random::<f64>() < share
+    }
+}
+
+impl Clock for ActiveTestControls {
+    fn get_wall_time_ms(&self) -> u64 {
+        SystemClock.get_wall_time_ms().saturating_add_signed(self.current.read().clock_offset_ms)
     }
 }

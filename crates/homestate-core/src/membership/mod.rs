@@ -38,6 +38,8 @@ pub enum Request {
     Enroll { secret_hash: Digest, device: DeviceId, name: String, key_hash: Digest },
     /// Owner only.
     RemoveDevice { device: DeviceId },
+    /// Operator only. Fails if the device was removed. A restored cloud may not list the device yet.
+    CheckRenewal { device: DeviceId },
     /// Operator only, on a [`directory`].
     ReserveExternalId { external_id: String, candidate: HouseholdId },
     /// Operator only, on a [`directory`].
@@ -50,6 +52,7 @@ pub enum Response {
     Invite(InviteRecord),
     Device(DeviceRecord),
     HouseholdId(HouseholdId),
+    Done,
 }
 
 /// A request that removes a device also calls `contract::handle_event` with `DeviceRemoved`.
@@ -79,8 +82,16 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             directory::reserve_external_id(context.transaction, &external_id, candidate).map(Response::HouseholdId)
         }
         Request::ReleaseExternalId { external_id, household } => {
-            directory::release_external_id(context.transaction, &external_id, household)?;
-            Ok(Response::HouseholdId(household))
+            directory::release_external_id(context.transaction, &external_id, household).map(|()| Response::Done)
+        }
+        Request::CheckRenewal { device } => {
+            require_household(context)?;
+            match get_device(context.transaction, device)? {
+                Some(record) if record.is_removed() => {
+                    Err(Error::PermissionDenied(format!("device {device} was removed from the household")))
+                }
+                _ => Ok(Response::Done),
+            }
         }
     }
 }
@@ -107,9 +118,7 @@ fn create_household(
 
 fn create_invite(context: &mut Context<'_>, invite: InviteRecord) -> Result<Response> {
     validate_name("member name", &invite.member)?;
-    if get_household(context.transaction)?.is_none() {
-        return Err(Error::NotFound("the household does not exist".to_owned()));
-    }
+    require_household(context)?;
     if let Some(existing) = get_invite(context.transaction, &invite.secret_hash)? {
         return Ok(Response::Invite(existing));
     }
@@ -185,6 +194,10 @@ fn remove_device(context: &mut Context<'_>, device: DeviceId) -> Result<DeviceRe
         contract::handle_event(context, contract::Event::DeviceRemoved(device))?;
     }
     Ok(record)
+}
+
+fn require_household(context: &mut Context<'_>) -> Result<()> {
+    get_household(context.transaction)?.map(drop).ok_or_else(|| Error::NotFound("the household".to_owned()))
 }
 
 fn validate_name(description: &str, name: &str) -> Result<()> {

@@ -92,11 +92,12 @@ impl AdminClient {
         Ok(ClusterStatus { nodes, ..Default::default() })
     }
 
+    /// Also waits until every leader is on its preferred node.
     pub async fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {
         let deadline = Instant::now() + timeout;
         loop {
             let status = self.get_cluster_status().await?;
-            if status.healthy {
+            if status.healthy && status.leaders_settled {
                 return Ok(status);
             }
             if Instant::now() >= deadline {
@@ -123,7 +124,7 @@ impl AdminClient {
 
     /// Replaces the node's test controls. They stay in effect across restarts.
     pub async fn set_test_controls(&self, node: NodeId, controls: &TestControls) -> Result<()> {
-        self.call_node::<TestControls>(node, Method::PUT, "/v1/admin/node/test-controls", controls).await.map(drop)
+        self.call_node::<Done>(node, Method::PUT, "/v1/admin/node/test-controls", controls).await.map(drop)
     }
 
     /// Reads the node's own copy of a household, or returns `None` if it has none. A long list is

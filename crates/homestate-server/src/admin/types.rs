@@ -1,6 +1,7 @@
 //! The request and response documents of the admin API.
 
-use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version};
+pub use homestate_consensus::ReplicaStatus;
+use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version, escrow::BudgetStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -17,7 +18,11 @@ pub struct ClusterStatus {
     /// no membership change is pending.
     pub healthy: bool,
     pub nodes: Vec<NodeSummary>,
+    /// No leader is about to move to its preferred node.
+    pub leaders_settled: bool,
     pub shard_count: u32,
+    pub escrow_revoked: bool,
+    pub outbox_paused: bool,
     /// The shards that have no leader, so that their households cannot commit.
     pub stalled_shards: Vec<u32>,
     /// The shards that have a leader and a missing, recovering, lagging or moving replica.
@@ -32,6 +37,8 @@ pub struct NodeSummary {
     pub replica_count: usize,
     pub zone: String,
     pub draining: bool,
+    /// Every shard of the node keeps a quorum of caught-up voters without it.
+    pub safe_to_stop: bool,
 }
 
 /// What one node knows about itself.
@@ -44,22 +51,33 @@ pub struct NodeStatus {
     pub background_idle: bool,
     pub active_household_count: usize,
     pub connection_count: usize,
-    pub shards: Vec<ShardStatus>,
+    pub replicas: Vec<ReplicaStatus>,
 }
 
-/// One replica of a shard.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ShardStatus {
-    pub shard: u32,
-    pub leader: Option<NodeId>,
-    pub term: u64,
-    pub recovering: bool,
-    pub applied_index: u64,
-    pub voters: Vec<NodeId>,
-    /// At the leader: the voters that are reachable, recovered and caught up.
-    pub healthy_voters: Vec<NodeId>,
-    /// At the leader: all voters are healthy and no membership change is pending.
-    pub healthy: bool,
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShardCount {
+    pub shard_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskConfirmed {
+    /// The shards whose replica on this node was recovering.
+    pub shards: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EscrowSetting {
+    /// Every share is recalled and none is granted.
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutboxSetting {
+    /// No webhook is started. Committed effects wait in their households' outboxes.
+    pub paused: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -108,6 +126,40 @@ pub struct InviteCreated {
     pub invite: String,
     pub expires_at_ms: i64,
 }
+
+/// A household's state without its users' keys and values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HouseholdReport {
+    pub household: HouseholdId,
+    pub name: String,
+    pub external_id: Option<String>,
+    pub time_zone: String,
+    pub created_at_ms: i64,
+    pub leader: NodeId,
+    /// The position of the last write.
+    pub head: u64,
+    /// On the leader's disk.
+    pub stored_bytes: u64,
+    pub devices: Vec<DeviceSummary>,
+    pub open_invite_count: usize,
+    pub budgets: Vec<BudgetStatus>,
+    pub pending_effect_count: usize,
+    /// After a restore, the devices that must synchronize before the gate reopens.
+    pub restore_hold: Option<Vec<DeviceId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeviceSummary {
+    pub device: DeviceId,
+    pub name: String,
+    pub member: String,
+    pub role: Role,
+    pub removed: bool,
+}
+
+/// The response of an operation that has no result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Done {}
 
 /// Selects a page of [`ReplicaDigest`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -82,7 +82,7 @@ impl LocalCluster {
                 let lines: Vec<_> = log.lines().collect();
                 bail!("node {node} exited ({exit_status}): {}", lines[lines.len().saturating_sub(3)..].join("\n"));
             }
-            if status.as_ref().is_ok_and(|status| status.healthy) {
+            if status.as_ref().is_ok_and(|status| status.healthy && status.leaders_settled) {
                 return Ok(());
             }
             ensure!(Instant::now() < deadline, "the cluster is not healthy after {START_TIMEOUT:?}: {status:?}");

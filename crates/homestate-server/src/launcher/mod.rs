@@ -44,6 +44,8 @@ const AUTOMATIC_PORTS: std::ops::Range<u16> = 10_000..32_000;
 pub struct ClusterOptions {
     /// The default is 8 for each node.
     pub shard_count: Option<u32>,
+    /// The default is 3, or the node count if that is lower.
+    pub replication_factor: Option<u8>,
     pub listen_ip: IpAddr,
     #[serde(default)]
     pub public_addresses: Vec<String>,
@@ -52,6 +54,8 @@ pub struct ClusterOptions {
     pub enable_test_controls: bool,
     #[serde(default)]
     pub admission: AdmissionConfig,
+    #[serde(default)]
+    pub consensus: homestate_consensus::Options,
     pub nodes: Vec<NodeAddresses>,
 }
 
@@ -60,11 +64,13 @@ impl ClusterOptions {
     pub fn for_hosts(nodes: Vec<NodeAddresses>) -> Self {
         Self {
             shard_count: None,
+            replication_factor: None,
             listen_ip: Ipv4Addr::UNSPECIFIED.into(),
             public_addresses: Vec::new(),
             worker_thread_count: None,
             enable_test_controls: false,
             admission: AdmissionConfig::default(),
+            consensus: Default::default(),
             nodes,
         }
     }
@@ -126,6 +132,7 @@ impl ClusterDirectory {
         ensure!(!Self::exists(path), "{} already holds a cluster", path.display());
         ensure!(!options.nodes.is_empty(), "a cluster needs at least one node");
         let bootstrap = BootstrapConfig {
+            replication_factor: options.replication_factor.unwrap_or(options.nodes.len().min(3) as u8),
             initial_shard_count: options.shard_count.unwrap_or(SHARDS_PER_NODE * options.nodes.len() as u32),
             initial_nodes: options.nodes.clone(),
         };
@@ -227,6 +234,8 @@ impl ClusterDirectory {
             node: node.clone(),
             cluster: self.manifest.bootstrap.clone(),
             admission: options.admission.clone(),
+            storage: Default::default(),
+            consensus: options.consensus.clone(),
         }
     }
 

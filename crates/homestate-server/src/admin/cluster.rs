@@ -1,0 +1,119 @@
+//! The handlers for the cluster as a whole and for the node that receives the request.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use homestate_consensus::{ClusterChange, NodeState};
+use homestate_core::Error;
+use tokio::task::block_in_place;
+
+use super::types::*;
+use crate::{Node, NodeError, NodeId, NodeResult, config::NodeAddresses, http::JsonBody, test_controls::TestControls};
+
+/// The time for a stepped clock to reach the other replicas, and theirs to reach this node.
+const CLOCK_PROPAGATION_DELAY: Duration = Duration::from_millis(300);
+
+pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ClusterStatus>> {
+    let (status, map) = (node.consensus.get_cluster_status().await?, node.consensus.get_cluster_map());
+    let summarize = |status: homestate_consensus::NodeStatus| NodeSummary {
+        id: status.id,
+        up: status.up,
+        leader_count: status.leader_count,
+        replica_count: status.replica_count,
+        zone: map.get_node(status.id).map(|info| info.zone.clone()).unwrap_or_default(),
+        draining: status.state == NodeState::Draining,
+        safe_to_stop: status.safe_to_stop,
+    };
+    Ok(Json(ClusterStatus {
+        healthy: status.healthy,
+        nodes: status.nodes.into_iter().map(summarize).collect(),
+        leaders_settled: status.leaders_settled,
+        shard_count: status.shard_count,
+        escrow_revoked: node.get_directive().is_some_and(|directive| directive.is_escrow_revoked),
+        outbox_paused: node.is_outbox_paused(),
+        stalled_shards: status.stalled_shards,
+        degraded_shards: status.degraded_shards,
+    }))
+}
+
+pub async fn add_node(State(node): State<Arc<Node>>, JsonBody(added): JsonBody<NodeAddresses>) -> NodeResult<Json<Done>> {
+    added.validate().map_err(NodeError::from_invalid_input)?;
+    change_cluster(&node, ClusterChange::AddNode(added.to_node_info())).await
+}
+
+pub async fn drain_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
+    change_cluster(&node, ClusterChange::DrainNode(id)).await
+}
+
+/// Refuses while a shard still counts on the node, because its address is forgotten too.
+pub async fn remove_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
+    let status = node.consensus.get_cluster_status().await?;
+    let unsettled_count = status.stalled_shards.len() + status.degraded_shards.len();
+    if unsettled_count > 0 && status.nodes.iter().any(|other| other.id == id) {
+        return Err(NodeError::Conflict(format!(
+            "{unsettled_count} shards are stalled or degraded; remove node {id} once its replicas have moved"
+        )));
+    }
+    change_cluster(&node, ClusterChange::RemoveNode(id)).await
+}
+
+pub async fn set_shard_count(State(node): State<Arc<Node>>, JsonBody(body): JsonBody<ShardCount>) -> NodeResult<Json<Done>> {
+    change_cluster(&node, ClusterChange::SetShardCount(body.shard_count)).await
+}
+
+async fn change_cluster(node: &Node, change: ClusterChange) -> NodeResult<Json<Done>> {
+    node.consensus.change_cluster(change.clone()).await?;
+    tracing::info!(?change, "changed the cluster");
+    Ok(Json(Done {}))
+}
+
+pub async fn set_escrow(State(node): State<Arc<Node>>, JsonBody(body): JsonBody<EscrowSetting>) -> NodeResult<Json<Done>> {
+    node.set_escrow_revoked(body.revoked).await?;
+    tracing::info!(revoked = body.revoked, "changed the fleet-wide escrow setting");
+    Ok(Json(Done {}))
+}
+
+pub async fn set_outbox(State(node): State<Arc<Node>>, JsonBody(body): JsonBody<OutboxSetting>) -> NodeResult<Json<Done>> {
+    node.set_outbox_paused(body.paused).await?;
+    tracing::info!(paused = body.paused, "changed the outbox setting");
+    Ok(Json(Done {}))
+}
+
+pub async fn get_node_status(State(node): State<Arc<Node>>) -> NodeResult<Json<NodeStatus>> {
+    let replicas = node.consensus.get_node_report().await?.replicas;
+    let is_applied = replicas.iter().all(|replica| replica.applied_index >= replica.last_index);
+    Ok(Json(NodeStatus {
+        id: node.get_id(),
+        gate_decision_count: node.metrics.get_gate_decision_count(),
+        background_idle: is_applied && node.storage.is_idle(),
+        active_household_count: node.households.count_active(),
+        connection_count: node.metrics.connections.get() as usize,
+        replicas,
+    }))
+}
+
+pub async fn confirm_disk(State(node): State<Arc<Node>>) -> NodeResult<Json<DiskConfirmed>> {
+    let shards = node.consensus.confirm_disk().await?;
+    tracing::warn!(?shards, "the operator confirmed this node's disk");
+    Ok(Json(DiskConfirmed { shards }))
+}
+
+pub async fn set_test_controls(
+    State(node): State<Arc<Node>>,
+    JsonBody(controls): JsonBody<TestControls>,
+) -> NodeResult<Json<Done>> {
+    let denied = || Error::PermissionDenied("the node's configuration does not enable test controls".to_owned());
+    let active = node.test_controls.as_ref().ok_or_else(denied)?;
+    let is_clock_stepped = block_in_place(|| active.replace(controls)).map_err(NodeError::from_storage)?;
+    node.consensus.set_faults(active.get_faults());
+    if is_clock_stepped {
+        tokio::spawn(async move {
+            tokio::time::sleep(CLOCK_PROPAGATION_DELAY).await;
+            node.reevaluate_households().await;
+        });
+    }
+    Ok(Json(Done {}))
+}

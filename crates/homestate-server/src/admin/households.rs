@@ -1,0 +1,190 @@
+//! The handlers for households.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use homestate_consensus::Priority;
+use homestate_core::{
+    DeviceId, HouseholdId, Principal, Role,
+    contract::{self, Policy},
+    escrow::{self, BudgetDefinition, Period, PeriodLength},
+    item::Item,
+    membership::{self, directory::get_directory_id},
+    request::Request,
+};
+use homestate_net::{Invite, InviteSecret};
+
+use super::types::*;
+use crate::{Node, NodeError, NodeResult, http::JsonBody, node::build_not_found, state_machine::Entry};
+
+const DEFAULT_INVITE_LIFETIME_S: u32 = 7 * 86_400;
+const DIGEST_PAGE_ITEMS: usize = 25_000;
+/// Bounds the values that are in memory at once while a digest is computed.
+const DIGEST_READ_ITEMS: usize = 500;
+
+pub async fn create_household(
+    State(node): State<Arc<Node>>,
+    JsonBody(body): JsonBody<CreateHousehold>,
+) -> NodeResult<Json<HouseholdCreated>> {
+    let CreateHousehold { name, external_id, time_zone, policy, budgets } = body;
+    let time_zone = time_zone.unwrap_or_else(|| "UTC".to_owned());
+    Period::find_containing(0, PeriodLength::Day, &time_zone)?;
+    let mut setup = Vec::new();
+    for InitialBudget { name, limit, currency, period, escrow } in budgets {
+        let definition = BudgetDefinition { limit, currency, period: period.parse()?, escrow };
+        setup.push(contract::Request::SetBudget { name, definition });
+    }
+    if let Some(policy) = policy {
+        let policy = serde_json::from_value(policy).map_err(|error| format!("invalid policy: {error}"));
+        setup.push(contract::Request::SetPolicy(policy.map_err(NodeError::from_invalid_input)?));
+    }
+
+    let shard = rand::random_range(0..node.consensus.get_cluster_map().shard_count);
+    let mut household = HouseholdId { shard, suffix: rand::random_range(1..=u64::MAX) };
+    if let Some(external_id) = external_id.clone() {
+        let directory = find_directory(&node, &external_id);
+        let request = membership::Request::ReserveExternalId { external_id, candidate: household };
+        household = match node.submit_membership_request(directory, request).await? {
+            membership::Response::HouseholdId(reserved) => reserved,
+            other => return Err(NodeError::from_unexpected(other)),
+        };
+    }
+    let request = membership::Request::CreateHousehold { name, external_id, time_zone, setup };
+    node.submit_membership_request(household, request).await?;
+    Ok(Json(HouseholdCreated { household }))
+}
+
+/// Only the initial shards hold directories, so adding shards moves no external id.
+fn find_directory(node: &Node, external_id: &str) -> HouseholdId {
+    get_directory_id(crc32fast::hash(external_id.as_bytes()) % node.config.cluster.initial_shard_count)
+}
+
+/// The external id is released first, so a retry after a failure still finds the household.
+pub async fn delete_household(State(node): State<Arc<Node>>, Path(household): Path<HouseholdId>) -> NodeResult<Json<Done>> {
+    let record = node.read_household(household, |log| membership::get_household(log)).await?;
+    if let Some(external_id) = record.and_then(|record| record.external_id) {
+        let directory = find_directory(&node, &external_id);
+        node.submit_membership_request(directory, membership::Request::ReleaseExternalId { external_id, household }).await?;
+    }
+    let (term, entry) = (node.require_led_term(household.shard)?, Entry::DeleteHousehold { household }.encode());
+    // A task of its own closes the sessions even if the client disconnects meanwhile.
+    let deletion = tokio::spawn(async move {
+        let result = node.consensus.propose(household.shard, term, entry, Priority::Interactive).await;
+        node.households.stop_driver(household);
+        result
+    });
+    deletion.await.map_err(NodeError::from_unavailable)??;
+    tracing::info!(%household, "deleted a household");
+    Ok(Json(Done {}))
+}
+
+pub async fn create_invite(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+    JsonBody(CreateInvite { member, role, expires_in_s }): JsonBody<CreateInvite>,
+) -> NodeResult<Json<InviteCreated>> {
+    homestate_net::validate_member(&member).map_err(NodeError::from_invalid_input)?;
+    let secret = InviteSecret::generate();
+    let lifetime_ms = i64::from(expires_in_s.unwrap_or(DEFAULT_INVITE_LIFETIME_S)) * 1000;
+    let request = membership::Request::CreateInvite { secret_hash: secret.compute_hash(), member, role, lifetime_ms };
+    let expires_at_ms = match node.submit_membership_request(household, request).await? {
+        membership::Response::Invite(record) => record.expires_at_ms,
+        other => return Err(NodeError::from_unexpected(other)),
+    };
+    let trust_root = node.secrets.authority.trust_root().clone();
+    let invite = Invite { addresses: node.list_public_addresses(), trust_root, household, secret };
+    Ok(Json(InviteCreated { invite: invite.to_string(), expires_at_ms }))
+}
+
+pub async fn remove_device(
+    State(node): State<Arc<Node>>,
+    Path((household, device)): Path<(HouseholdId, DeviceId)>,
+) -> NodeResult<Json<Done>> {
+    node.submit_membership_request(household, membership::Request::RemoveDevice { device }).await?;
+    tracing::info!(%household, %device, "removed a device");
+    Ok(Json(Done {}))
+}
+
+pub async fn set_policy(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+    JsonBody(policy): JsonBody<Policy>,
+) -> NodeResult<Json<Done>> {
+    submit_as_operator(&node, household, contract::Request::SetPolicy(policy)).await
+}
+
+pub async fn override_restore_hold(State(node): State<Arc<Node>>, Path(household): Path<HouseholdId>) -> NodeResult<Json<Done>> {
+    tracing::warn!(%household, "the operator overrides the restore hold");
+    submit_as_operator(&node, household, contract::Request::OverrideRestoreHold).await
+}
+
+async fn submit_as_operator(node: &Arc<Node>, household: HouseholdId, request: contract::Request) -> NodeResult<Json<Done>> {
+    node.submit_request(household, Principal::for_cloud(Role::Owner), Request::Contract(request)).await?;
+    Ok(Json(Done {}))
+}
+
+pub async fn inspect_household(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+) -> NodeResult<Json<HouseholdReport>> {
+    let now_ms = node.get_time_ms(household.shard)?;
+    let stored_bytes = node.storage.get_household(household).map_or(0, |handle| handle.get_stored_bytes());
+    let report = node.read_household(household, |log| {
+        let Some(record) = membership::get_household(log)? else { return Ok(None) };
+        let summarize = |record: membership::DeviceRecord| DeviceSummary {
+            removed: record.is_removed(),
+            device: record.device,
+            name: record.name,
+            member: record.member,
+            role: record.role,
+        };
+        let invites = membership::list_invites(log)?;
+        let is_open = |invite: &&membership::InviteRecord| invite.redeemed_by.is_none() && invite.expires_at_ms > now_ms;
+        Ok(Some(HouseholdReport {
+            household,
+            name: record.name,
+            external_id: record.external_id,
+            time_zone: record.time_zone,
+            created_at_ms: record.created_at_ms,
+            leader: node.get_id(),
+            head: log.get_head()?.position,
+            stored_bytes,
+            devices: membership::list_devices(log)?.into_iter().map(summarize).collect(),
+            open_invite_count: invites.iter().filter(is_open).count(),
+            budgets: escrow::list_budget_statuses(log, None)?,
+            pending_effect_count: contract::get_outbox(log)?.len(),
+            restore_hold: contract::get_restore_hold(log)?.map(|devices| devices.into_iter().collect()),
+        }))
+    });
+    report.await?.map(Json).ok_or_else(|| build_not_found(household))
+}
+
+/// Answers with a [`ReplicaDigest`] in `postcard`, because it can have a hundred thousand items.
+pub async fn get_replica_digest(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+    JsonBody(query): JsonBody<ReplicaQuery>,
+) -> NodeResult<Vec<u8>> {
+    node.read_replica(household, |log| {
+        let mut digest = ReplicaDigest { head: log.get_head()?, items: Vec::new(), truncated: true };
+        while digest.truncated && digest.items.len() < DIGEST_PAGE_ITEMS {
+            let after_key = digest.items.last().map(|item| item.key.as_str()).or(query.after_key.as_deref());
+            let items = log.list_items("", after_key, DIGEST_READ_ITEMS)?;
+            digest.truncated = items.len() == DIGEST_READ_ITEMS;
+            digest.items.extend(items.into_iter().map(build_item_digest));
+        }
+        Ok(postcard::to_stdvec(&digest)?)
+    })
+}
+
+fn build_item_digest(item: Item) -> ItemDigest {
+    let versions = item.versions.into_iter().map(|live| VersionDigest {
+        version: live.version,
+        device: live.device,
+        value: live.value.map(|value| ValueDigest { byte_count: value.len() as u32, crc32: crc32fast::hash(&value) }),
+    });
+    ItemDigest { key: item.key, versions: versions.collect() }
+}

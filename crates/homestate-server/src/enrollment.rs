@@ -1,0 +1,69 @@
+//! Issues device certificates: the first for an invite, and later ones for the previous certificate.
+
+use std::{sync::Arc, time::SystemTime};
+
+use homestate_core::{
+    Error, HouseholdId,
+    membership::{self, DeviceRecord},
+};
+use homestate_net::{
+    Accepted, DeviceIdentity, Framed, Identity,
+    enrollment::{self, Issued, Refusal, Request},
+};
+use tokio::net::TcpStream;
+
+use crate::{Node, NodeError, NodeResult};
+
+pub(crate) async fn serve_request(node: &Arc<Node>, accepted: Accepted<TcpStream>) -> homestate_net::Result<()> {
+    let client = accepted.identity.clone().zip(accepted.get_certificate().map(<[u8]>::to_vec));
+    let mut framed = Framed::new(accepted.stream, enrollment::MAX_FRAME_BYTES);
+    let response: enrollment::Response = match issue_certificate(node, framed.receive().await?, client).await {
+        Ok(certificate) => Ok(Issued { certificate, addresses: node.list_public_addresses() }),
+        Err(NodeError::Unavailable(cause)) => Err(Refusal::Unavailable(cause)),
+        Err(error) => Err(Refusal::Rejected(error.to_string())),
+    };
+    framed.queue(&response)?;
+    framed.shutdown().await
+}
+
+async fn issue_certificate(
+    node: &Arc<Node>,
+    request: Request,
+    client: Option<(Identity, Vec<u8>)>,
+) -> NodeResult<Vec<u8>> {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs() as i64);
+    let authority = &node.secrets.authority;
+    let certificate = match (request, client) {
+        (Request::Enroll { household, secret, device_name, signing_request }, _) => {
+            let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;
+            let key_hash = enrollment::compute_key_hash(&signing_request).map_err(NodeError::from_invalid_input)?;
+            let request = membership::Request::Enroll {
+                secret_hash: secret.compute_hash(),
+                device,
+                name: device_name,
+                key_hash,
+            };
+            let principal = submit_device_request(node, household, request).await?.get_principal();
+            tracing::info!(%household, %device, "enrolled a device");
+            authority.issue_device_certificate(&signing_request, &DeviceIdentity { household, principal }, now_s)
+        }
+        (Request::Renew, Some((Identity::Device(identity), certificate))) => {
+            let request = membership::Request::CheckRenewal { device: identity.principal.device };
+            node.submit_membership_request(identity.household, request).await?;
+            authority.renew_device_certificate(&certificate, now_s)
+        }
+        (Request::Renew, _) => return Err(Error::PermissionDenied("renewal needs a device certificate".into()).into()),
+    };
+    certificate.map_err(NodeError::from_invalid_input)
+}
+
+async fn submit_device_request(
+    node: &Arc<Node>,
+    household: HouseholdId,
+    request: membership::Request,
+) -> NodeResult<DeviceRecord> {
+    match node.submit_membership_request(household, request).await? {
+        membership::Response::Device(record) => Ok(record),
+        other => Err(NodeError::from_unexpected(other)),
+    }
+}

@@ -1,0 +1,84 @@
+//! The errors of a request to a node, and their HTTP form.
+
+use axum::{
+    Json,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use homestate_core::Error;
+use serde::{Deserialize, Serialize};
+
+use crate::admin::ErrorBody;
+
+pub type NodeResult<T> = Result<T, NodeError>;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+pub enum NodeError {
+    /// The request may or may not have taken effect. Retry it, on any node.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    #[error("the request needs the header `Authorization: Bearer <token>` with this API's token")]
+    Unauthenticated,
+    /// The cluster's state does not allow the operation now.
+    #[error("{0}")]
+    Conflict(String),
+    #[error(transparent)]
+    Core(#[from] Error),
+}
+
+impl NodeError {
+    pub fn from_unavailable(cause: impl std::fmt::Display) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    pub fn from_invalid_input(cause: impl std::fmt::Display) -> Self {
+        Error::InvalidInput(cause.to_string()).into()
+    }
+
+    pub fn from_storage(cause: impl std::fmt::Display) -> Self {
+        Error::Storage(format!("{cause:#}")).into()
+    }
+
+    /// For an answer of the wrong variant, which only a node of another release could send.
+    pub fn from_unexpected(response: impl std::fmt::Debug) -> Self {
+        Error::Malformed(format!("unexpected response {response:?}")).into()
+    }
+
+    pub fn get_status_code(&self) -> StatusCode {
+        match self {
+            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::Core(Error::NotFound(_)) => StatusCode::NOT_FOUND,
+            Self::Core(Error::PermissionDenied(_)) => StatusCode::FORBIDDEN,
+            Self::Core(Error::InvalidInput(_) | Error::Protocol(_)) => StatusCode::BAD_REQUEST,
+            Self::Core(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+}
+
+impl From<homestate_consensus::Error> for NodeError {
+    fn from(error: homestate_consensus::Error) -> Self {
+        match error {
+            homestate_consensus::Error::InvalidChange(_) => Self::Conflict(error.to_string()),
+            _ => Self::from_unavailable(error),
+        }
+    }
+}
+
+impl From<homestate_storage::StorageError> for NodeError {
+    fn from(error: homestate_storage::StorageError) -> Self {
+        Self::Core(error.into())
+    }
+}
+
+impl IntoResponse for NodeError {
+    fn into_response(self) -> Response {
+        let (status, body) = (self.get_status_code(), Json(ErrorBody { error: self.to_string() }));
+        match self {
+            Self::Unavailable(_) => (status, [(header::RETRY_AFTER, "1")], body).into_response(),
+            Self::Unauthenticated => (status, [(header::WWW_AUTHENTICATE, "Bearer")], body).into_response(),
+            _ => (status, body).into_response(),
+        }
+    }
+}

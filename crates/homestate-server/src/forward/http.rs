@@ -1,0 +1,188 @@
+//! Takes HTTP requests, and requests to an authority, to the leader of the household's shard.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use axum::{
+    RequestExt,
+    body::{Body, to_bytes},
+    extract::{RawPathParams, Request, State},
+    http::{StatusCode, Uri, request::Parts},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use homestate_consensus::Leader;
+use homestate_core::{HouseholdId, Principal, limits::MAX_MESSAGE_BYTES, request};
+use homestate_net::Connector;
+use hyper::rt::{Read, ReadBufCursor, Write};
+use hyper_util::{
+    client::legacy::{
+        Client,
+        connect::{Connected, Connection},
+    },
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+};
+
+use super::{LeaderSearch, Preamble, connect_to_node, wait_for_leader_change};
+use crate::{Node, NodeError, NodeResult, connection::Stream, http::FromNode};
+
+/// Served only to other nodes. The body is a [`Submission`] in `postcard`.
+pub(crate) const SUBMIT_PATH: &str = "/internal/submit";
+const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
+
+type Submission = (HouseholdId, Principal, request::Request);
+
+/// A pool of HTTP connections to other nodes.
+pub(crate) struct HttpForwarder(Client<NodeConnector, Body>);
+
+impl HttpForwarder {
+    pub fn new(connector: Connector) -> Self {
+        let mut builder = Client::builder(TokioExecutor::new());
+        builder.pool_timer(TokioTimer::new()).pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_NODE);
+        Self(builder.build(NodeConnector(connector)))
+    }
+}
+
+/// Middleware for routes with a `{household}` parameter: the handler runs only at the leader.
+pub(crate) async fn forward_to_leader(State(node): State<Arc<Node>>, mut request: Request, next: Next) -> NodeResult<Response> {
+    let parameters: RawPathParams = request.extract_parts().await.map_err(NodeError::from_invalid_input)?;
+    let Some((_, household)) = parameters.iter().find(|(name, _)| *name == "household") else {
+        return Ok(next.run(request).await);
+    };
+    let household: HouseholdId = household.parse()?;
+    node.check_household_id(household)?;
+    if node.get_led_term(household.shard).is_some() {
+        return Ok(next.run(request).await);
+    }
+    if request.extensions().get::<FromNode>().is_some() {
+        return Ok(StatusCode::MISDIRECTED_REQUEST.into_response());
+    }
+    let (parts, body) = request.into_parts();
+    let body = to_bytes(body, crate::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
+    let mut search = LeaderSearch::new(&node, household.shard);
+    loop {
+        let leader = search.find_next().await?;
+        if leader.node == node.get_id() {
+            return Ok(next.run(Request::from_parts(parts, body.into())).await);
+        }
+        if let Some(response) = send_request(&node, household, leader, &parts, body.clone()).await? {
+            return Ok(response);
+        }
+    }
+}
+
+/// Evaluates `request` at the household's leader. It is repeated only if it certainly had no effect.
+pub(crate) async fn submit_request(node: &Arc<Node>, submission: Submission) -> NodeResult<request::Response> {
+    let household = submission.0;
+    let mut search = LeaderSearch::new(node, household.shard);
+    loop {
+        let leader = search.find_next().await?;
+        if leader.node == node.get_id() {
+            if node.get_led_term(household.shard).is_some() {
+                return node.submit_at_leader(household, submission.1, submission.2).await;
+            }
+            continue;
+        }
+        let (parts, ()) = Request::post(SUBMIT_PATH).body(()).expect("the path is valid").into_parts();
+        let body = postcard::to_stdvec(&submission).map_err(NodeError::from_invalid_input)?;
+        if let Some(response) = send_request(node, household, leader, &parts, body.into()).await? {
+            let body = to_bytes(response.into_body(), MAX_MESSAGE_BYTES).await.map_err(NodeError::from_unavailable)?;
+            return postcard::from_bytes(&body).map_err(NodeError::from_unavailable)?;
+        }
+    }
+}
+
+/// The handler of [`SUBMIT_PATH`].
+pub(crate) async fn handle_submit(State(node): State<Arc<Node>>, body: Bytes) -> NodeResult<Response> {
+    let (household, principal, request): Submission =
+        postcard::from_bytes(&body).map_err(NodeError::from_invalid_input)?;
+    if node.get_led_term(household.shard).is_none() {
+        return Ok(StatusCode::MISDIRECTED_REQUEST.into_response());
+    }
+    let result = node.submit_at_leader(household, principal, request).await;
+    Ok(postcard::to_stdvec(&result).map_err(NodeError::from_unavailable)?.into_response())
+}
+
+/// Returns `None` if the request did not reach a handler, so that it can be sent elsewhere.
+async fn send_request(
+    node: &Node,
+    household: HouseholdId,
+    leader: Leader,
+    parts: &Parts,
+    body: Bytes,
+) -> NodeResult<Option<Response>> {
+    let Some(address) = node.get_forward_address(leader.node) else { return Ok(None) };
+    let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
+    let mut request = Request::new(Body::from(body));
+    (*request.method_mut(), *request.headers_mut()) = (parts.method.clone(), parts.headers.clone());
+    *request.uri_mut() = format!("http://{address}{path}").parse().map_err(NodeError::from_invalid_input)?;
+    let result = tokio::select! {
+        biased;
+        result = node.http_forwarder.0.request(request) => result,
+        () = wait_for_leader_change(node, household.shard, leader) => {
+            return Err(NodeError::from_unavailable("the household's leader has changed"));
+        }
+    };
+    match result {
+        Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
+        Ok(response) => Ok(Some(response.map(Body::new))),
+        Err(error) if error.is_connect() => Ok(None),
+        Err(error) => Err(NodeError::Unavailable(format!("the connection to node {} failed: {error}", leader.node))),
+    }
+}
+
+#[derive(Clone)]
+struct NodeConnector(Connector);
+
+impl tower_service::Service<Uri> for NodeConnector {
+    type Response = NodeStream;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<NodeStream>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let connector = self.0.clone();
+        Box::pin(async move {
+            let address = uri.authority().ok_or(io::ErrorKind::InvalidInput)?.as_str();
+            let framed = connect_to_node(&connector, address, &Preamble::Http).await?;
+            Ok(NodeStream(TokioIo::new(framed.ok_or(io::ErrorKind::ConnectionRefused)?.into_parts().0)))
+        })
+    }
+}
+
+struct NodeStream(TokioIo<Stream>);
+
+impl Connection for NodeStream {
+    fn connected(&self) -> Connected {
+        Connected::new()
+    }
+}
+
+impl Read for NodeStream {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: ReadBufCursor<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+impl Write for NodeStream {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,143 @@
+//! The active households of the shards that this node leads.
+//!
+//! A household is active while it has a session, a request or a watcher. It then has one task, the
+//! [`driver`], which owns its authority and all its sockets. A gate request therefore takes two
+//! wake-ups, one when it arrives and one when it has committed, and an idle connection takes none.
+
+mod driver;
+mod session;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use homestate_consensus::ShardId;
+use homestate_core::{
+    EpochId, HouseholdId, Position, Principal,
+    request::{Request, Response},
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{
+    mpsc::{self, error::TrySendError},
+    oneshot, watch,
+};
+
+use self::driver::Driver;
+use crate::{Node, NodeResult, connection::Connection};
+
+const MAX_QUEUED_COMMANDS: usize = 1024;
+
+pub(crate) enum Command {
+    OpenSession { principal: Principal, connection: Box<Connection> },
+    Submit { principal: Principal, request: Request, reply: oneshot::Sender<NodeResult<Response>> },
+    Watch { reply: oneshot::Sender<watch::Receiver<Position>> },
+    /// The clock or the fleet-wide directive has changed.
+    Reevaluate,
+}
+
+/// Each variant returns the command.
+pub(crate) enum SendError {
+    NotLeader(Box<Command>),
+    Overloaded(Box<Command>),
+}
+
+struct LedShard {
+    term: u64,
+    /// Shared by the drivers that start in this term, and replaced when one fails.
+    epoch: EpochId,
+    /// Dropping a sender stops its driver.
+    drivers: FxHashMap<HouseholdId, mpsc::Sender<Box<Command>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Households {
+    shards: Mutex<FxHashMap<ShardId, LedShard>>,
+}
+
+impl Households {
+    /// Delivers `command` to the household's driver, and starts one if there is none.
+    pub fn send_command(&self, node: &Arc<Node>, household: HouseholdId, command: Box<Command>) -> Result<(), SendError> {
+        let mut shards = self.shards.lock();
+        let Some(term) = node.get_led_term(household.shard) else { return Err(SendError::NotLeader(command)) };
+        let start_term = || LedShard { term, epoch: draw_epoch(), drivers: FxHashMap::default() };
+        let shard = shards.entry(household.shard).or_insert_with(start_term);
+        if shard.term != term {
+            *shard = start_term();
+        }
+        let command = match shard.drivers.get(&household) {
+            None => command,
+            Some(sender) => match sender.try_send(command) {
+                Ok(()) => return Ok(()),
+                Err(TrySendError::Full(command)) => return Err(SendError::Overloaded(command)),
+                Err(TrySendError::Closed(command)) => {
+                    // The driver failed, possibly with a round in flight under the current epoch.
+                    shard.epoch = draw_epoch();
+                    command
+                }
+            },
+        };
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_COMMANDS);
+        let _ = sender.try_send(command);
+        shard.drivers.insert(household, sender);
+        let driver = Driver::new(node.clone(), household, term, shard.epoch, receiver);
+        drop(shards);
+        tokio::spawn(driver.run());
+        Ok(())
+    }
+
+    /// Stops the drivers of every shard that the node no longer leads in the same term.
+    pub fn retain_shards(&self, led_shards: &watch::Receiver<BTreeMap<ShardId, u64>>) {
+        let mut shards = self.shards.lock();
+        let led_shards = led_shards.borrow().clone();
+        let lost: Vec<_> = shards.extract_if(|id, shard| led_shards.get(id) != Some(&shard.term)).collect();
+        drop(shards);
+        drop(lost);
+    }
+
+    /// Stops the household's driver, which closes its sessions.
+    pub fn stop_driver(&self, household: HouseholdId) {
+        if let Some(shard) = self.shards.lock().get_mut(&household.shard) {
+            shard.drivers.remove(&household);
+            shard.epoch = draw_epoch();
+        }
+    }
+
+    /// Does nothing if the household is not active.
+    pub fn request_evaluation(&self, household: HouseholdId) {
+        let shards = self.shards.lock();
+        if let Some(sender) = shards.get(&household.shard).and_then(|shard| shard.drivers.get(&household)) {
+            let _ = sender.try_send(Box::new(Command::Reevaluate));
+        }
+    }
+
+    pub fn list_active(&self) -> Vec<HouseholdId> {
+        self.shards.lock().values().flat_map(|shard| shard.drivers.keys().copied()).collect()
+    }
+
+    pub fn count_active(&self) -> usize {
+        self.shards.lock().values().map(|shard| shard.drivers.len()).sum()
+    }
+
+    /// Removes an idle driver, unless a command has arrived. Commands are sent under the same lock.
+    fn retire_driver(&self, household: HouseholdId, commands: &mpsc::Receiver<Box<Command>>) -> bool {
+        let mut shards = self.shards.lock();
+        if !commands.is_empty() {
+            return false;
+        }
+        if let (Some(shard), false) = (shards.get_mut(&household.shard), commands.is_closed()) {
+            shard.drivers.remove(&household);
+        }
+        true
+    }
+
+    /// Removes a driver that has failed, unless it was already replaced.
+    fn remove_failed_driver(&self, household: HouseholdId, commands: &mpsc::Receiver<Box<Command>>) {
+        if let (Some(shard), false) = (self.shards.lock().get_mut(&household.shard), commands.is_closed()) {
+            shard.drivers.remove(&household);
+            shard.epoch = draw_epoch();
+        }
+    }
+}
+
+fn draw_epoch() -> EpochId {
+    EpochId(rand::random_range(1..=u64::MAX))
+}

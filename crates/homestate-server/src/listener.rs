@@ -1,0 +1,90 @@
+//! The listener for devices and forwarding nodes: TLS handshake, then dispatch by protocol.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use homestate_net::{Acceptor, Identity, Protocol};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use crate::{Node, connection::Connection, enrollment, forward};
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const LISTEN_BACKLOG: i32 = 65_535;
+/// The kernel closes a connection whose data stays unacknowledged or unread for this long.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(60);
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(300);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Binds a listener whose connections inherit its options. The kernel detects dead peers, so the
+/// node needs no timer per connection.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    configure_socket(&socket)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket.into())
+}
+
+pub(crate) fn configure_socket(socket: &Socket) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL))
+}
+
+/// Waits for the next connection. An error, such as the descriptor limit, only delays it.
+pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+pub(crate) async fn serve_devices(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) {
+    let handshakes = Arc::new(Semaphore::new(node.config.admission.max_handshake_count));
+    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        let stream = accept_connection(&listener).await;
+        tokio::spawn(serve_connection(node.clone(), acceptor.clone(), stream, permit));
+    }
+}
+
+async fn serve_connection(node: Arc<Node>, acceptor: Acceptor, stream: TcpStream, permit: OwnedSemaphorePermit) {
+    let accepted = match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
+        Ok(Ok(accepted)) => accepted,
+        failure => {
+            tracing::debug!(error = ?failure.map(Result::err), "handshake failed");
+            node.metrics.handshake_failures.inc();
+            return;
+        }
+    };
+    match (accepted.protocol, accepted.identity.clone()) {
+        (Protocol::Sync, Some(Identity::Device(identity))) => {
+            drop(permit);
+            let connection = Connection::from_device(&node, accepted.stream);
+            if node.metrics.connections.get() as usize > node.config.admission.max_connection_count {
+                return connection.close(Some(node.refuse_for_overload())).await;
+            }
+            forward::route_session(node, identity, connection).await;
+        }
+        (Protocol::Proxy, Some(Identity::Node(peer))) if !node.is_peer_blocked(peer) => {
+            drop(permit);
+            forward::serve_node(node, accepted.stream).await;
+        }
+        // The client is not authenticated, so it counts as a handshake until it is done.
+        (Protocol::Enroll, _) => drop(timeout(HANDSHAKE_TIMEOUT, enrollment::serve_request(&node, accepted)).await),
+        _ => {}
+    }
+}

@@ -1,0 +1,125 @@
+//! Prometheus metrics. `docs/operations.md` lists them, and `deploy/` has a dashboard and alerts.
+
+use std::sync::Arc;
+
+use axum::{extract::State, http::header, response::IntoResponse};
+use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus};
+use homestate_core::{contract, request::Response};
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        gauge::{ConstGauge, Gauge},
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+use crate::{Node, NodeError, NodeResult};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) struct Metrics {
+    pub connections: Gauge,
+    pub proxied_connections: Gauge,
+    pub sessions: Counter,
+    pub proxied_sessions: Counter,
+    pub handshake_failures: Counter,
+    pub overload_refusals: Counter,
+    pub household_failures: Counter,
+    pub received_bytes: Counter,
+    pub sent_bytes: Counter,
+    pub gate_commits: Counter,
+    pub gate_refusals: Counter,
+    pub gate_holds: Counter,
+    pub round_seconds: Histogram,
+    /// The registry of the fields above.
+    registry: Registry,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("homestate");
+        let mut register_counter = |name: &str, help: &str| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        };
+        let mut metrics = Self {
+            connections: Gauge::default(),
+            proxied_connections: Gauge::default(),
+            sessions: register_counter("sessions", "Device sessions started at this node as the leader"),
+            proxied_sessions: register_counter("proxied_sessions", "Device sessions relayed to another node"),
+            handshake_failures: register_counter("handshake_failures", "TLS handshakes that failed or timed out"),
+            overload_refusals: register_counter("overload_refusals", "Sessions refused with a retry delay"),
+            household_failures: register_counter("household_failures", "Households stopped by a storage error"),
+            received_bytes: register_counter("session_received_bytes", "Frame bytes from devices"),
+            sent_bytes: register_counter("session_sent_bytes", "Frame bytes to devices"),
+            gate_commits: register_counter("gate_commits", "Replies that an action is committed"),
+            gate_refusals: register_counter("gate_refusals", "Replies that an action is refused"),
+            gate_holds: register_counter("gate_holds", "Replies that an action is held"),
+            round_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
+            registry,
+        };
+        let registry = &mut metrics.registry;
+        registry.register("connections", "Sockets that carry a device session", metrics.connections.clone());
+        registry.register("proxied_connections", "Sessions being relayed", metrics.proxied_connections.clone());
+        registry.register("round_seconds", "From a household's proposal to its commit", metrics.round_seconds.clone());
+        metrics
+    }
+
+    pub fn count_response(&self, result: &homestate_core::Result<Response>) {
+        use contract::{ActionState, Verdict};
+        let state = match result {
+            Ok(Response::Contract(contract::Response::Status(status))) => status.state,
+            Ok(Response::Contract(contract::Response::Verdict { verdict, .. })) => match verdict {
+                Verdict::Held { .. } => ActionState::Held,
+                Verdict::Decided { record, .. } if record.get_commit().is_some() => ActionState::Committed,
+                Verdict::Decided { .. } => ActionState::Refused,
+            },
+            _ => return,
+        };
+        match state {
+            ActionState::Committed => self.gate_commits.inc(),
+            ActionState::Refused => self.gate_refusals.inc(),
+            ActionState::Held => self.gate_holds.inc(),
+        };
+    }
+
+    pub fn get_gate_decision_count(&self) -> u64 {
+        self.gate_commits.get() + self.gate_refusals.get()
+    }
+}
+
+/// The handler of `/metrics`. Gauges of the node's state are sampled here, never on a timer.
+pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<impl IntoResponse> {
+    let report = node.consensus.get_node_report().await?;
+    let data_replicas = || report.replicas.iter().filter(|replica| replica.shard != METADATA_SHARD);
+    let count = |is_match: fn(&ReplicaStatus) -> bool| data_replicas().filter(|replica| is_match(replica)).count() as u64;
+    let is_degraded = |replica: &ReplicaStatus| {
+        replica.role == ReplicaRole::Leader && replica.ready_voters.len() < replica.voters.len()
+    };
+    let samples = [
+        ("replicas", "Shard replicas on this node", count(|_| true)),
+        ("led_shards", "Shards that this node leads", count(|replica| replica.role == ReplicaRole::Leader)),
+        ("leaderless_replicas", "Replicas that know no leader", count(|replica| replica.leader.is_none())),
+        ("recovering_replicas", "Replicas that may not vote yet", count(|replica| replica.role == ReplicaRole::Recovering)),
+        ("damaged_replicas", "Replicas that await a rebuild", count(|replica| replica.role == ReplicaRole::Damaged)),
+        ("degraded_shards", "Led shards with a voter that is not caught up", count(is_degraded)),
+        ("raft_log_bytes", "Entries not yet truncated", data_replicas().map(|replica| replica.log_bytes).sum()),
+        ("wal_sync_milliseconds", "The shortest recent sync of the Raft log", report.sync_latency_ms),
+        ("active_households", "Households with a session or request", node.households.count_active() as u64),
+        ("bulk_waiters", "Households that wait for bulk capacity", node.admission.get_waiter_count() as u64),
+        ("bulk_bytes", "Bulk bytes in memory", node.admission.get_byte_count() as u64),
+        ("stored_bytes", "Size of the households' files", node.storage.get_stored_bytes()),
+        ("storage_buffered_bytes", "Applied and not yet written", node.storage.get_buffered_bytes() as u64),
+        ("storage_cache_bytes", "Memory of the read caches", node.storage.get_cache_bytes() as u64),
+        ("outbox_paused", "1 while webhooks are paused", node.is_outbox_paused().into()),
+    ];
+    let mut sampled = Registry::with_prefix("homestate");
+    samples.into_iter().for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode_registry(&mut text, &node.metrics.registry)
+        .and_then(|()| prometheus_client::encoding::text::encode(&mut text, &sampled))
+        .map_err(NodeError::from_unavailable)?;
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+}

@@ -1,0 +1,199 @@
+//! The state that a node's tasks share, and the household operations that its handlers use.
+
+use std::sync::Arc;
+
+use homestate_consensus::{Consensus, NodeState, ShardId};
+use homestate_core::{
+    Error, HouseholdId, Position, Principal, Role,
+    log::HouseholdLog,
+    membership::{self, directory::is_directory},
+    memory_log::MemoryLog,
+    request::{Request, Response},
+    wire::CloseReason,
+};
+use homestate_net::Connector;
+use homestate_storage::Storage;
+use rand::seq::IteratorRandom;
+use tokio::sync::{oneshot, watch};
+
+use crate::{
+    NodeError, NodeId, NodeResult,
+    admission::Admission,
+    config::Config,
+    credentials::ClusterSecrets,
+    forward::{self, HttpForwarder},
+    household::{Command, Households, SendError},
+    metrics::Metrics,
+    test_controls::ActiveTestControls,
+};
+
+/// Keeps an invite short. A device learns other addresses from leader hints.
+const MAX_PUBLIC_ADDRESSES: usize = 6;
+
+pub struct Node {
+    pub(crate) config: Config,
+    pub(crate) secrets: ClusterSecrets,
+    pub(crate) consensus: Consensus,
+    pub(crate) storage: Storage,
+    pub(crate) households: Households,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) metrics: Metrics,
+    pub(crate) proxy_connector: Connector,
+    pub(crate) http_forwarder: HttpForwarder,
+    pub(crate) forwarded_routes: crate::http::ForwardedRoutes,
+    pub(crate) test_controls: Option<Arc<ActiveTestControls>>,
+}
+
+impl Node {
+    pub fn get_id(&self) -> NodeId {
+        self.config.node.id
+    }
+
+    /// Evaluates `request` at the household's leader, from any node. `principal.device` is
+    /// [`DeviceId::CLOUD`](homestate_core::DeviceId::CLOUD).
+    pub async fn submit_request(
+        self: &Arc<Self>,
+        household: HouseholdId,
+        principal: Principal,
+        request: Request,
+    ) -> NodeResult<Response> {
+        self.check_shard(household)?;
+        forward::submit_request(self, (household, principal, request)).await
+    }
+
+    /// Calls `read` on a log that has every write committed before this call. Only at the leader.
+    pub async fn read_household<T>(
+        &self,
+        household: HouseholdId,
+        read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
+    ) -> NodeResult<T> {
+        self.consensus.read_barrier(household.shard, self.require_led_term(household.shard)?).await?;
+        self.read_replica(household, read)
+    }
+
+    /// Follows the end of the household's log. The value is a lower bound, and the channel closes
+    /// when the leader changes. Only at the leader.
+    pub async fn watch_household(self: &Arc<Self>, household: HouseholdId) -> NodeResult<watch::Receiver<Position>> {
+        self.call_driver(household, |reply| Command::Watch { reply }).await
+    }
+
+    /// Reads this node's own copy, which may be behind. `read` may take long.
+    pub(crate) fn read_replica<T>(
+        &self,
+        household: HouseholdId,
+        read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
+    ) -> NodeResult<T> {
+        let handle = self.storage.get_household(household).ok_or_else(|| build_not_found(household))?;
+        tokio::task::block_in_place(|| Ok(read(&mut handle.lock()?)?))
+    }
+
+    /// Runs a short `operation` on the current thread. Storage hands the thread's other tasks over
+    /// before it waits for the disk. A household that does not exist has an empty log.
+    pub(crate) fn with_log<T>(
+        &self,
+        household: HouseholdId,
+        operation: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
+    ) -> NodeResult<T> {
+        match self.storage.get_household(household) {
+            Some(handle) => Ok(operation(&mut handle.lock()?)?),
+            None => Ok(operation(&mut MemoryLog::default())?),
+        }
+    }
+
+    pub(crate) async fn submit_membership_request(
+        self: &Arc<Self>,
+        household: HouseholdId,
+        request: membership::Request,
+    ) -> NodeResult<membership::Response> {
+        match self.submit_request(household, Principal::for_cloud(Role::Owner), Request::Membership(request)).await? {
+            Response::Membership(response) => Ok(response),
+            other => Err(NodeError::from_unexpected(other)),
+        }
+    }
+
+    pub(crate) async fn submit_at_leader(
+        self: &Arc<Self>,
+        household: HouseholdId,
+        principal: Principal,
+        request: Request,
+    ) -> NodeResult<Response> {
+        self.call_driver(household, |reply| Command::Submit { principal, request, reply }).await?
+    }
+
+    async fn call_driver<T>(
+        self: &Arc<Self>,
+        household: HouseholdId,
+        build_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> NodeResult<T> {
+        let (reply, receiver) = oneshot::channel();
+        match self.households.send_command(self, household, Box::new(build_command(reply))) {
+            Ok(()) => receiver.await.map_err(|_| self.build_not_leader(household.shard)),
+            Err(SendError::NotLeader(_)) => Err(self.build_not_leader(household.shard)),
+            Err(SendError::Overloaded(_)) => Err(NodeError::from_unavailable("the household's queue is full")),
+        }
+    }
+
+    /// Rejects an id that no household can have.
+    pub(crate) fn check_household_id(&self, household: HouseholdId) -> NodeResult<()> {
+        if is_directory(household) { Err(build_not_found(household)) } else { self.check_shard(household) }
+    }
+
+    fn check_shard(&self, household: HouseholdId) -> NodeResult<()> {
+        let exists = household.shard < self.consensus.get_cluster_map().shard_count;
+        exists.then_some(()).ok_or_else(|| build_not_found(household))
+    }
+
+    /// Returns the term if this node leads `shard` and has applied all earlier terms.
+    pub(crate) fn get_led_term(&self, shard: ShardId) -> Option<u64> {
+        self.consensus.get_leader(shard).filter(|leader| leader.node == self.get_id()).map(|leader| leader.term)
+    }
+
+    pub(crate) fn require_led_term(&self, shard: ShardId) -> NodeResult<u64> {
+        self.get_led_term(shard).ok_or_else(|| self.build_not_leader(shard))
+    }
+
+    fn build_not_leader(&self, shard: ShardId) -> NodeError {
+        NodeError::Unavailable(format!("node {} no longer leads shard {shard}", self.get_id()))
+    }
+
+    /// Returns the median wall clock of the shard's replicas.
+    pub(crate) fn get_time_ms(&self, shard: ShardId) -> NodeResult<i64> {
+        let time_ms = self.consensus.get_median_time_ms(shard);
+        time_ms.map(|time_ms| time_ms as i64).ok_or_else(|| self.build_not_leader(shard))
+    }
+
+    pub(crate) fn get_device_address(&self, node: NodeId) -> Option<String> {
+        Some(self.consensus.get_cluster_map().get_node(node)?.address.clone())
+    }
+
+    pub(crate) fn get_forward_address(&self, node: NodeId) -> Option<String> {
+        self.get_device_address(node).filter(|_| !self.is_peer_blocked(node))
+    }
+
+    /// Returns the addresses at which a device first tries to connect.
+    pub(crate) fn list_public_addresses(&self) -> Vec<String> {
+        if !self.config.public_addresses.is_empty() {
+            return self.config.public_addresses.clone();
+        }
+        let map = self.consensus.get_cluster_map();
+        let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
+        nodes.map(|record| record.info.address.clone()).choose_multiple(&mut rand::rng(), MAX_PUBLIC_ADDRESSES)
+    }
+
+    pub(crate) fn refuse_for_overload(&self) -> CloseReason {
+        self.metrics.overload_refusals.inc();
+        CloseReason::Overloaded { retry_after_ms: self.admission.draw_retry_after_ms() }
+    }
+
+    pub(crate) fn is_peer_blocked(&self, peer: NodeId) -> bool {
+        self.test_controls.as_ref().is_some_and(|controls| controls.is_peer_blocked(peer))
+    }
+
+    pub(crate) fn is_reply_dropped(&self) -> bool {
+        self.test_controls.as_ref().is_some_and(|controls| controls.draw_reply_drop())
+    }
+}
+
+pub(crate) fn build_not_found(household: HouseholdId) -> NodeError {
+    Error::NotFound(format!("household {household}")).into()
+}

@@ -1,0 +1,137 @@
+//! Starts a node, runs it until a signal or a fatal error, and shuts it down.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use homestate_consensus::{Clock, ClusterMap, Consensus, SystemClock};
+use homestate_net::{Acceptor, Connector, Protocol};
+use homestate_storage::{Storage, StorageOptions};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    task::block_in_place,
+};
+
+use crate::{
+    Node,
+    admission::Admission,
+    config::{Config, NodeAddresses, parse_port},
+    credentials::{ClusterSecrets, load_node_credentials},
+    forward::HttpForwarder,
+    http, listener,
+    metrics::Metrics,
+    settings,
+    state_machine::StorageStateMachine,
+    test_controls::ActiveTestControls,
+};
+
+/// A busy worker checks the sockets and the commits from the Raft thread after this many tasks.
+/// The runtime's default of 61 would let a gate request wait behind that many bulk steps.
+const TASKS_PER_EVENT_POLL: u32 = 4;
+/// Lets the sessions of the shards that were handed over send their hints.
+const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
+
+/// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
+pub fn run_server(config: Config) -> Result<()> {
+    raise_descriptor_limit();
+    let worker_count = config.worker_thread_count.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .thread_name("worker")
+        .event_interval(TASKS_PER_EVENT_POLL)
+        .global_queue_interval(TASKS_PER_EVENT_POLL)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(run_node(config, worker_count));
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_node(config: Config, worker_count: usize) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let node = start_node(config, worker_count)?;
+    tracing::info!(node = node.get_id(), address = node.config.node.device_address, "the node has started");
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        () = node.consensus.wait_until_stopped() => bail!("consensus stopped after a fatal error; see the log"),
+    }
+    tracing::info!("handing over leadership");
+    node.consensus.shut_down().await;
+    tokio::time::sleep(SESSION_CLOSE_DELAY).await;
+    node.storage.checkpoint()?;
+    tracing::info!("the node has stopped");
+    Ok(())
+}
+
+fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
+    let secrets = ClusterSecrets::load(&config.credentials_directory)?;
+    let credentials = load_node_credentials(&config.credentials_directory, config.node.id)?;
+    let test_controls = config.test_controls_file.as_deref().map(ActiveTestControls::load).transpose()?.map(Arc::new);
+    if test_controls.is_some() {
+        tracing::warn!("test controls are enabled; this configuration is not for production");
+    }
+    let storage_options = StorageOptions {
+        cache_bytes: config.storage.cache_bytes,
+        max_open_files: config.storage.max_open_files,
+        run_blocking: |operation| block_in_place(operation),
+        ..StorageOptions::default()
+    };
+    let backlog_bytes = storage_options.max_buffered_bytes / 2;
+    let storage = Storage::open(config.data_directory.join("storage"), storage_options)?;
+
+    let bind = |address: &str| {
+        let local_address = SocketAddr::new(config.listen_ip, parse_port(address)?);
+        listener::bind_listener(local_address).with_context(|| format!("cannot listen on {local_address}"))
+    };
+    let device_listener = TcpListener::from_std(bind(&config.node.device_address)?)?;
+    let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
+    let initial_nodes = config.cluster.initial_nodes.iter().map(NodeAddresses::to_node_info).collect();
+    let consensus_config = homestate_consensus::Config {
+        node: config.node.id,
+        wal_directory: config.data_directory.join("wal"),
+        listener: bind(&config.node.peer_address)?,
+        credentials: credentials.clone(),
+        initial_map: ClusterMap::new(initial_nodes, config.cluster.initial_shard_count, config.cluster.replication_factor)?,
+        options: config.consensus.clone(),
+        clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
+        faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
+    };
+    let state_machine = Arc::new(StorageStateMachine { storage: storage.clone(), backlog_bytes });
+
+    let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
+    let node = Arc::new(Node {
+        consensus: Consensus::start(consensus_config, state_machine)?,
+        // Two permits for each worker keep it busy while some steps wait for the disk.
+        admission: Admission::new(config.admission.clone(), 2 * worker_count),
+        http_forwarder: HttpForwarder::new(proxy_connector.clone()),
+        households: Default::default(),
+        forwarded_routes: Default::default(),
+        metrics: Metrics::new(),
+        config,
+        secrets,
+        storage,
+        proxy_connector,
+        test_controls,
+    });
+    tokio::spawn(release_lost_shards(node.clone()));
+    tokio::spawn(settings::push_directives(node.clone()));
+    tokio::spawn(listener::serve_devices(node.clone(), device_listener, Acceptor::for_node(&credentials)?));
+    tokio::spawn(http::serve_clients(node.clone(), http_listener));
+    Ok(node)
+}
+
+/// Closes a shard's sessions as soon as the node stops leading it.
+async fn release_lost_shards(node: Arc<Node>) {
+    let mut led_shards = node.consensus.watch_led_shards();
+    while led_shards.changed().await.is_ok() {
+        node.households.retain_shards(&led_shards);
+    }
+}
+
+/// Each connection needs a descriptor, and the usual soft limit is 1,024.
+fn raise_descriptor_limit() {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the descriptor limit");
+    }
+}

@@ -1,0 +1,127 @@
+//! The replicated log's entries, and their application to storage.
+
+use bytes::Bytes;
+use homestate_consensus::{
+    CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
+};
+use homestate_core::{HouseholdId, record::Append};
+use homestate_storage::{ShardExport, ShardImport, Storage};
+use serde::{Deserialize, Serialize};
+
+const ENTRY_FORMAT_VERSION: u8 = 1;
+
+/// Encoded as a format version byte and a `postcard` document. New variants go last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Append { household: HouseholdId, append: Append },
+    DeleteHousehold { household: HouseholdId },
+}
+
+impl Entry {
+    pub fn encode(&self) -> Bytes {
+        let document = (ENTRY_FORMAT_VERSION, self);
+        let byte_count = postcard::experimental::serialized_size(&document).expect("an entry is serializable");
+        postcard::to_io(&document, Vec::with_capacity(byte_count)).expect("an entry is serializable").into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, StateMachineError> {
+        match bytes.split_first() {
+            Some((&ENTRY_FORMAT_VERSION, document)) => Ok(postcard::from_bytes(document)?),
+            other => Err(format!(
+                "a log entry has format version {:?}; this release reads version {ENTRY_FORMAT_VERSION}",
+                other.map(|(version, _)| version)
+            )
+            .into()),
+        }
+    }
+}
+
+pub(crate) struct StorageStateMachine {
+    pub storage: Storage,
+    /// Above this many unwritten bytes, bulk entries wait, so that `apply` never has to.
+    pub backlog_bytes: usize,
+}
+
+impl StateMachine for StorageStateMachine {
+    fn apply(&self, shard: ShardId, entries: &[CommittedEntry]) -> Result<(), StateMachineError> {
+        for CommittedEntry { index, data } in entries {
+            match (!data.is_empty()).then(|| Entry::decode(data)).transpose()? {
+                None => self.storage.advance(shard, *index),
+                Some(Entry::Append { household, append }) => drop(self.storage.apply(shard, *index, household, append)?),
+                Some(Entry::DeleteHousehold { household }) => drop(self.storage.delete_household(*index, household)),
+            }
+        }
+        Ok(())
+    }
+
+    fn get_durable_index(&self, shard: ShardId) -> u64 {
+        self.storage.get_durable_index(shard)
+    }
+
+    fn get_health(&self) -> StateMachineHealth {
+        StateMachineHealth {
+            is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
+            is_disk_full: false,
+            corrupt_shards: self.storage.list_corrupt_shards(),
+        }
+    }
+
+    fn checkpoint(&self) -> Result<(), StateMachineError> {
+        Ok(self.storage.checkpoint()?)
+    }
+
+    fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        Ok(Box::new(Source(self.storage.export_shard(shard)?)))
+    }
+
+    fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
+        Ok(Box::new(Sink(self.storage.import_shard(shard))))
+    }
+
+    fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError> {
+        Ok(self.storage.remove_shard(shard)?)
+    }
+}
+
+struct Source(ShardExport);
+
+impl SnapshotSource for Source {
+    fn get_index(&self) -> u64 {
+        self.0.get_applied_index()
+    }
+
+    fn get_length(&self) -> u64 {
+        self.0.get_length()
+    }
+
+    fn read_chunk(&mut self, offset: u64, max_length: usize) -> Result<Bytes, StateMachineError> {
+        Ok(self.0.read_chunk(offset, max_length)?)
+    }
+}
+
+struct Sink(ShardImport);
+
+impl SnapshotSink for Sink {
+    fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
+        Ok(self.0.write_chunk(offset, data)?)
+    }
+
+    fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
+        Ok(self.0.finish().map(drop)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_encoding_is_stable_and_a_newer_version_is_refused() {
+        let entry = Entry::DeleteHousehold { household: HouseholdId { shard: 3, suffix: 9 } };
+        let mut bytes = entry.encode().to_vec();
+        assert_eq!(bytes, [1, 1, 3, 9, 0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(Entry::decode(&bytes).unwrap(), entry);
+        bytes[0] = 2;
+        assert!(Entry::decode(&bytes).unwrap_err().to_string().contains("format version Some(2)"));
+    }
+}

@@ -103,7 +103,8 @@ impl Admission {
             if state.grant_count % REVERSE_GRANT_INTERVAL == REVERSE_GRANT_INTERVAL - 1 {
                 classes.reverse();
             }
-            let is_ready = |class: &Class| !state.waiters[*class as usize].is_empty() && self.has_capacity(&state, *class);
+            let is_ready =
+                |class: &Class| !state.waiters[*class as usize].is_empty() && self.has_capacity(&state, *class);
             let Some(class) = classes.into_iter().find(is_ready) else { return };
             let waiter = state.waiters[class as usize].pop_front().expect("checked above");
             if !waiter.is_closed() {
@@ -137,11 +138,7 @@ mod tests {
     use super::*;
 
     fn build_admission() -> Arc<Admission> {
-        let config = AdmissionConfig {
-            max_bulk_bytes: 100,
-            max_bulk_waiter_count: 3,
-            ..AdmissionConfig::default()
-        };
+        let config = AdmissionConfig { max_bulk_bytes: 100, max_bulk_waiter_count: 3, ..AdmissionConfig::default() };
         Admission::new(config, 1)
     }
 
@@ -156,7 +153,8 @@ mod tests {
         let mut order = Vec::new();
         for _ in 0..classes.len() {
             drop(permit.take());
-            let granted = waiters.iter_mut().enumerate().find_map(|(index, waiter)| Some((index, waiter.try_recv().ok()?)));
+            let granted =
+                waiters.iter_mut().enumerate().find_map(|(index, waiter)| Some((index, waiter.try_recv().ok()?)));
             let (index, granted_permit) = granted.unwrap();
             order.push(index);
             permit = Some(granted_permit);

@@ -149,7 +149,11 @@ impl Config {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        files::write_private_file(path, toml::to_string(self)?)
+        files::write_private_file(path, self.to_toml()?)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -163,7 +167,14 @@ impl Config {
         ensure!(self.worker_thread_count != Some(0), "worker_thread_count must be at least 1");
         let limits = &self.admission;
         ensure!(
-            [limits.max_connection_count, limits.max_handshake_count, limits.max_bulk_bytes, limits.max_bulk_waiter_count].iter().all(|limit| *limit > 0),
+            [
+                limits.max_connection_count,
+                limits.max_handshake_count,
+                limits.max_bulk_bytes,
+                limits.max_bulk_waiter_count
+            ]
+            .iter()
+            .all(|limit| *limit > 0),
             "every limit in [admission] must be at least 1"
         );
         let mut ids: Vec<_> = self.cluster.initial_nodes.iter().map(|node| node.id).collect();

@@ -37,12 +37,8 @@ async fn issue_certificate(
         (Request::Enroll { household, secret, device_name, signing_request }, _) => {
             let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;
             let key_hash = enrollment::compute_key_hash(&signing_request).map_err(NodeError::from_invalid_input)?;
-            let request = membership::Request::Enroll {
-                secret_hash: secret.compute_hash(),
-                device,
-                name: device_name,
-                key_hash,
-            };
+            let request =
+                membership::Request::Enroll { secret_hash: secret.compute_hash(), device, name: device_name, key_hash };
             let principal = submit_device_request(node, household, request).await?.get_principal();
             tracing::info!(%household, %device, "enrolled a device");
             authority.issue_device_certificate(&signing_request, &DeviceIdentity { household, principal }, now_s)

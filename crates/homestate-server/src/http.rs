@@ -50,7 +50,9 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
 
     async fn from_request(request: Request, state: &S) -> NodeResult<Self> {
         let body = Bytes::from_request(request, state).await.map_err(NodeError::from_invalid_input)?;
-        serde_json::from_slice(&body).map(Self).map_err(|error| NodeError::from_invalid_input(format!("invalid body: {error}")))
+        serde_json::from_slice(&body)
+            .map(Self)
+            .map_err(|error| NodeError::from_invalid_input(format!("invalid body: {error}")))
     }
 }
 
@@ -100,7 +102,8 @@ async fn serve_connection(routes: Router, stream: impl AsyncRead + AsyncWrite + 
 }
 
 async fn check_token(State(expected): State<Arc<str>>, request: Request, next: Next) -> NodeResult<Response> {
-    let token = request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    let token =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     if !token.is_some_and(|token| token.ct_eq(expected.as_bytes()).into()) {
         return Err(NodeError::Unauthenticated);
     }

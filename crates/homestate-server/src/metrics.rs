@@ -94,7 +94,8 @@ impl Metrics {
 pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<impl IntoResponse> {
     let report = node.consensus.get_node_report().await?;
     let data_replicas = || report.replicas.iter().filter(|replica| replica.shard != METADATA_SHARD);
-    let count = |is_match: fn(&ReplicaStatus) -> bool| data_replicas().filter(|replica| is_match(replica)).count() as u64;
+    let count =
+        |is_match: fn(&ReplicaStatus) -> bool| data_replicas().filter(|replica| is_match(replica)).count() as u64;
     let is_degraded = |replica: &ReplicaStatus| {
         replica.role == ReplicaRole::Leader && replica.ready_voters.len() < replica.voters.len()
     };
@@ -102,7 +103,11 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ("replicas", "Shard replicas on this node", count(|_| true)),
         ("led_shards", "Shards that this node leads", count(|replica| replica.role == ReplicaRole::Leader)),
         ("leaderless_replicas", "Replicas that know no leader", count(|replica| replica.leader.is_none())),
-        ("recovering_replicas", "Replicas that may not vote yet", count(|replica| replica.role == ReplicaRole::Recovering)),
+        (
+            "recovering_replicas",
+            "Replicas that may not vote yet",
+            count(|replica| replica.role == ReplicaRole::Recovering),
+        ),
         ("damaged_replicas", "Replicas that await a rebuild", count(|replica| replica.role == ReplicaRole::Damaged)),
         ("degraded_shards", "Led shards with a voter that is not caught up", count(is_degraded)),
         ("raft_log_bytes", "Entries not yet truncated", data_replicas().map(|replica| replica.log_bytes).sum()),

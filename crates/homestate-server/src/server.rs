@@ -34,7 +34,8 @@ const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
 pub fn run_server(config: Config) -> Result<()> {
     raise_descriptor_limit();
-    let worker_count = config.worker_thread_count.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    let worker_count =
+        config.worker_thread_count.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .thread_name("worker")
@@ -92,7 +93,11 @@ fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
         wal_directory: config.data_directory.join("wal"),
         listener: bind(&config.node.peer_address)?,
         credentials: credentials.clone(),
-        initial_map: ClusterMap::new(initial_nodes, config.cluster.initial_shard_count, config.cluster.replication_factor)?,
+        initial_map: ClusterMap::new(
+            initial_nodes,
+            config.cluster.initial_shard_count,
+            config.cluster.replication_factor,
+        )?,
         options: config.consensus.clone(),
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),

@@ -47,7 +47,9 @@ impl StateMachine for StorageStateMachine {
         for CommittedEntry { index, data } in entries {
             match (!data.is_empty()).then(|| Entry::decode(data)).transpose()? {
                 None => self.storage.advance(shard, *index),
-                Some(Entry::Append { household, append }) => drop(self.storage.apply(shard, *index, household, append)?),
+                Some(Entry::Append { household, append }) => {
+                    drop(self.storage.apply(shard, *index, household, append)?)
+                }
                 Some(Entry::DeleteHousehold { household }) => drop(self.storage.delete_household(*index, household)),
             }
         }

@@ -39,7 +39,10 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
     }))
 }
 
-pub async fn add_node(State(node): State<Arc<Node>>, JsonBody(added): JsonBody<NodeAddresses>) -> NodeResult<Json<Done>> {
+pub async fn add_node(
+    State(node): State<Arc<Node>>,
+    JsonBody(added): JsonBody<NodeAddresses>,
+) -> NodeResult<Json<Done>> {
     added.validate().map_err(NodeError::from_invalid_input)?;
     change_cluster(&node, ClusterChange::AddNode(added.to_node_info())).await
 }
@@ -60,7 +63,10 @@ pub async fn remove_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) 
     change_cluster(&node, ClusterChange::RemoveNode(id)).await
 }
 
-pub async fn set_shard_count(State(node): State<Arc<Node>>, JsonBody(body): JsonBody<ShardCount>) -> NodeResult<Json<Done>> {
+pub async fn set_shard_count(
+    State(node): State<Arc<Node>>,
+    JsonBody(body): JsonBody<ShardCount>,
+) -> NodeResult<Json<Done>> {
     change_cluster(&node, ClusterChange::SetShardCount(body.shard_count)).await
 }
 
@@ -70,13 +76,19 @@ async fn change_cluster(node: &Node, change: ClusterChange) -> NodeResult<Json<D
     Ok(Json(Done {}))
 }
 
-pub async fn set_escrow(State(node): State<Arc<Node>>, JsonBody(body): JsonBody<EscrowSetting>) -> NodeResult<Json<Done>> {
+pub async fn set_escrow(
+    State(node): State<Arc<Node>>,
+    JsonBody(body): JsonBody<EscrowSetting>,
+) -> NodeResult<Json<Done>> {
     node.set_escrow_revoked(body.revoked).await?;
     tracing::info!(revoked = body.revoked, "changed the fleet-wide escrow setting");
     Ok(Json(Done {}))
 }
 
-pub async fn set_outbox(State(node): State<Arc<Node>>, JsonBody(body): JsonBody<OutboxSetting>) -> NodeResult<Json<Done>> {
+pub async fn set_outbox(
+    State(node): State<Arc<Node>>,
+    JsonBody(body): JsonBody<OutboxSetting>,
+) -> NodeResult<Json<Done>> {
     node.set_outbox_paused(body.paused).await?;
     tracing::info!(paused = body.paused, "changed the outbox setting");
     Ok(Json(Done {}))

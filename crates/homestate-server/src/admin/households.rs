@@ -63,11 +63,15 @@ fn find_directory(node: &Node, external_id: &str) -> HouseholdId {
 }
 
 /// The external id is released first, so a retry after a failure still finds the household.
-pub async fn delete_household(State(node): State<Arc<Node>>, Path(household): Path<HouseholdId>) -> NodeResult<Json<Done>> {
+pub async fn delete_household(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+) -> NodeResult<Json<Done>> {
     let record = node.read_household(household, |log| membership::get_household(log)).await?;
     if let Some(external_id) = record.and_then(|record| record.external_id) {
         let directory = find_directory(&node, &external_id);
-        node.submit_membership_request(directory, membership::Request::ReleaseExternalId { external_id, household }).await?;
+        node.submit_membership_request(directory, membership::Request::ReleaseExternalId { external_id, household })
+            .await?;
     }
     let (term, entry) = (node.require_led_term(household.shard)?, Entry::DeleteHousehold { household }.encode());
     // A task of its own closes the sessions even if the client disconnects meanwhile.
@@ -116,12 +120,19 @@ pub async fn set_policy(
     submit_as_operator(&node, household, contract::Request::SetPolicy(policy)).await
 }
 
-pub async fn override_restore_hold(State(node): State<Arc<Node>>, Path(household): Path<HouseholdId>) -> NodeResult<Json<Done>> {
+pub async fn override_restore_hold(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+) -> NodeResult<Json<Done>> {
     tracing::warn!(%household, "the operator overrides the restore hold");
     submit_as_operator(&node, household, contract::Request::OverrideRestoreHold).await
 }
 
-async fn submit_as_operator(node: &Arc<Node>, household: HouseholdId, request: contract::Request) -> NodeResult<Json<Done>> {
+async fn submit_as_operator(
+    node: &Arc<Node>,
+    household: HouseholdId,
+    request: contract::Request,
+) -> NodeResult<Json<Done>> {
     node.submit_request(household, Principal::for_cloud(Role::Owner), Request::Contract(request)).await?;
     Ok(Json(Done {}))
 }
@@ -142,7 +153,8 @@ pub async fn inspect_household(
             role: record.role,
         };
         let invites = membership::list_invites(log)?;
-        let is_open = |invite: &&membership::InviteRecord| invite.redeemed_by.is_none() && invite.expires_at_ms > now_ms;
+        let is_open =
+            |invite: &&membership::InviteRecord| invite.redeemed_by.is_none() && invite.expires_at_ms > now_ms;
         Ok(Some(HouseholdReport {
             household,
             name: record.name,

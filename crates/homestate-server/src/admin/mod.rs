@@ -12,6 +12,8 @@ use axum::{
     routing::{delete, get, post, put},
 };
 
+pub use hyper::Method;
+
 pub use self::{
     client::{AdminClient, AdminError},
     types::*,

@@ -1,6 +1,6 @@
 //! The request and response documents of the admin API.
 
-pub use homestate_consensus::ReplicaStatus;
+pub use homestate_consensus::{METADATA_SHARD, ReplicaStatus};
 use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version, escrow::BudgetStatus};
 use serde::{Deserialize, Serialize};
 

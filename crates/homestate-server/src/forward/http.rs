@@ -50,7 +50,11 @@ impl HttpForwarder {
 }
 
 /// Middleware for routes with a `{household}` parameter: the handler runs only at the leader.
-pub(crate) async fn forward_to_leader(State(node): State<Arc<Node>>, mut request: Request, next: Next) -> NodeResult<Response> {
+pub(crate) async fn forward_to_leader(
+    State(node): State<Arc<Node>>,
+    mut request: Request,
+    next: Next,
+) -> NodeResult<Response> {
     let parameters: RawPathParams = request.extract_parts().await.map_err(NodeError::from_invalid_input)?;
     let Some((_, household)) = parameters.iter().find(|(name, _)| *name == "household") else {
         return Ok(next.run(request).await);
@@ -168,7 +172,11 @@ impl Connection for NodeStream {
 }
 
 impl Read for NodeStream {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: ReadBufCursor<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: ReadBufCursor<'_>,
+    ) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0).poll_read(context, buffer)
     }
 }

@@ -27,9 +27,18 @@ use crate::{Node, NodeResult, connection::Connection};
 const MAX_QUEUED_COMMANDS: usize = 1024;
 
 pub(crate) enum Command {
-    OpenSession { principal: Principal, connection: Box<Connection> },
-    Submit { principal: Principal, request: Request, reply: oneshot::Sender<NodeResult<Response>> },
-    Watch { reply: oneshot::Sender<watch::Receiver<Position>> },
+    OpenSession {
+        principal: Principal,
+        connection: Box<Connection>,
+    },
+    Submit {
+        principal: Principal,
+        request: Request,
+        reply: oneshot::Sender<NodeResult<Response>>,
+    },
+    Watch {
+        reply: oneshot::Sender<watch::Receiver<Position>>,
+    },
     /// The clock or the fleet-wide directive has changed.
     Reevaluate,
 }
@@ -55,7 +64,12 @@ pub(crate) struct Households {
 
 impl Households {
     /// Delivers `command` to the household's driver, and starts one if there is none.
-    pub fn send_command(&self, node: &Arc<Node>, household: HouseholdId, command: Box<Command>) -> Result<(), SendError> {
+    pub fn send_command(
+        &self,
+        node: &Arc<Node>,
+        household: HouseholdId,
+        command: Box<Command>,
+    ) -> Result<(), SendError> {
         let mut shards = self.shards.lock();
         let Some(term) = node.get_led_term(household.shard) else { return Err(SendError::NotLeader(command)) };
         let start_term = || LedShard { term, epoch: draw_epoch(), drivers: FxHashMap::default() };

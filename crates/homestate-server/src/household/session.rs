@@ -73,10 +73,11 @@ impl Session {
             && self.connection.framed.queued_bytes() < MAX_OUTPUT_BYTES
         {
             let Poll::Ready(frame) = self.connection.framed.poll_receive_frame(context) else { return };
-            let (byte_count, message) = match frame.and_then(|frame| Ok((frame.len(), homestate_net::decode_frame(&frame)?))) {
-                Ok(decoded) => decoded,
-                Err(error) => return self.fail(error),
-            };
+            let (byte_count, message) =
+                match frame.and_then(|frame| Ok((frame.len(), homestate_net::decode_frame(&frame)?))) {
+                    Ok(decoded) => decoded,
+                    Err(error) => return self.fail(error),
+                };
             node.metrics.received_bytes.inc_by(byte_count as u64);
             if byte_count > MAX_LIVE_BYTES {
                 self.held_upload = Some(Box::new((message, node.admission.charge_bytes(byte_count))));
@@ -136,7 +137,9 @@ impl Session {
         }
         let previous_bytes = self.connection.framed.queued_bytes();
         match self.connection.framed.queue(&message) {
-            Ok(()) => drop(node.metrics.sent_bytes.inc_by((self.connection.framed.queued_bytes() - previous_bytes) as u64)),
+            Ok(()) => {
+                drop(node.metrics.sent_bytes.inc_by((self.connection.framed.queued_bytes() - previous_bytes) as u64))
+            }
             Err(error) => self.fail(error),
         }
     }

@@ -52,11 +52,17 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts every node and waits until the cluster is healthy. `program` is the `homestate` binary.
     pub async fn start(directory: ClusterDirectory, program: &Path) -> Result<Self> {
+        let mut cluster = Self::spawn(directory, program)?;
+        cluster.wait_until_healthy().await?;
+        Ok(cluster)
+    }
+
+    /// Starts every node without waiting.
+    pub fn spawn(directory: ClusterDirectory, program: &Path) -> Result<Self> {
         let mut cluster = Self { directory, program: std::path::absolute(program)?, children: BTreeMap::new() };
         for node in cluster.directory.get_nodes().to_vec() {
             cluster.start_node(node.id)?;
         }
-        cluster.wait_until_healthy().await?;
         Ok(cluster)
     }
 

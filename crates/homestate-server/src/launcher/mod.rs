@@ -159,6 +159,8 @@ impl ClusterDirectory {
     pub fn add_node(&mut self, node: NodeAddresses) -> Result<()> {
         ensure!(!self.get_config_path(node.id).exists(), "node id {} is already in use", node.id);
         self.build_config(&node).validate()?;
+        let is_taken = self.get_nodes().iter().any(|other| other.device_address == node.device_address);
+        ensure!(!is_taken, "another node has the address {}", node.device_address);
         self.write_node(&ClusterSecrets::load(&self.path)?, &node)?;
         self.manifest.options.nodes.push(node);
         self.save_manifest()

@@ -1,0 +1,128 @@
+//! `homestate cluster`: creates, runs and operates a cluster.
+
+mod nodes;
+mod status;
+mod up;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use homestate_server::{
+    NodeId,
+    admin::{AdminClient, DiskConfirmed, Done, EscrowSetting, Method, OutboxSetting, ShardCount},
+    launcher::ClusterDirectory,
+};
+
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a cluster on this machine until SIGINT or SIGTERM
+    Up(up::Args),
+    /// Write the credentials and configuration of a cluster on other hosts
+    Init(nodes::InitArgs),
+    /// Show the nodes, and the shards that are stalled or degraded
+    Status(ClusterArgs),
+    /// Exit 0 if every shard keeps a quorum without the node, and 1 otherwise
+    SafeToStop(status::SafeToStopArgs),
+    /// Write a new node's configuration and make it a member
+    AddNode(nodes::AddArgs),
+    /// Move a node's replicas to the other nodes
+    DrainNode(NodeArgs),
+    /// Drain a node, wait until its replicas have moved, and forget it
+    RemoveNode(nodes::RemoveArgs),
+    /// Add a node with the zone and weight of another, and drain that one
+    ReplaceNode(nodes::ReplaceArgs),
+    /// Raise the number of shards on which new households are placed
+    AddShards {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// The new total
+        #[arg(long)]
+        total: u32,
+    },
+    /// Assert that a restarted node's disk is current, so that it votes while a peer is dead.
+    /// A wrong assertion can lose confirmed data
+    ConfirmDisk(NodeArgs),
+    /// Recall every device's escrow share and grant no new ones
+    RevokeEscrow(ClusterArgs),
+    /// Grant escrow shares again
+    ResumeEscrow(ClusterArgs),
+    /// Stop sending webhooks. Committed effects wait
+    PauseOutbox(ClusterArgs),
+    /// Send webhooks again
+    ResumeOutbox(ClusterArgs),
+}
+
+#[derive(clap::Args)]
+pub struct ClusterArgs {
+    /// The directory with the cluster's addresses and admin token
+    #[arg(long, env = "HOMESTATE_CLUSTER", value_name = "DIRECTORY")]
+    cluster: PathBuf,
+}
+
+impl ClusterArgs {
+    pub fn open_directory(&self) -> Result<ClusterDirectory> {
+        ClusterDirectory::open(&self.cluster)
+    }
+
+    pub fn build_client(&self) -> Result<AdminClient> {
+        self.open_directory()?.build_admin_client()
+    }
+
+    async fn put_setting(&self, name: &str, body: &impl serde::Serialize, text: &str) -> Result<Output> {
+        self.build_client()?.call::<Done>(Method::PUT, &format!("/v1/admin/cluster/{name}"), body).await?;
+        Ok(Output::new(body, text))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The node's id
+    #[arg(long)]
+    node: NodeId,
+}
+
+pub fn run_async(command: impl Future<Output = Result<Output>>) -> Result<Output> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+pub fn run_command(command: Command) -> Result<Output> {
+    run_async(async {
+        match command {
+            Command::Up(args) => up::run_cluster(args).await,
+            Command::Init(args) => nodes::init_cluster(args),
+            Command::Status(cluster) => status::show_status(cluster).await,
+            Command::SafeToStop(args) => status::check_safe_to_stop(args).await,
+            Command::AddNode(args) => nodes::add_node(args).await,
+            Command::DrainNode(args) => nodes::drain_node(args).await,
+            Command::RemoveNode(args) => nodes::remove_node(args).await,
+            Command::ReplaceNode(args) => nodes::replace_node(args).await,
+            Command::AddShards { cluster, total } => {
+                let text = format!("The cluster has {total} shards.");
+                cluster.put_setting("shards", &ShardCount { shard_count: total }, &text).await
+            }
+            Command::ConfirmDisk(NodeArgs { cluster, node }) => {
+                let client = cluster.build_client()?;
+                let confirmed: DiskConfirmed =
+                    client.call_node(node, Method::POST, "/v1/admin/node/confirm-disk", &()).await?;
+                Ok(Output::new(&confirmed, format!("Node {node} may now vote in {} shards.", confirmed.shards.len())))
+            }
+            Command::RevokeEscrow(cluster) => {
+                let text = "Shares are being recalled. An offline device releases its share at its next sync.";
+                cluster.put_setting("escrow", &EscrowSetting { revoked: true }, text).await
+            }
+            Command::ResumeEscrow(cluster) => {
+                cluster.put_setting("escrow", &EscrowSetting { revoked: false }, "Shares are granted again.").await
+            }
+            Command::PauseOutbox(cluster) => {
+                cluster.put_setting("outbox", &OutboxSetting { paused: true }, "The outbox is paused.").await
+            }
+            Command::ResumeOutbox(cluster) => {
+                cluster.put_setting("outbox", &OutboxSetting { paused: false }, "The outbox is running.").await
+            }
+        }
+    })
+}

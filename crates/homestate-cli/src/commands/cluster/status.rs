@@ -1,0 +1,76 @@
+//! `homestate cluster status` and `safe-to-stop`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use homestate_server::admin::{AdminClient, ClusterStatus, METADATA_SHARD};
+
+use super::{ClusterArgs, NodeArgs};
+use crate::output::Output;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_LISTED_SHARDS: usize = 32;
+
+#[derive(clap::Args)]
+pub struct SafeToStopArgs {
+    #[command(flatten)]
+    target: NodeArgs,
+    /// Wait this many seconds for the answer to become yes
+    #[arg(long, default_value_t = 0)]
+    wait: u32,
+}
+
+pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
+    let status = cluster.build_client()?.get_cluster_status().await?;
+    let mut lines = vec![
+        format!("{}, {} shards", if status.healthy { "healthy" } else { "NOT HEALTHY" }, status.shard_count),
+        format!("{:>5}  {:<12} {:<9} {:>7} {:>8}  safe to stop", "node", "zone", "state", "leaders", "replicas"),
+    ];
+    for node in &status.nodes {
+        let state = match (node.up, node.draining) {
+            (false, _) => "down",
+            (true, true) => "draining",
+            (true, false) => "up",
+        };
+        let (id, zone, safe) = (node.id, &node.zone, if node.safe_to_stop { "yes" } else { "no" });
+        lines.push(format!("{id:>5}  {zone:<12} {state:<9} {:>7} {:>8}  {safe}", node.leader_count, node.replica_count));
+    }
+    lines.extend(format_shards("stalled (no leader)", &status.stalled_shards));
+    lines.extend(format_shards("degraded", &status.degraded_shards));
+    lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
+    lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
+    Ok(Output::new(&status, lines.join("\n")))
+}
+
+fn format_shards(description: &str, shards: &[u32]) -> Option<String> {
+    let format_shard = |shard: &u32| if *shard == METADATA_SHARD { "metadata".to_owned() } else { shard.to_string() };
+    let names: Vec<_> = shards.iter().take(MAX_LISTED_SHARDS).map(format_shard).collect();
+    let more = if shards.len() > names.len() { " ..." } else { "" };
+    (!shards.is_empty()).then(|| format!("{} shards {description}: {}{more}", shards.len(), names.join(" ")))
+}
+
+pub async fn check_safe_to_stop(SafeToStopArgs { target, wait }: SafeToStopArgs) -> Result<Output> {
+    let id = target.node;
+    wait_for_status(&target.cluster.build_client()?, wait, |status| {
+        let node = status.nodes.iter().find(|node| node.id == id).with_context(|| format!("there is no node {id}"))?;
+        Ok((!node.safe_to_stop).then(|| format!("a shard would have no quorum of caught-up voters without node {id}")))
+    })
+    .await?;
+    Ok(Output::new(&serde_json::json!({ "node": id, "safe_to_stop": true }), format!("Node {id} is safe to stop.")))
+}
+
+/// Polls until `find_obstacle` returns `None`. After `timeout_s`, the obstacle is the error.
+pub async fn wait_for_status(
+    client: &AdminClient,
+    timeout_s: u32,
+    find_obstacle: impl Fn(&ClusterStatus) -> Result<Option<String>>,
+) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(timeout_s.into());
+    while let Some(obstacle) = find_obstacle(&client.get_cluster_status().await?)? {
+        if Instant::now() >= deadline {
+            bail!(obstacle);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}

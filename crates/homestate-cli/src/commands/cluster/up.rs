@@ -1,0 +1,85 @@
+//! `homestate cluster up`: one process per node on loopback.
+
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use homestate_server::launcher::{ClusterDirectory, ClusterOptions, LocalCluster};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::Output;
+
+const DEFAULT_NODE_COUNT: u16 = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds the configuration, credentials, data and logs. An existing cluster is resumed
+    #[arg(long)]
+    dir: PathBuf,
+    /// The node count of a new cluster [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    nodes: Option<u16>,
+    /// The first port of a new cluster. Each node takes 10 [default: free ports]
+    #[arg(long)]
+    base_port: Option<u16>,
+    /// The shard count of a new cluster [default: 8 per node]
+    #[arg(long)]
+    shards: Option<u32>,
+    /// Allow fault injection through the admin API of a new cluster
+    #[arg(long)]
+    test_controls: bool,
+}
+
+pub async fn run_cluster(args: Args) -> Result<Output> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut child_exit = signal(SignalKind::child())?;
+    let _lock = lock_directory(&args)?;
+    let process_list_path = args.dir.join("cluster.json");
+    let _ = fs::remove_file(&process_list_path);
+
+    let mut cluster = LocalCluster::spawn(open_or_create_directory(&args)?, &std::env::current_exe()?)?;
+    let supervise = async {
+        cluster.wait_until_healthy().await?;
+        let processes = cluster.list_processes();
+        processes.save(&process_list_path)?;
+        for node in &processes.nodes {
+            eprintln!("node {}: devices {}, HTTP {}, pid {}", node.id, node.address, node.http_address, node.pid);
+        }
+        eprintln!("The cluster in {} is ready. Stop it with Ctrl-C.", args.dir.display());
+        while child_exit.recv().await.is_some() {
+            cluster.reap_exited()?.iter().for_each(|(node, status)| eprintln!("node {node} exited ({status})"));
+        }
+        Ok(())
+    };
+    let result: Result<()> = tokio::select! {
+        result = supervise => result,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    };
+    let _ = fs::remove_file(&process_list_path);
+    cluster.shut_down().await?;
+    result.map(|()| Output::new(&serde_json::json!({ "stopped": true }), ""))
+}
+
+fn lock_directory(args: &Args) -> Result<File> {
+    let directory = args.dir.display();
+    let lock = fs::create_dir_all(&args.dir).and_then(|()| File::create(args.dir.join("cluster.lock")));
+    let lock = lock.with_context(|| format!("cannot write to {directory}"))?;
+    ensure!(lock.try_lock().is_ok(), "another `cluster up` is running in {directory}");
+    Ok(lock)
+}
+
+fn open_or_create_directory(args: &Args) -> Result<ClusterDirectory> {
+    if ClusterDirectory::exists(&args.dir) {
+        let directory = ClusterDirectory::open(&args.dir)?;
+        if args.nodes.is_some_and(|count| usize::from(count) != directory.get_nodes().len()) {
+            eprintln!("resuming the existing {} nodes; `cluster add-node` adds one", directory.get_nodes().len());
+        }
+        return Ok(directory);
+    }
+    let options = ClusterOptions::for_loopback(args.nodes.unwrap_or(DEFAULT_NODE_COUNT).into(), args.base_port)?;
+    let options = ClusterOptions { shard_count: args.shards, enable_test_controls: args.test_controls, ..options };
+    ClusterDirectory::create(&args.dir, options)
+}

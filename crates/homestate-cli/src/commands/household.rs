@@ -1,0 +1,140 @@
+//! `homestate household`: the operator's commands for one household.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use homestate_core::{DeviceId, HouseholdId, Role};
+use homestate_server::admin::{
+    CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdReport, InviteCreated, Method,
+};
+use serde::de::DeserializeOwned;
+
+use super::cluster::{ClusterArgs, run_async};
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a household
+    Create {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[arg(long)]
+        name: String,
+        /// Your own identifier. A retry with the same value returns the same household
+        #[arg(long)]
+        external_id: Option<String>,
+        /// An IANA name such as Europe/Berlin. Budget periods follow it [default: UTC]
+        #[arg(long)]
+        time_zone: Option<String>,
+        /// A JSON file with the first policy
+        #[arg(long)]
+        policy: Option<PathBuf>,
+        /// A JSON file with a list of {"name", "limit", "currency", "period", "escrow"}
+        #[arg(long)]
+        budgets: Option<PathBuf>,
+    },
+    /// Create a single-use invite for one device
+    Invite {
+        #[command(flatten)]
+        target: Target,
+        #[arg(long)]
+        member: String,
+        /// owner or member
+        #[arg(long)]
+        role: Role,
+        /// Seconds until the invite expires [default: 7 days]
+        #[arg(long)]
+        expires_in: Option<u32>,
+    },
+    /// Show a household's devices, budgets and size, without its items
+    Inspect(Target),
+    /// Remove a device, for an owner who has no other one
+    RemoveDevice {
+        #[command(flatten)]
+        target: Target,
+        device: DeviceId,
+    },
+    /// Reopen the gate after a restore without waiting for every device
+    OverrideRestoreHold(Target),
+    /// Delete a household from every node. Its devices keep their copies
+    Delete {
+        #[command(flatten)]
+        target: Target,
+        /// Confirm that the deletion cannot be undone
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[arg(long)]
+    household: HouseholdId,
+}
+
+impl Target {
+    async fn call<T: DeserializeOwned>(&self, method: Method, suffix: &str, body: &impl serde::Serialize) -> Result<T> {
+        let path = format!("/v1/admin/households/{}{suffix}", self.household);
+        Ok(self.cluster.build_client()?.call(method, &path, body).await?)
+    }
+
+    async fn delete(&self, suffix: &str, text: &str) -> Result<Output> {
+        Ok(Output::new(&self.call::<Done>(Method::DELETE, suffix, &()).await?, text))
+    }
+}
+
+pub fn run_command(command: Command) -> Result<Output> {
+    run_async(async {
+        match command {
+            Command::Create { cluster, name, external_id, time_zone, policy, budgets } => {
+                let policy = policy.as_deref().map(read_json).transpose()?;
+                let budgets = budgets.as_deref().map(read_json).transpose()?.unwrap_or_default();
+                let request = CreateHousehold { name, external_id, time_zone, policy, budgets };
+                let household = cluster.build_client()?.create_household(&request).await?;
+                Ok(Output::new(&HouseholdCreated { household }, household.to_string()))
+            }
+            Command::Invite { target, member, role, expires_in } => {
+                let request = CreateInvite { member, role, expires_in_s: expires_in };
+                let created: InviteCreated = target.call(Method::POST, "/invites", &request).await?;
+                Ok(Output::new(&created, &created.invite))
+            }
+            Command::Inspect(target) => {
+                let report: HouseholdReport = target.call(Method::GET, "", &()).await?;
+                Ok(Output::new(&report, format_report(&report)))
+            }
+            Command::RemoveDevice { target, device } => {
+                target.delete(&format!("/devices/{device}"), "The device is removed.").await
+            }
+            Command::OverrideRestoreHold(target) => target.delete("/restore-hold", "The gate is open.").await,
+            Command::Delete { target, yes } => {
+                ensure!(yes, "deleting household {} cannot be undone; add --yes", target.household);
+                target.delete("", "The household is deleted.").await
+            }
+        }
+    })
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&text).with_context(|| format!("{} is invalid", path.display()))
+}
+
+fn format_report(report: &HouseholdReport) -> String {
+    let mut lines = vec![
+        format!("household {} {:?}, time zone {}", report.household, report.name, report.time_zone),
+        format!("leader: node {}; {} writes in {} bytes", report.leader, report.head, report.stored_bytes),
+        format!("open invites: {}; pending effects: {}", report.open_invite_count, report.pending_effect_count),
+    ];
+    lines.extend(report.external_id.iter().map(|id| format!("external id: {id}")));
+    lines.extend(report.restore_hold.iter().map(|devices| format!("the gate is held until {devices:?} synchronize")));
+    lines.extend(report.devices.iter().map(|device| {
+        let state = if device.removed { ", removed" } else { "" };
+        format!("device {} {:?} of {} ({}{state})", device.device, device.name, device.member, device.role)
+    }));
+    lines.extend(report.budgets.iter().map(|budget| {
+        format!("budget {}: limit {}, spent {}, escrowed {}", budget.name, budget.limit, budget.spent, budget.escrowed)
+    }));
+    lines.join("\n")
+}

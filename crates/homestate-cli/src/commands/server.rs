@@ -1,0 +1,27 @@
+//! `homestate server`: one cloud node.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use homestate_server::config::Config;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's configuration file, which `cluster init` writes
+    #[arg(long, env = "HOMESTATE_CONFIG")]
+    config: PathBuf,
+    /// Validate the file and print it with every default, without starting the node
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run_command(args: Args) -> Result<Output> {
+    let config = Config::load(&args.config)?;
+    if args.check {
+        return Ok(Output::new(&config, config.to_toml()?));
+    }
+    homestate_server::run_server(config)?;
+    Ok(Output::default())
+}

@@ -24,11 +24,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_env("HOMESTATE_LOG").unwrap_or_else(|_| EnvFilter::new("warn")))
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    init_logging(matches!(cli.command, commands::Command::Server(_)));
     let result = commands::run_command(cli.command).and_then(|output| match output.print(cli.json) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(output.exit_code),
@@ -40,4 +36,16 @@ fn main() -> ExitCode {
         }
         1
     }))
+}
+
+/// A node logs more than the other commands, and as JSON lines unless stderr is a terminal.
+fn init_logging(is_server: bool) {
+    let default_filter = if is_server { "warn,homestate=info" } else { "warn" };
+    let filter = EnvFilter::try_from_env("HOMESTATE_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
+    let (builder, is_terminal) = (tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr), io::stderr().is_terminal());
+    if is_server && !is_terminal {
+        builder.json().flatten_event(true).init();
+    } else {
+        builder.with_ansi(is_terminal).init();
+    }
 }

@@ -48,9 +48,11 @@ impl StateMachine for StorageStateMachine {
             match (!data.is_empty()).then(|| Entry::decode(data)).transpose()? {
                 None => self.storage.advance(shard, *index),
                 Some(Entry::Append { household, append }) => {
-                    drop(self.storage.apply(shard, *index, household, append)?)
+                    self.storage.apply(shard, *index, household, append)?;
                 }
-                Some(Entry::DeleteHousehold { household }) => drop(self.storage.delete_household(*index, household)),
+                Some(Entry::DeleteHousehold { household }) => {
+                    self.storage.delete_household(*index, household);
+                }
             }
         }
         Ok(())

@@ -26,6 +26,7 @@ use crate::{Node, NodeResult, connection::Connection};
 
 const MAX_QUEUED_COMMANDS: usize = 1024;
 
+#[allow(clippy::large_enum_variant, reason = "a command is always boxed, which keeps an empty queue small")]
 pub(crate) enum Command {
     OpenSession {
         principal: Principal,

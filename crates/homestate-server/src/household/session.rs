@@ -138,7 +138,7 @@ impl Session {
         let previous_bytes = self.connection.framed.queued_bytes();
         match self.connection.framed.queue(&message) {
             Ok(()) => {
-                drop(node.metrics.sent_bytes.inc_by((self.connection.framed.queued_bytes() - previous_bytes) as u64))
+                node.metrics.sent_bytes.inc_by((self.connection.framed.queued_bytes() - previous_bytes) as u64);
             }
             Err(error) => self.fail(error),
         }

@@ -145,7 +145,8 @@ fn parse_node(id: NodeId, text: &str) -> Result<NodeAddresses> {
 }
 
 fn describe_node(directory: &ClusterDirectory, node: &NodeAddresses) -> Result<(serde_json::Value, String)> {
-    let (path, command) = (directory.get_node_directory(node.id), directory.build_command(&std::env::current_exe()?, node.id));
+    let (path, command) =
+        (directory.get_node_directory(node.id), directory.build_command(&std::env::current_exe()?, node.id));
     let text = format!(
         "node {} ({}): copy {} to its host and run `homestate server --config node.toml` there",
         node.id,
@@ -153,6 +154,7 @@ fn describe_node(directory: &ClusterDirectory, node: &NodeAddresses) -> Result<(
         path.display()
     );
     let (id, address, http_address) = (node.id, &node.device_address, &node.http_address);
-    let document = json!({ "id": id, "address": address, "http_address": http_address, "directory": path, "command": command });
+    let document =
+        json!({ "id": id, "address": address, "http_address": http_address, "directory": path, "command": command });
     Ok((document, text))
 }

@@ -33,7 +33,8 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
             (true, false) => "up",
         };
         let (id, zone, safe) = (node.id, &node.zone, if node.safe_to_stop { "yes" } else { "no" });
-        lines.push(format!("{id:>5}  {zone:<12} {state:<9} {:>7} {:>8}  {safe}", node.leader_count, node.replica_count));
+        lines
+            .push(format!("{id:>5}  {zone:<12} {state:<9} {:>7} {:>8}  {safe}", node.leader_count, node.replica_count));
     }
     lines.extend(format_shards("stalled (no leader)", &status.stalled_shards));
     lines.extend(format_shards("degraded", &status.degraded_shards));

@@ -156,6 +156,11 @@ pub struct PendingEffect {
 pub struct Empty {}
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Imported {
+    pub imported_writes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub household: HouseholdId,
     pub device: DeviceId,

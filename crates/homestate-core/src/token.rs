@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Knowledge, Result, Version,
-    item::Item,
+    item::{Basis, Item, LiveVersion},
     limits,
     system::{get_purge_horizon, is_system_key},
     view::ItemView,
@@ -68,6 +68,40 @@ impl ReadToken {
 
     pub fn for_prefix(prefix: &str, is_flagged: bool, knowledge: Knowledge) -> Self {
         Self { read: Read { selector: Selector::Prefix(prefix.to_owned()), is_flagged }, knowledge }
+    }
+
+    /// Returns the basis of a write to `item` that supersedes exactly what this read saw. The read
+    /// is of the item's key or of a prefix of it, and `view` must have every version that it saw.
+    pub fn get_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Basis> {
+        let Self { read, knowledge } = self;
+        let (name, key) = (read.get_name(), &item.key);
+        let build_unseen_error =
+            || Error::InvalidInput(format!("the token of {name:?} names writes that this replica has not received"));
+        let (read_position, head) = (knowledge.cursor.position, view.get_knowledge()?.cursor.position);
+        match &read.selector {
+            Selector::Key { versions, .. } if name == key => {
+                for version in versions {
+                    if view.get_highest_sequence(version.actor)? < version.sequence {
+                        return Err(build_unseen_error());
+                    }
+                }
+                Ok(item.get_read_basis(versions, read_position.min(head), head))
+            }
+            Selector::Prefix(prefix) if is_under_prefix(key.as_bytes(), prefix) => {
+                if !has_seen(view, knowledge)? {
+                    return Err(build_unseen_error());
+                }
+                let is_seen = |live: &&LiveVersion| {
+                    knowledge.unpositioned.contains(live.version)
+                        || live.position.is_some_and(|position| position <= read_position)
+                };
+                let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
+                // With no version left, the reader may have seen one that was deleted and purged since.
+                let cursor_position = if versions.is_empty() { read_position } else { head };
+                Ok(item.get_read_basis(&versions, read_position, cursor_position))
+            }
+            _ => Err(Error::InvalidInput(format!("the token is of {name:?} and does not cover key {key:?}"))),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use schemars::{JsonSchema, Schema, generate::SchemaSettings};
 use serde_json::{Map, Value, json};
 
 use super::CHANGE_STREAM_PATH;
-use crate::{Changes, Error, Method, OPERATIONS, Scope, StreamEffects};
+use crate::{Changes, Error, Imported, Method, OPERATIONS, Scope, StreamEffects};
 
 /// Describes the daemon's API for [`Scope::Device`], and a cloud node's otherwise.
 pub fn build_openapi_document(scope: Scope) -> Value {
@@ -46,6 +46,11 @@ pub fn build_openapi_document(scope: Scope) -> Value {
         let summary = "Act as the effect handler: receive `effect` events, and answer each with effect/finish.";
         let operation = build_query_operation(summary, &StreamEffects::json_schema(&mut generator));
         add_path("effect/stream", "get", operation, event_content);
+        let lines = json!({ "application/jsonl": { "schema": { "type": "string" } } });
+        add_path("export", "get", json!({ "summary": "Read every item as JSON Lines." }), lines.clone());
+        let body = json!({ "required": true, "content": lines });
+        let operation = json!({ "summary": "Save the items of JSON Lines, all or none.", "requestBody": body });
+        add_path("import", "post", operation, build_json_content(generator.subschema_for::<Imported>()));
     }
     json!({
         "openapi": "3.1.0",

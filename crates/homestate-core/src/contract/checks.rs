@@ -32,6 +32,15 @@ impl Terms {
     }
 }
 
+/// Checks the policy, the reads and the grant against `view`, without side effects.
+pub fn find_refusal(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Option<Cause>> {
+    let terms = Terms::evaluate(view, principal, submission)?;
+    match terms.violation.or_else(|| find_flagged_reads(submission)) {
+        Some(cause) => Ok(Some(cause)),
+        None => find_changed_state(view, &terms.policy, &submission.reads, &[]),
+    }
+}
+
 fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission: &Submission) -> Option<String> {
     let kind = &submission.kind;
     let class = submission.consistency.unwrap_or(policy.consistency);

@@ -33,6 +33,7 @@ pub use self::{
         Submission,
     },
     barrier::{BARRIERS_KEY, get_restore_hold, list_tickets},
+    checks::find_refusal,
     gate::{Attempt, Permit, Verdict, has_hold_changed},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
     outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},

@@ -21,5 +21,5 @@ pub use frame::{Framed, decode_frame};
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
 pub use protocol::Protocol;
-pub use tls::{Accepted, Acceptor, Connected, Connector, build_https_config, connect_tcp};
+pub use tls::{Accepted, Acceptor, Connected, Connector, build_https_client_config, build_https_config, connect_tcp};
 pub use tokio_rustls::TlsStream;

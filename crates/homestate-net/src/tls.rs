@@ -200,6 +200,17 @@ pub fn build_https_config(credentials: &Credentials) -> Result<Arc<ServerConfig>
     build_server_config(credentials, verifier, Arc::new(FixedTime), b"http/1.1".to_vec())
 }
 
+/// A client configuration for HTTPS that trusts only `root_pem`, or nothing without it.
+pub fn build_https_client_config(root_pem: Option<&str>) -> Result<ClientConfig> {
+    use rustls::pki_types::{CertificateDer, pem::PemObject};
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(root_pem.unwrap_or_default().as_bytes()) {
+        roots.add(certificate.map_err(|error| Error::InvalidCredentials(error.to_string()))?)?;
+    }
+    let builder = ClientConfig::builder_with_provider(PROVIDER.clone()).with_protocol_versions(&[&TLS13])?;
+    Ok(builder.with_root_certificates(roots).with_no_client_auth())
+}
+
 fn build_endpoint(credentials: &Credentials, protocol: Protocol, clock: Arc<dyn TimeProvider>) -> Result<Endpoint> {
     let roots = Arc::new(credentials.trust_root.build_store());
     let mut builder = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone()).clear_root_hint_subjects();

@@ -25,6 +25,8 @@ pub struct Config {
     pub credentials_directory: PathBuf,
     /// The local address of all three listeners.
     pub listen_ip: IpAddr,
+    /// Serves HTTPS with the node's certificate. Without it, API tokens cross the network in the clear.
+    pub http_tls: bool,
     /// The addresses that invites contain, such as a load balancer's. Empty: the nodes' own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_addresses: Vec<String>,
@@ -44,7 +46,7 @@ pub struct Config {
 }
 
 /// A node's identity and where others reach it. Each address is `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NodeAddresses {
     pub id: NodeId,

@@ -13,6 +13,8 @@ const AUTHORITY_FILE: &str = "authority.json";
 const NODE_FILE: &str = "node.json";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 pub const SERVICE_TOKEN_FILE: &str = "service.token";
+/// The root certificate for HTTPS clients. It is not secret.
+pub const ROOT_CERTIFICATE_FILE: &str = "ca.pem";
 const MIN_TOKEN_BYTES: usize = 32;
 
 /// The secrets that every node of a cluster holds.
@@ -42,6 +44,7 @@ impl ClusterSecrets {
 
     pub fn save(&self, directory: &Path) -> Result<()> {
         files::write_private_file(&directory.join(AUTHORITY_FILE), serde_json::to_vec(&self.authority)?)?;
+        files::write_private_file(&directory.join(ROOT_CERTIFICATE_FILE), self.authority.certificate_pem())?;
         files::write_private_file(&directory.join(ADMIN_TOKEN_FILE), &self.admin_token)?;
         files::write_private_file(&directory.join(SERVICE_TOKEN_FILE), &self.service_token)
     }

@@ -25,9 +25,17 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
     sync::Semaphore,
+    time::timeout,
 };
+use tokio_rustls::TlsAcceptor;
 
-use crate::{Node, NodeError, NodeResult, admin, connection::Stream, forward, listener::accept_connection, metrics};
+use crate::{
+    Node, NodeError, NodeResult, admin,
+    connection::Stream,
+    forward,
+    listener::{HANDSHAKE_TIMEOUT, accept_connection},
+    metrics,
+};
 
 pub(crate) const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES;
 const MAX_CONNECTIONS: usize = 16_384;
@@ -65,17 +73,25 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     Router::new()
         .route("/healthz", get(check_health))
         .route("/metrics", get(metrics::serve_metrics))
+        .route("/v1/admin/openapi.json", get(async || Json(admin::build_openapi_document())))
         .merge(protect(admin::build_router(), &node.secrets.admin_token))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
 }
 
-pub(crate) async fn serve_clients(node: Arc<Node>, listener: TcpListener) {
+pub(crate) async fn serve_clients(node: Arc<Node>, listener: TcpListener, tls: Option<TlsAcceptor>) {
     let routes = build_routes(&node).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(node);
     let connections = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(permit) = connections.clone().acquire_owned().await {
-        let (stream, routes) = (accept_connection(&listener).await, routes.clone());
+        let (stream, routes, tls) = (accept_connection(&listener).await, routes.clone(), tls.clone());
         tokio::spawn(async move {
-            serve_connection(routes, stream).await;
+            match tls {
+                None => serve_connection(routes, stream).await,
+                Some(tls) => {
+                    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+                        serve_connection(routes, stream).await;
+                    }
+                }
+            }
             drop(permit);
         });
     }

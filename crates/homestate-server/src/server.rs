@@ -122,7 +122,8 @@ fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(listener::serve_devices(node.clone(), device_listener, Acceptor::for_node(&credentials)?));
-    tokio::spawn(http::serve_clients(node.clone(), http_listener));
+    let tls = node.config.http_tls.then(|| homestate_net::build_https_config(&credentials)).transpose()?;
+    tokio::spawn(http::serve_clients(node.clone(), http_listener, tls.map(Into::into)));
     Ok(node)
 }
 

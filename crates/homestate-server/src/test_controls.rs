@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{NodeId, files};
 
 /// A node reads these at start and saves them whenever the admin API replaces them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct TestControls {
     /// Added to the wall clock of budget periods and expiry. Certificates use the real clock.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use homestate_core::{HouseholdId, Role};
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, StatusCode, header};
+use hyper_rustls::HttpsConnector;
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
@@ -51,7 +52,8 @@ type Result<T> = std::result::Result<T, AdminError>;
 
 #[derive(Clone)]
 pub struct AdminClient {
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    scheme: &'static str,
     nodes: Arc<[(NodeId, String)]>,
     authorization: Arc<str>,
     /// The node that answered last. Requests for the whole cluster start there.
@@ -60,19 +62,23 @@ pub struct AdminClient {
 }
 
 impl AdminClient {
-    /// `nodes` holds the id and `http_address` of at least one node.
-    pub fn new(nodes: Vec<(NodeId, String)>, admin_token: &str) -> Self {
+    /// `nodes` holds the id and `http_address` of at least one node. With `root_pem`, the cluster's
+    /// root certificate, the client uses HTTPS.
+    pub fn new(nodes: Vec<(NodeId, String)>, admin_token: &str, root_pem: Option<&str>) -> Result<Self> {
         assert!(!nodes.is_empty(), "an admin client needs the address of a node");
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(STATUS_TIMEOUT));
-        Self {
-            client: Client::builder(TokioExecutor::new()).build(connector),
+        connector.enforce_http(false);
+        let tls_config = homestate_net::build_https_client_config(root_pem).map_err(build_document_error)?;
+        Ok(Self {
+            client: Client::builder(TokioExecutor::new()).build(HttpsConnector::from((connector, tls_config))),
+            scheme: if root_pem.is_some() { "https" } else { "http" },
             preferred_index: Arc::new(AtomicUsize::new(rand::random_range(0..nodes.len()))),
             nodes: nodes.into(),
             authorization: format!("Bearer {admin_token}").into(),
             retry_timeout: Duration::from_secs(20),
-        }
+        })
     }
 
     /// Sets how long a request for the whole cluster is retried while it is unavailable.
@@ -197,7 +203,7 @@ impl AdminClient {
     async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
         let request = Request::builder()
             .method(method)
-            .uri(format!("http://{address}{path}"))
+            .uri(format!("{}://{address}{path}", self.scheme))
             .header(header::AUTHORIZATION, &*self.authorization)
             .header(header::CONTENT_TYPE, "application/json")
             .body(Full::new(body))

@@ -3,42 +3,71 @@
 mod client;
 mod cluster;
 mod households;
+mod routes;
 mod types;
 
 use std::sync::Arc;
 
-use axum::{
-    Router,
-    routing::{delete, get, post, put},
-};
-
+use axum::Router;
+use homestate_core::contract::Policy;
 pub use hyper::Method;
 
+use self::routes::{Binary, Routes};
 pub use self::{
     client::{AdminClient, AdminError},
     types::*,
 };
-use crate::Node;
+use crate::{Node, config::NodeAddresses, test_controls::TestControls};
 
 /// A route with a `{household}` parameter runs at that household's leader.
+#[rustfmt::skip]
+fn build_routes() -> Routes {
+    use cluster::*;
+    use households::*;
+    Routes::new()
+        .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
+            "Report the cluster's health, its stalled shards, and which nodes are safe to stop.")
+        .add::<NodeAddresses, Done, _>(Method::POST, "/cluster/nodes", add_node,
+            "Add a node, or update and reactivate one.")
+        .add::<(), Done, _>(Method::POST, "/cluster/nodes/{node}/drain", drain_node,
+            "Move a node's replicas to the other nodes.")
+        .add::<(), Done, _>(Method::DELETE, "/cluster/nodes/{node}", remove_node,
+            "Forget a drained node.")
+        .add::<ShardCount, Done, _>(Method::PUT, "/cluster/shards", set_shard_count,
+            "Raise the shard count.")
+        .add::<EscrowSetting, Done, _>(Method::PUT, "/cluster/escrow", set_escrow,
+            "Revoke or resume escrow in every household.")
+        .add::<OutboxSetting, Done, _>(Method::PUT, "/cluster/outbox", set_outbox,
+            "Pause or resume webhooks.")
+        .add::<(), NodeStatus, _>(Method::GET, "/node", get_node_status,
+            "Report the state of the node that receives the request.")
+        .add::<(), DiskConfirmed, _>(Method::POST, "/node/confirm-disk", confirm_disk,
+            "Assert that this node's disk is neither old nor empty. A wrong assertion can lose confirmed data.")
+        .add::<TestControls, Done, _>(Method::PUT, "/node/test-controls", set_test_controls,
+            "Replace this node's injected faults. Refused unless its configuration enables them.")
+        .add::<ReplicaQuery, Binary, _>(Method::POST, "/node/replicas/{replica}", get_replica_digest,
+            "List the keys, versions and value checksums in this node's own copy of the household `replica`.")
+        .add::<CreateHousehold, HouseholdCreated, _>(Method::POST, "/households", create_household,
+            "Create a household with its first policy and budgets. Idempotent by `external_id`.")
+        .add::<(), HouseholdReport, _>(Method::GET, "/households/{household}", inspect_household,
+            "Report a household's devices, budgets and size, without its items.")
+        .add::<(), Done, _>(Method::DELETE, "/households/{household}", delete_household,
+            "Delete a household from every node.")
+        .add::<CreateInvite, InviteCreated, _>(Method::POST, "/households/{household}/invites", create_invite,
+            "Create a single-use invite.")
+        .add::<(), Done, _>(Method::DELETE, "/households/{household}/devices/{device}", remove_device,
+            "Remove a device.")
+        .add::<Policy, Done, _>(Method::PUT, "/households/{household}/policy", set_policy,
+            "Replace a household's policy.")
+        .add::<(), Done, _>(Method::DELETE, "/households/{household}/restore-hold", override_restore_hold,
+            "Reopen the gate after a restore without waiting for every device.")
+}
+
 pub(crate) fn build_router() -> Router<Arc<Node>> {
-    let routes = Router::new()
-        .route("/cluster", get(cluster::get_cluster_status))
-        .route("/cluster/nodes", post(cluster::add_node))
-        .route("/cluster/nodes/{node}", delete(cluster::remove_node))
-        .route("/cluster/nodes/{node}/drain", post(cluster::drain_node))
-        .route("/cluster/shards", put(cluster::set_shard_count))
-        .route("/cluster/escrow", put(cluster::set_escrow))
-        .route("/cluster/outbox", put(cluster::set_outbox))
-        .route("/node", get(cluster::get_node_status))
-        .route("/node/confirm-disk", post(cluster::confirm_disk))
-        .route("/node/test-controls", put(cluster::set_test_controls))
-        .route("/node/replicas/{replica}", post(households::get_replica_digest))
-        .route("/households", post(households::create_household))
-        .route("/households/{household}", get(households::inspect_household).delete(households::delete_household))
-        .route("/households/{household}/invites", post(households::create_invite))
-        .route("/households/{household}/devices/{device}", delete(households::remove_device))
-        .route("/households/{household}/policy", put(households::set_policy))
-        .route("/households/{household}/restore-hold", delete(households::override_restore_hold));
-    Router::new().nest("/v1/admin", routes)
+    build_routes().into_router()
+}
+
+/// Returns the OpenAPI 3.1 description, which a node serves at `/v1/admin/openapi.json`.
+pub fn build_openapi_document() -> serde_json::Value {
+    build_routes().into_document()
 }

@@ -2,17 +2,18 @@
 
 pub use homestate_consensus::{METADATA_SHARD, ReplicaStatus};
 use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version, escrow::BudgetStatus};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
 /// The body of every response with an error status.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorBody {
     pub error: String,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterStatus {
     /// Every node is up, every shard has a leader and all its voters recovered and caught up, and
     /// no membership change is pending.
@@ -29,7 +30,7 @@ pub struct ClusterStatus {
     pub degraded_shards: Vec<u32>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeSummary {
     pub id: NodeId,
     pub up: bool,
@@ -42,7 +43,7 @@ pub struct NodeSummary {
 }
 
 /// What one node knows about itself.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
     pub id: NodeId,
     /// The gate decisions that this process has sent.
@@ -51,36 +52,37 @@ pub struct NodeStatus {
     pub background_idle: bool,
     pub active_household_count: usize,
     pub connection_count: usize,
+    #[schemars(with = "Vec<serde_json::Map<String, serde_json::Value>>")]
     pub replicas: Vec<ReplicaStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ShardCount {
     pub shard_count: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct DiskConfirmed {
     /// The shards whose replica on this node was recovering.
     pub shards: Vec<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EscrowSetting {
     /// Every share is recalled and none is granted.
     pub revoked: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OutboxSetting {
     /// No webhook is started. Committed effects wait in their households' outboxes.
     pub paused: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateHousehold {
     pub name: String,
@@ -89,13 +91,14 @@ pub struct CreateHousehold {
     /// An IANA name. The default is UTC.
     pub time_zone: Option<String>,
     /// The document that `homestate policy set` takes.
+    #[schemars(with = "Option<homestate_core::contract::Policy>")]
     pub policy: Option<serde_json::Value>,
     #[serde(default)]
     pub budgets: Vec<InitialBudget>,
 }
 
 /// The arguments of `homestate budget set`. Amounts are in minor units.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct InitialBudget {
     pub name: String,
@@ -107,12 +110,12 @@ pub struct InitialBudget {
     pub escrow: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct HouseholdCreated {
     pub household: HouseholdId,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateInvite {
     pub member: String,
@@ -121,14 +124,14 @@ pub struct CreateInvite {
     pub expires_in_s: Option<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct InviteCreated {
     pub invite: String,
     pub expires_at_ms: i64,
 }
 
 /// A household's state without its users' keys and values.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct HouseholdReport {
     pub household: HouseholdId,
     pub name: String,
@@ -148,7 +151,7 @@ pub struct HouseholdReport {
     pub restore_hold: Option<Vec<DeviceId>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct DeviceSummary {
     pub device: DeviceId,
     pub name: String,
@@ -158,11 +161,11 @@ pub struct DeviceSummary {
 }
 
 /// The response of an operation that has no result.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Done {}
 
 /// Selects a page of [`ReplicaDigest`].
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ReplicaQuery {
     pub after_key: Option<String>,
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.toml              the node list
-//! admin.token               with cluster.toml, all that `--cluster` needs
+//! admin.token, ca.pem       with cluster.toml, all that `--cluster` needs
 //! service.token, authority.json
 //! nodes/<id>/node.toml      with credentials/, all that a node needs; copy the directory to its host
 //! nodes/<id>/credentials/
@@ -47,6 +47,7 @@ pub struct ClusterOptions {
     /// The default is 3, or the node count if that is lower.
     pub replication_factor: Option<u8>,
     pub listen_ip: IpAddr,
+    pub http_tls: bool,
     #[serde(default)]
     pub public_addresses: Vec<String>,
     pub worker_thread_count: Option<usize>,
@@ -60,12 +61,13 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    /// Nodes on the given addresses, listening on every interface.
+    /// Nodes on the given addresses, listening on every interface and serving HTTPS.
     pub fn for_hosts(nodes: Vec<NodeAddresses>) -> Self {
         Self {
             shard_count: None,
             replication_factor: None,
             listen_ip: Ipv4Addr::UNSPECIFIED.into(),
+            http_tls: true,
             public_addresses: Vec::new(),
             worker_thread_count: None,
             enable_test_controls: false,
@@ -89,7 +91,7 @@ impl ClusterOptions {
             };
             nodes.push(build_loopback_node(index as NodeId + 1, port));
         }
-        Ok(Self { listen_ip: Ipv4Addr::LOCALHOST.into(), ..Self::for_hosts(nodes) })
+        Ok(Self { listen_ip: Ipv4Addr::LOCALHOST.into(), http_tls: false, ..Self::for_hosts(nodes) })
     }
 }
 
@@ -220,7 +222,10 @@ impl ClusterDirectory {
 
     pub fn build_admin_client(&self) -> Result<AdminClient> {
         let token = credentials::read_token(&self.path.join(credentials::ADMIN_TOKEN_FILE))?;
-        Ok(AdminClient::new(self.get_nodes().iter().map(|node| (node.id, node.http_address.clone())).collect(), &token))
+        let root_path = self.manifest.options.http_tls.then(|| self.path.join(credentials::ROOT_CERTIFICATE_FILE));
+        let root_pem = root_path.map(|path| files::read_text(&path)).transpose()?;
+        let nodes = self.get_nodes().iter().map(|node| (node.id, node.http_address.clone())).collect();
+        Ok(AdminClient::new(nodes, &token, root_pem.as_deref())?)
     }
 
     fn build_config(&self, node: &NodeAddresses) -> Config {
@@ -230,6 +235,7 @@ impl ClusterDirectory {
             data_directory: "data".into(),
             credentials_directory: "credentials".into(),
             listen_ip: options.listen_ip,
+            http_tls: options.http_tls,
             public_addresses: options.public_addresses.clone(),
             worker_thread_count: options.worker_thread_count,
             test_controls_file: options.enable_test_controls.then(|| TEST_CONTROLS_FILE.into()),

@@ -10,13 +10,14 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use homestate_core::Position;
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
     Result, StorageError, StorageOptions,
     error::PathContext,
     household::Household,
-    maintenance::{Job, is_indexing_due},
+    maintenance::{Job, is_indexing_due, is_indexing_postponable},
     storage::Node,
 };
 
@@ -37,11 +38,18 @@ pub struct Signals {
 #[derive(Default)]
 struct SignalState {
     /// Each household is in at most one of the two queues.
-    index_queue: VecDeque<Arc<Household>>,
+    index_queue: VecDeque<IndexRequest>,
     erase_queue: VecDeque<Arc<Household>>,
     running_job_count: usize,
     write_failure: Option<String>,
     is_stopping: bool,
+}
+
+struct IndexRequest {
+    household: Arc<Household>,
+    queue_time: Instant,
+    /// The household's head at `queue_time`.
+    position: Position,
 }
 
 impl Signals {
@@ -83,13 +91,16 @@ impl Signals {
     }
 
     pub fn queue_job(&self, household: &Arc<Household>, job: Job) {
-        if std::mem::replace(&mut household.state.lock().is_maintenance_queued, true) {
+        let mut household_state = household.state.lock();
+        if std::mem::replace(&mut household_state.is_maintenance_queued, true) {
             return;
         }
+        let (household, position) = (household.clone(), household_state.head.position);
+        drop(household_state);
         let mut state = self.state.lock();
         match job {
-            Job::Index => state.index_queue.push_back(household.clone()),
-            Job::Erase => state.erase_queue.push_back(household.clone()),
+            Job::Index => state.index_queue.push_back(IndexRequest { household, queue_time: Instant::now(), position }),
+            Job::Erase => state.erase_queue.push_back(household),
         }
         self.job_queued.notify_one();
     }
@@ -114,16 +125,23 @@ impl Node {
         }
     }
 
-    /// Runs one queued job. Returns `false` if there is none.
-    pub(crate) fn run_next_job(&self) -> Result<bool> {
+    /// Runs or postpones one job, considering only the index requests queued at least `delay` ago.
+    /// Returns `false` if there is none.
+    pub(crate) fn run_next_job(&self, delay: Duration) -> Result<bool> {
         let mut state = self.signals.state.lock();
-        let next = state.index_queue.pop_front().map(|household| (household, Job::Index));
-        let Some((household, job)) = next.or_else(|| Some((state.erase_queue.pop_front()?, Job::Erase))) else {
+        let request = state.index_queue.pop_front_if(|request| request.queue_time.elapsed() >= delay);
+        let (job, queued_position) =
+            request.as_ref().map_or((Job::Erase, None), |request| (Job::Index, Some(request.position)));
+        let Some(household) = request.map(|request| request.household).or_else(|| state.erase_queue.pop_front()) else {
             return Ok(false);
         };
         state.running_job_count += 1;
         drop(state);
-        let result = self.maintain_household(&household, job);
+        let is_postponed = queued_position.is_some_and(|position| {
+            let state = household.state.lock();
+            is_indexing_postponable(&state.written, &self.options, state.head.position - position)
+        });
+        let result = if is_postponed { Ok(()) } else { self.maintain_household(&household, job) };
         let mut household_state = household.state.lock();
         household_state.is_maintenance_queued = false;
         let is_due_again = result.is_ok() && is_indexing_due(&household_state.written, &self.options);
@@ -138,18 +156,22 @@ impl Node {
         }
     }
 
-    fn run_maintenance_thread(&self) {
+    fn run_maintenance_thread(&self, delay: Duration) {
         lower_thread_priority();
         loop {
             let mut state = self.signals.state.lock();
-            self.signals.job_queued.wait_while(&mut state, |state| {
-                state.index_queue.is_empty() && state.erase_queue.is_empty() && !state.is_stopping
-            });
+            while state.erase_queue.is_empty() && !state.is_stopping {
+                match state.index_queue.front().map(|request| delay.saturating_sub(request.queue_time.elapsed())) {
+                    Some(Duration::ZERO) => break,
+                    Some(timeout) => _ = self.signals.job_queued.wait_for(&mut state, timeout),
+                    None => self.signals.job_queued.wait(&mut state),
+                }
+            }
             if state.is_stopping {
                 return;
             }
             drop(state);
-            if let Err(error) = self.run_next_job() {
+            if let Err(error) = self.run_next_job(delay) {
                 tracing::error!(%error, "indexing or compaction failed");
             }
         }
@@ -208,7 +230,7 @@ impl Threads {
         let mut threads = Self { node: node.clone(), handles: Vec::new() };
         if let Some(interval) = node.options.checkpoint_interval {
             threads.spawn("storage-write", move |node| node.run_checkpoint_thread(interval))?;
-            threads.spawn("storage-compact", Node::run_maintenance_thread)?;
+            threads.spawn("storage-compact", move |node| node.run_maintenance_thread(interval / 2))?;
         }
         Ok(threads)
     }

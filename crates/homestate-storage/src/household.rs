@@ -17,6 +17,7 @@ use crate::{
     error::PathContext,
     format::{
         catalog::{HouseholdEntry, LogState, TailFile},
+        compression::Compression,
         encode_file_header,
         file::{FileExtent, FileSet},
         frame::{Frame, Metadata},
@@ -151,7 +152,7 @@ impl Household {
         } else {
             open_truncated(&path, tail.file.length)?
         };
-        write.frames.iter().for_each(|frame| frame.encode(buffer));
+        write.frames.iter().for_each(|frame| frame.encode(buffer, Compression::Disabled));
         file.write_all_at(buffer, tail.file.length).with_path(&path)?;
         mark_unsynced(path);
 

@@ -207,7 +207,7 @@ impl Storage {
     pub fn run_maintenance(&self) -> Result<()> {
         self.checkpoint()?;
         self.node.queue_due_jobs();
-        while self.node.run_next_job()? {}
+        while self.node.run_next_job(std::time::Duration::ZERO)? {}
         self.checkpoint()
     }
 

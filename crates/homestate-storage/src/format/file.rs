@@ -11,7 +11,11 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{encode_file_header, table::TableIndex};
+use super::{
+    compression::{Compression, decode_stored},
+    encode_file_header,
+    table::TableIndex,
+};
 use crate::{
     Result, StorageError,
     blocking::{RunBlocking, call_blocking, read_exact, run_directly},
@@ -93,9 +97,12 @@ impl FileWriter {
         self.output.write_all(bytes).with_path(&self.path)
     }
 
-    pub fn write_block(&mut self, bytes: &[u8]) -> Result<Block> {
-        let block = Block { offset: self.extent.length, length: bytes.len() as u32, checksum: crc32fast::hash(bytes) };
-        self.write_bytes(bytes)?;
+    pub fn write_block(&mut self, bytes: &[u8], compression: Compression) -> Result<Block> {
+        let mut stored = Vec::with_capacity(bytes.len() + 1);
+        compression.encode(&mut stored, |output| output.extend_from_slice(bytes));
+        let block =
+            Block { offset: self.extent.length, length: stored.len() as u32, checksum: crc32fast::hash(&stored) };
+        self.write_bytes(&stored)?;
         Ok(block)
     }
 
@@ -174,14 +181,18 @@ impl FileSet {
 
     pub fn read_block(&mut self, file: FileId, block: Block) -> Result<Bytes> {
         let bytes = self.read_bytes(file, block.offset, block.length as usize)?;
-        self.verify_block(file, block, &bytes)?;
+        self.decode_block(file, block, &bytes)
+    }
+
+    /// Verifies and decompresses the stored bytes of `block`.
+    pub fn decode_block(&mut self, file: FileId, block: Block, stored: &Bytes) -> Result<Bytes> {
+        self.verify_block(file, block, stored)?;
+        let bytes = decode_stored(stored).ok_or_else(|| self.build_corrupt(file, "a block does not decompress"))?;
+        self.read_bytes += bytes.len().saturating_sub(stored.len());
         Ok(bytes)
     }
 
     pub fn read_cached_block(&mut self, file: FileId, block: Block) -> Result<Bytes> {
-        if block.length == 0 {
-            return Ok(Bytes::new());
-        }
         if let Some(bytes) = self.blocks.get(&(file, block.offset)) {
             return Ok(bytes.clone());
         }

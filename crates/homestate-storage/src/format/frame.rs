@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     append_serialized,
+    compression::Compression,
     file::{Block, FileId, FileSet},
     manifest::get_write_bytes,
 };
@@ -64,7 +65,7 @@ impl Frame {
         }
     }
 
-    pub fn encode(&self, output: &mut Vec<u8>) {
+    pub fn encode(&self, output: &mut Vec<u8>, key_compression: Compression) {
         let (header, batch) = match self {
             Self::Record(Record { positions, batch }) => {
                 let (has_system_key, raw_value_bytes) = (batch.keys.has_system_key(), batch.values.get_raw_length());
@@ -77,7 +78,7 @@ impl Frame {
         append_serialized(output, &header);
         let keys_start = output.len();
         if let Some(batch) = batch {
-            append_serialized(output, &batch.keys);
+            key_compression.encode(output, |output| append_serialized(output, &batch.keys));
         }
         let (keys, values) = (&output[keys_start..], batch.map_or(&[][..], |batch| batch.values.get_stored_bytes()));
         let fields = [
@@ -145,7 +146,8 @@ impl LazyRecord {
 
     pub fn load_values(&mut self, files: &mut FileSet) -> Result<&ValueColumn> {
         if let (None, Some(location)) = (&self.values, self.location) {
-            let bytes = files.read_block(location.file, location.values)?;
+            let bytes = files.read_bytes(location.file, location.values.offset, location.values.length as usize)?;
+            files.verify_block(location.file, location.values, &bytes)?;
             self.values = Some(ValueColumn::from_parts(self.raw_value_bytes, bytes));
         }
         Ok(self.values.as_ref().expect("a record without a location has its values"))
@@ -210,9 +212,9 @@ impl LazyRecord {
         self.keys.as_ref().expect("load_keys precedes the use of the key column")
     }
 
-    fn decode_keys(&mut self, files: &FileSet, location: Location, bytes: &[u8]) -> Result<()> {
-        files.verify_block(location.file, location.keys, bytes)?;
-        self.keys = Some(postcard::from_bytes(bytes).map_err(|error| files.build_corrupt(location.file, error))?);
+    fn decode_keys(&mut self, files: &mut FileSet, location: Location, stored: &Bytes) -> Result<()> {
+        let bytes = files.decode_block(location.file, location.keys, stored)?;
+        self.keys = Some(postcard::from_bytes(&bytes).map_err(|error| files.build_corrupt(location.file, error))?);
         Ok(())
     }
 }
@@ -286,7 +288,7 @@ impl FrameReader {
                     values: None,
                 };
                 if let Some(keys) = self.buffer.get(keys_start..values_start) {
-                    record.decode_keys(files, location, keys)?;
+                    record.decode_keys(files, location, &self.buffer.slice_ref(keys))?;
                 }
                 if let Some(values) = self.buffer.get(values_start..frame_length) {
                     files.verify_block(self.file, location.values, values)?;

@@ -10,12 +10,14 @@ use homestate_core::batch::varint;
 
 use super::{
     append_serialized,
+    compression::Compression,
     file::{Block, FileId, FileSet, FileWriter},
 };
 use crate::Result;
 
 pub struct TableWriter {
     block_bytes: usize,
+    compression: Compression,
     block: Vec<u8>,
     /// The shortest prefix of the block's first key that is above the previous block's last key.
     lower_bound: Vec<u8>,
@@ -24,8 +26,15 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
-    pub fn new(block_bytes: usize) -> Self {
-        Self { block_bytes, block: Vec::new(), lower_bound: Vec::new(), last_key: Vec::new(), root: Vec::new() }
+    pub fn new(block_bytes: usize, compression: Compression) -> Self {
+        Self {
+            block_bytes,
+            compression,
+            block: Vec::new(),
+            lower_bound: Vec::new(),
+            last_key: Vec::new(),
+            root: Vec::new(),
+        }
     }
 
     /// Appends an entry whose key is greater than the previous one.
@@ -54,11 +63,11 @@ impl TableWriter {
         if !self.block.is_empty() {
             self.finish_block(output)?;
         }
-        (!self.root.is_empty()).then(|| output.write_block(&self.root)).transpose()
+        (!self.root.is_empty()).then(|| output.write_block(&self.root, Compression::Disabled)).transpose()
     }
 
     fn finish_block(&mut self, output: &mut FileWriter) -> Result<()> {
-        append_serialized(&mut self.root, &(&self.lower_bound, output.write_block(&self.block)?));
+        append_serialized(&mut self.root, &(&self.lower_bound, output.write_block(&self.block, self.compression)?));
         self.block.clear();
         Ok(())
     }

@@ -13,6 +13,7 @@ use roaring::RoaringTreemap;
 use crate::{
     Result, StorageOptions,
     format::{
+        compression::Compression,
         file::{FileKind, FileSet, FileWriter},
         frame::{Frame, FrameReader},
         manifest::Segment,
@@ -31,11 +32,13 @@ pub fn compact_segments(
     segments: &[Segment],
     live_positions: &RoaringTreemap,
     options: &StorageOptions,
+    key_compression: Compression,
 ) -> Result<Compaction> {
     let output = FileWriter::create(files.get_directory(), FileKind::Log)?;
     let mut writer = SegmentWriter {
         segment: Segment::new(output.get_extent()),
         output,
+        key_compression,
         builder: BatchBuilder::default(),
         positions: Vec::new(),
         buffer: Vec::new(),
@@ -87,6 +90,7 @@ pub fn compact_segments(
 
 struct SegmentWriter {
     output: FileWriter,
+    key_compression: Compression,
     segment: Segment,
     builder: BatchBuilder,
     /// The positions of the writes in `builder`.
@@ -105,7 +109,7 @@ impl SegmentWriter {
     fn write_record(&mut self, record: Record) -> Result<()> {
         let last_position = record.positions.get_last();
         self.buffer.clear();
-        Frame::Record(record).encode(&mut self.buffer);
+        Frame::Record(record).encode(&mut self.buffer, self.key_compression);
         self.output.write_bytes(&self.buffer)?;
         self.segment.push_record(last_position, self.output.get_extent().length);
         Ok(())

@@ -4,11 +4,13 @@ use std::ops::Range;
 
 use homestate_core::{Position, Version, wire::encode_positions};
 
+use super::Job;
 use crate::{
     Result, StorageOptions,
     format::{
         append_serialized,
         catalog::LogState,
+        compression::Compression,
         file::{Block, FileKind, FileSet, FileWriter},
         manifest::{Manifest, Run, Segment, TableKind, get_write_bytes},
         table::{BlockCaching, TableWriter},
@@ -37,12 +39,7 @@ struct ChangedKeys {
 }
 
 /// Returns the manifest of `log` with its whole tail indexed. `cache` was loaded from `log`.
-pub fn index_tail(
-    cache: &mut LogCache,
-    log: &LogState,
-    options: &StorageOptions,
-    merges_all: bool,
-) -> Result<Manifest> {
+pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions, job: Job) -> Result<Manifest> {
     let mut manifest = cache.manifest.clone();
     (manifest.epochs, manifest.compaction_horizon) = (cache.epochs.clone(), cache.compaction_horizon);
     cache.load_tail_keys()?;
@@ -61,7 +58,7 @@ pub fn index_tail(
     cache.load_payloads(system_entries.iter_mut().flat_map(|(_, versions)| versions))?;
 
     let change_count = (system_entries.len() + user_entries.len()) as u64;
-    let retained_count = if merges_all { 0 } else { count_retained_runs(&manifest.runs, change_count) };
+    let retained_count = if job == Job::Erase { 0 } else { count_retained_runs(&manifest.runs, change_count) };
     let merged_runs = manifest.runs.split_off(retained_count);
     let mut writer = RunWriter {
         output: FileWriter::create(cache.files.get_directory(), FileKind::Index)?,
@@ -73,18 +70,18 @@ pub fn index_tail(
     let small_block_bytes = options.block_bytes / USER_TO_SYSTEM_BLOCK_RATIO;
     let actor_table = writer.write_actor_table(cache, retained_count, small_block_bytes)?;
     let files = &mut cache.files;
-    let mut write_keys = |kind, entries: &[(Range<usize>, Versions)], block_bytes| {
+    let mut write_keys = |kind, entries: &[(Range<usize>, Versions)], table| {
         let entries = entries.iter().map(|(range, versions)| (&changed.key_bytes[range.clone()], &versions[..]));
-        writer.write_key_table(files, kind, entries, block_bytes)
+        writer.write_key_table(files, kind, entries, table)
     };
     let tables = [
         actor_table,
-        write_keys(TableKind::SystemKeys, system_entries, small_block_bytes)?,
-        write_keys(TableKind::UserKeys, user_entries, options.block_bytes)?,
+        write_keys(TableKind::SystemKeys, system_entries, TableWriter::new(small_block_bytes, Compression::Disabled))?,
+        write_keys(TableKind::UserKeys, user_entries, TableWriter::new(options.block_bytes, job.get_compression()))?,
     ];
     let RunWriter { mut output, encoder, entry_count, .. } = writer;
-    let actor_dictionary = output.write_block(&encoder.dictionary)?;
-    let live_positions = output.write_block(&encode_positions(&live_positions))?;
+    let actor_dictionary = output.write_block(&encoder.dictionary, Compression::Disabled)?;
+    let live_positions = output.write_block(&encode_positions(&live_positions), Compression::Disabled)?;
     output.flush()?;
     let (file, last_position) = (output.get_extent(), log.head.position);
     let mut run =
@@ -96,7 +93,7 @@ pub fn index_tail(
         let runs = [&manifest.runs[..], std::slice::from_ref(&run)].concat();
         let mut bytes = Vec::new();
         append_serialized(&mut bytes, &find_oldest_tombstones(files, &runs, excess_count as usize)?);
-        run.purgeable_tombstones = Some(output.write_block(&bytes)?);
+        run.purgeable_tombstones = Some(output.write_block(&bytes, Compression::Disabled)?);
     }
     run.file = output.finish()?;
     manifest.runs.push(run);
@@ -160,7 +157,7 @@ impl RunWriter<'_> {
         first_run_index: usize,
         block_bytes: usize,
     ) -> Result<Option<Block>> {
-        let (mut table, mut value) = (TableWriter::new(block_bytes), Vec::new());
+        let (mut table, mut value) = (TableWriter::new(block_bytes, Compression::Disabled), Vec::new());
         for entry in cache.list_actors(first_run_index)? {
             encode_actor_value(&entry, &mut value);
             table.push(&mut self.output, &encode_actor_key(entry.actor), &value)?;
@@ -174,9 +171,8 @@ impl RunWriter<'_> {
         files: &mut FileSet,
         kind: TableKind,
         changes: impl Iterator<Item = (&'b [u8], &'b [StoredVersion])>,
-        block_bytes: usize,
+        mut table: TableWriter,
     ) -> Result<Option<Block>> {
-        let mut table = TableWriter::new(block_bytes);
         let mut cursor = IndexCursor::open(files, self.merged_runs, kind, BlockCaching::Disabled)?;
         cursor.seek(files, &[])?;
         let mut push_entry = |key: &[u8], versions: &[StoredVersion]| {

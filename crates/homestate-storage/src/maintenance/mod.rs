@@ -9,11 +9,12 @@ mod policy;
 
 use std::sync::Arc;
 
-pub use self::policy::is_indexing_due;
+pub use self::policy::{is_indexing_due, is_indexing_postponable};
 use crate::{
     Result, StorageError,
     format::{
         catalog::{LogState, TailFile},
+        compression::Compression,
         file::FileId,
         manifest::Manifest,
     },
@@ -29,6 +30,15 @@ pub enum Job {
     Index,
     /// Also removes every superseded value from the files.
     Erase,
+}
+
+impl Job {
+    fn get_compression(self) -> Compression {
+        match self {
+            Self::Index => Compression::Disabled,
+            Self::Erase => Compression::Enabled,
+        }
+    }
 }
 
 impl Node {
@@ -67,7 +77,7 @@ impl Node {
             open_truncated(&file.id.get_path(&directory), file.length)?;
         }
         let mut cache = LogCache::load(directory, log)?;
-        let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job == Job::Erase)?;
+        let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
         let mut files = cache.files;
         let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file.id).into_iter().collect();
 
@@ -76,7 +86,13 @@ impl Node {
         // The last range goes first, so that the indexes of the others stay valid.
         for range in ranges.into_iter().rev() {
             let segments = &manifest.segments[range.clone()];
-            let compaction = compaction::compact_segments(&mut files, segments, &live_positions, &self.options)?;
+            let compaction = compaction::compact_segments(
+                &mut files,
+                segments,
+                &live_positions,
+                &self.options,
+                job.get_compression(),
+            )?;
             new_files.extend(compaction.segment.as_ref().map(|segment| segment.file.id));
             manifest.compaction_horizon = manifest.compaction_horizon.max(compaction.last_dropped_position);
             manifest.segments.splice(range, compaction.segment);

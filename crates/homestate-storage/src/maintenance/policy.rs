@@ -22,16 +22,31 @@ const MAX_SPACE_AMPLIFICATION: f64 = 1.1;
 const MIN_SUPERSEDED_SHARE: f64 = 0.1;
 /// This many adjacent small segments are merged.
 const SMALL_SEGMENT_MERGE_COUNT: usize = 6;
+/// During a burst of writes the tail may grow to this many times its limits.
+const MAX_BURST_FACTOR: u64 = 4;
+/// A burst adds this fraction of the tail's write limit between two checks.
+const BURST_WRITES_DIVISOR: u64 = 64;
 
 pub fn is_indexing_due(log: &LogState, options: &StorageOptions) -> bool {
+    has_reached_tail_limit(log, options, 1)
+}
+
+/// Reports whether indexing should wait for the end of a burst that has just added
+/// `recent_write_count` writes. One large run costs less than several that are merged.
+pub fn is_indexing_postponable(log: &LogState, options: &StorageOptions, recent_write_count: u64) -> bool {
+    recent_write_count > options.max_tail_writes / BURST_WRITES_DIVISOR
+        && !has_reached_tail_limit(log, options, MAX_BURST_FACTOR)
+}
+
+fn has_reached_tail_limit(log: &LogState, options: &StorageOptions, factor: u64) -> bool {
     let write_count: u64 = log.tail.iter().map(|tail| tail.write_count).sum();
     // A small delete can supersede a large value, so a write counts as at least an average item.
     let superseded_bytes = write_count.saturating_mul(log.indexed_bytes / log.indexed_key_count.max(1));
     let max_bytes = (log.indexed_bytes / 2).max(options.get_small_file_bytes());
-    write_count >= options.max_tail_writes
-        || log.get_tail_frame_count() >= options.max_tail_records
-        || log.get_tail_bytes() >= max_bytes.min(options.segment_bytes)
-        || superseded_bytes >= max_bytes
+    write_count >= options.max_tail_writes * factor
+        || log.get_tail_frame_count() >= options.max_tail_records * factor
+        || log.get_tail_bytes() >= (max_bytes * factor).min(options.segment_bytes)
+        || superseded_bytes >= max_bytes * factor
 }
 
 /// Returns the ranges of segments to rewrite, in order. Each is one step of bounded size.

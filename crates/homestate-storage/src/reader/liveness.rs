@@ -1,5 +1,7 @@
 //! Works out which writes are live, for the index builder and for a staged catch-up.
 
+use std::hint::black_box;
+
 use homestate_core::{ActorId, Position, Version, log::LiveWrite};
 use roaring::RoaringTreemap;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,6 +18,7 @@ use crate::{
 
 /// Fewer writes than this are sent as they are, whatever share of them is superseded.
 const MIN_FILTERED_WRITES: u64 = 256;
+const PREFETCH_COUNT: usize = 64;
 const SAMPLED_RECORD_COUNT: usize = 64;
 const SAMPLED_WRITE_COUNT: usize = 256;
 
@@ -38,7 +41,25 @@ impl LogCache {
         let mut system_cursor = IndexCursor::open(files, runs, TableKind::SystemKeys, BlockCaching::Disabled)?;
         let mut user_cursor = IndexCursor::open(files, runs, TableKind::UserKeys, BlockCaching::Disabled)?;
         let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::new());
+        let (mut visited_count, mut prefetched_count) = (0, 0);
         for group in order.chunk_by(|left, right| left.0 == right.0 && get_key(left.1) == get_key(right.1)) {
+            // Key order is random memory order. Independent loads overlap their cache misses.
+            visited_count += group.len();
+            if visited_count > prefetched_count {
+                for (position, entry) in order[prefetched_count..].iter().take(PREFETCH_COUNT).map(|row| &writes[row.1])
+                {
+                    let (header, key) = (&entry.header, entry.header.key.as_bytes());
+                    black_box((
+                        *position,
+                        header.version,
+                        header.supersedes.len(),
+                        entry.value_range.end,
+                        key.first().copied(),
+                        key.last().copied(),
+                    ));
+                    prefetched_count += 1;
+                }
+            }
             let (key, mut change) = (get_key(group[0].1), KeyChange::default());
             group.iter().for_each(|&(_, index)| change.push(writes[index].0, &writes[index].1));
             let is_system = TableKind::for_key(key) == TableKind::SystemKeys;

@@ -1,0 +1,28 @@
+//! Benchmarks of the server's storage engine alone. `docs/storage.md` has the results.
+
+mod engines;
+mod gate;
+mod measure;
+mod reconnect;
+mod workload;
+mod year;
+
+use clap::Parser;
+
+#[derive(Parser)]
+enum Command {
+    /// Storage's share of a heavy reconnect, cold, on this engine or another.
+    Reconnect(reconnect::Arguments),
+    /// The lookups and the append of one gate commit.
+    Gate,
+    /// One year of a 50 MB household, as CSV.
+    Year(year::Arguments),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Reconnect(arguments) => reconnect::run_benchmark(&arguments),
+        Command::Gate => gate::run_benchmark(),
+        Command::Year(arguments) => year::run_benchmark(&arguments),
+    }
+}

@@ -1,6 +1,7 @@
 //! A node's configuration file. `docs/operations.md` describes each field.
 
 use std::{
+    collections::BTreeMap,
     net::IpAddr,
     path::{Path, PathBuf},
 };
@@ -10,6 +11,7 @@ use homestate_consensus::NodeInfo;
 use homestate_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
 
+pub use crate::outbox::WebhookConfig;
 use crate::{NodeId, files};
 
 pub const CONFIG_FORMAT_VERSION: u32 = 1;
@@ -43,6 +45,9 @@ pub struct Config {
     pub storage: StorageConfig,
     #[serde(default)]
     pub consensus: homestate_consensus::Options,
+    /// By action kind, or `*` for every other kind. The same on every node.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub webhooks: BTreeMap<String, WebhookConfig>,
 }
 
 /// A node's identity and where others reach it. Each address is `host:port`.
@@ -144,7 +149,9 @@ impl Config {
         config.validate().with_context(|| format!("{} is invalid", path.display()))?;
         let base = path.parent().unwrap_or(Path::new("."));
         let paths = [&mut config.data_directory, &mut config.credentials_directory];
-        for path in paths.into_iter().chain(&mut config.test_controls_file) {
+        let webhooks = config.webhooks.values_mut();
+        let webhook_paths = webhooks.flat_map(|webhook| webhook.ca_file.iter_mut().chain([&mut webhook.secret_file]));
+        for path in paths.into_iter().chain(&mut config.test_controls_file).chain(webhook_paths) {
             *path = base.join(&*path);
         }
         Ok(config)

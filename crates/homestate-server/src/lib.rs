@@ -23,6 +23,7 @@ pub mod launcher;
 mod listener;
 mod metrics;
 mod node;
+mod outbox;
 mod server;
 mod settings;
 mod state_machine;

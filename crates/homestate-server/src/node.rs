@@ -38,6 +38,7 @@ pub struct Node {
     pub(crate) households: Households,
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Metrics,
+    pub(crate) outbox: Arc<crate::outbox::Outbox>,
     pub(crate) proxy_connector: Connector,
     pub(crate) http_forwarder: HttpForwarder,
     pub(crate) forwarded_routes: crate::http::ForwardedRoutes,

@@ -20,7 +20,7 @@ use crate::{
     forward::HttpForwarder,
     http, listener,
     metrics::Metrics,
-    settings,
+    outbox, settings,
     state_machine::StorageStateMachine,
     test_controls::ActiveTestControls,
 };
@@ -67,6 +67,7 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
 
 fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
     let secrets = ClusterSecrets::load(&config.credentials_directory)?;
+    let outbox = outbox::Outbox::new(&config.webhooks)?;
     let credentials = load_node_credentials(&config.credentials_directory, config.node.id)?;
     let test_controls = config.test_controls_file.as_deref().map(ActiveTestControls::load).transpose()?.map(Arc::new);
     if test_controls.is_some() {
@@ -113,6 +114,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
         households: Default::default(),
         forwarded_routes: Default::default(),
         metrics: Metrics::new(),
+        outbox,
         config,
         secrets,
         storage,
@@ -120,6 +122,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
         test_controls,
     });
     tokio::spawn(release_lost_shards(node.clone()));
+    tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(listener::serve_devices(node.clone(), device_listener, Acceptor::for_node(&credentials)?));
     let tls = node.config.http_tls.then(|| homestate_net::build_https_config(&credentials)).transpose()?;

@@ -57,6 +57,7 @@ pub struct OutboxEntry {
 struct StoredEffect {
     effect: Effect,
     reads: ReadSet,
+    committed_at_ms: i64,
     expires_at_ms: i64,
 }
 
@@ -64,6 +65,7 @@ struct StoredEffect {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dispatch {
     pub effect: Effect,
+    pub committed_at_ms: i64,
     /// The time since the effect was first started, which counts against the retry window.
     pub elapsed_ms: u64,
 }
@@ -92,8 +94,12 @@ pub(super) fn enqueue_effect(
     submission: &Submission,
     expires_at_ms: i64,
 ) -> Result<()> {
-    let stored =
-        StoredEffect { effect: Effect::new(submission, id.device), reads: submission.reads.clone(), expires_at_ms };
+    let stored = StoredEffect {
+        effect: Effect::new(submission, id.device),
+        reads: submission.reads.clone(),
+        committed_at_ms: context.now_ms,
+        expires_at_ms,
+    };
     system::write_value(context.transaction, &id.build_key(EFFECT_PREFIX), &stored)?;
     let mut outbox = get_outbox(context.transaction)?;
     outbox.insert(id.clone(), OutboxEntry { kind: submission.kind.clone(), start: None });
@@ -124,7 +130,11 @@ pub(super) fn start_effect(
         let elapsed_ms = u64::try_from(context.now_ms.saturating_sub(started_at_ms)).unwrap_or(0);
         match retry_window_ms {
             Some(window_ms) if elapsed_ms < window_ms => {
-                return Ok(Some(Dispatch { effect: stored.effect, elapsed_ms }));
+                return Ok(Some(Dispatch {
+                    effect: stored.effect,
+                    committed_at_ms: stored.committed_at_ms,
+                    elapsed_ms,
+                }));
             }
             None if starter == dispatcher => {}
             _ => return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None),
@@ -143,7 +153,7 @@ pub(super) fn start_effect(
         None => entry.start = Some((dispatcher, context.now_ms)),
     }
     system::write_value(context.transaction, OUTBOX_KEY, &outbox)?;
-    Ok(Some(Dispatch { effect: stored.effect, elapsed_ms: 0 }))
+    Ok(Some(Dispatch { effect: stored.effect, committed_at_ms: stored.committed_at_ms, elapsed_ms: 0 }))
 }
 
 pub(super) fn finish_effect(context: &mut Context<'_>, id: &ActionId, result: EffectResult) -> Result<()> {

@@ -334,6 +334,7 @@ impl Driver {
             None => return Ok(false),
             Some(Round::Barrier) => (async move { consensus.read_barrier(shard, term).await }.boxed(), None),
             Some(Round::Append(append)) => {
+                crate::outbox::observe_append(&self.node, self.household, &append);
                 let data = Entry::Append { household: self.household, append }.encode();
                 let charge = (data.len() > MAX_LIVE_BYTES).then(|| self.node.admission.charge_bytes(data.len()));
                 let priority = if charge.is_some() { Priority::Bulk } else { Priority::Interactive };

@@ -231,6 +231,7 @@ impl ClusterDirectory {
     fn build_config(&self, node: &NodeAddresses) -> Config {
         let options = &self.manifest.options;
         Config {
+            webhooks: Default::default(),
             format_version: CONFIG_FORMAT_VERSION,
             data_directory: "data".into(),
             credentials_directory: "credentials".into(),

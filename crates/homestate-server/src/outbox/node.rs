@@ -1,0 +1,85 @@
+//! Tells the dispatcher of a node which households may have pending effects.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use futures::future::BoxFuture;
+use homestate_core::{
+    HouseholdId, Principal, Role,
+    batch::find_entries,
+    contract::{self, OUTBOX_KEY},
+    record::Append,
+    request::{Request, Response},
+};
+
+use super::OutboxAuthority;
+use crate::Node;
+
+/// A sweep loads cold households, so it reads at most one in this time.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
+
+struct NodeAuthority(Arc<Node>);
+
+impl OutboxAuthority for NodeAuthority {
+    fn submit_request(
+        &self,
+        household: HouseholdId,
+        request: contract::Request,
+    ) -> BoxFuture<'_, Result<contract::Response>> {
+        Box::pin(async move {
+            // An outcome is recorded through whichever node leads. Only the leader starts an effect.
+            let is_outcome = matches!(request, contract::Request::FinishEffect { .. });
+            ensure!(is_outcome || !self.0.is_outbox_paused(), "the outbox is paused");
+            let (operator, request) = (Principal::for_cloud(Role::Owner), Request::Contract(request));
+            let response = match is_outcome {
+                true => self.0.submit_request(household, operator, request).await?,
+                false => self.0.submit_at_leader(household, operator, request).await?,
+            };
+            let Response::Contract(response) = response else { bail!("the authority answered {response:?}") };
+            Ok(response)
+        })
+    }
+}
+
+fn dispatch_effects(node: &Arc<Node>, household: HouseholdId) {
+    if !node.is_outbox_paused() {
+        node.outbox.dispatch_effects(Arc::new(NodeAuthority(node.clone())), household);
+    }
+}
+
+/// Called with each entry that the leader proposes. The dispatcher's requests are evaluated after it.
+pub(crate) fn observe_append(node: &Arc<Node>, household: HouseholdId, append: &Append) {
+    let mut batches =
+        append.records.iter().map(|record| &record.batch).filter(|batch| batch.keys.may_contain(OUTBOX_KEY));
+    if batches
+        .any(|batch| find_entries(&batch.versions, &batch.keys, |key| key == OUTBOX_KEY.as_bytes()).next().is_some())
+    {
+        dispatch_effects(node, household);
+    }
+}
+
+/// Finds the effects that an earlier leader left, or that were committed during a pause.
+pub(crate) async fn sweep_shards(node: Arc<Node>) {
+    let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
+    let mut swept_terms = BTreeMap::new();
+    while node.outbox.has_targets() {
+        if node.is_outbox_paused() {
+            swept_terms.clear();
+        }
+        let is_unswept = |(shard, term): &(u32, u64)| !node.is_outbox_paused() && swept_terms.get(shard) != Some(term);
+        let unswept = led_shards.borrow_and_update().iter().map(|(&shard, &term)| (shard, term)).find(is_unswept);
+        let Some((shard, term)) = unswept else {
+            let change = tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change };
+            if change.is_err() { return } else { continue }
+        };
+        swept_terms.insert(shard, term);
+        for household in node.storage.list_households(shard) {
+            match node.with_log(household, |log| contract::get_outbox(log)) {
+                Ok(outbox) if outbox.is_empty() => {}
+                Ok(_) => dispatch_effects(&node, household),
+                Err(error) => tracing::warn!(%household, %error, "cannot read the outbox"),
+            }
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+        }
+    }
+}

@@ -12,6 +12,8 @@ pub enum ErrorCode {
     Unauthenticated,
     PermissionDenied,
     NotFound,
+    /// The current state does not allow the operation.
+    Conflict,
     /// The cloud or a peer could not be reached in time. The request may be retried.
     Unavailable,
     Internal,

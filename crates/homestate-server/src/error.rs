@@ -8,8 +8,6 @@ use axum::{
 use homestate_core::Error;
 use serde::{Deserialize, Serialize};
 
-use crate::admin::ErrorBody;
-
 pub type NodeResult<T> = Result<T, NodeError>;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
@@ -74,7 +72,7 @@ impl From<homestate_storage::StorageError> for NodeError {
 
 impl IntoResponse for NodeError {
     fn into_response(self) -> Response {
-        let (status, body) = (self.get_status_code(), Json(ErrorBody { error: self.to_string() }));
+        let (status, body) = (self.get_status_code(), Json(homestate_api::Error::from(self.clone())));
         match self {
             Self::Unavailable(_) => (status, [(header::RETRY_AFTER, "1")], body).into_response(),
             Self::Unauthenticated => (status, [(header::WWW_AUTHENTICATE, "Bearer")], body).into_response(),

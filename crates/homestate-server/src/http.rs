@@ -34,7 +34,7 @@ use crate::{
     connection::Stream,
     forward,
     listener::{HANDSHAKE_TIMEOUT, accept_connection},
-    metrics,
+    metrics, service_api,
 };
 
 pub(crate) const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES;
@@ -74,7 +74,9 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/healthz", get(check_health))
         .route("/metrics", get(metrics::serve_metrics))
         .route("/v1/admin/openapi.json", get(async || Json(admin::build_openapi_document())))
+        .route("/openapi.json", service_api::build_openapi_route())
         .merge(protect(admin::build_router(), &node.secrets.admin_token))
+        .merge(protect(service_api::build_router(), &node.secrets.service_token))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
 }
 

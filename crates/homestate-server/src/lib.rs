@@ -25,6 +25,7 @@ mod metrics;
 mod node;
 mod outbox;
 mod server;
+mod service_api;
 mod settings;
 mod state_machine;
 pub mod test_controls;

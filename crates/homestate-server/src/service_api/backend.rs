@@ -1,0 +1,143 @@
+//! Executes the API's operations at a household's leader.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::BoxStream};
+use homestate_api::*;
+use homestate_core::{
+    DeviceId, HouseholdId, Principal, Role,
+    contract::{self, ActionId, Cause},
+    escrow,
+    item::PreparedWrite,
+    request,
+    view::ItemView,
+};
+use tokio::time::Instant;
+use tokio_stream::wrappers::WatchStream;
+
+use crate::{Node, NodeError};
+
+/// A held action is submitted again after each change to the log, and at least this often.
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(super) struct HouseholdBackend {
+    pub node: Arc<Node>,
+    pub household: HouseholdId,
+}
+
+fn get_principal() -> Principal {
+    Principal::for_cloud(Role::Member)
+}
+
+impl HouseholdBackend {
+    async fn read_view<T>(&self, read: impl FnOnce(&mut dyn ItemView) -> Result<T>) -> Result<T> {
+        self.node.read_household(self.household, |log| Ok(read(log))).await?
+    }
+
+    async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
+        let writes = write.decode()?;
+        let prepare_all =
+            |view: &mut dyn ItemView| writes.into_iter().map(|write| prepare_write(view, write)).collect();
+        let request = request::Request::Write(self.read_view(prepare_all).await?);
+        match self.node.submit_request(self.household, get_principal(), request).await? {
+            request::Response::Written(versions) => Ok(WrittenTransaction { versions }),
+            other => Err(NodeError::from_unexpected(other).into()),
+        }
+    }
+
+    async fn submit_contract_request(&self, request: contract::Request) -> Result<ActionStatus> {
+        match self.node.submit_request(self.household, get_principal(), request::Request::Contract(request)).await? {
+            request::Response::Contract(contract::Response::Status(status)) => Ok(*status),
+            other => Err(NodeError::from_unexpected(other).into()),
+        }
+    }
+
+    async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
+        let deadline = Instant::now() + convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        let mut changes = None;
+        loop {
+            let status = self.submit_contract_request(contract::Request::SubmitAction(request.action.clone())).await?;
+            if status.state != ActionState::Held || Instant::now() >= deadline {
+                return Ok(status);
+            }
+            match &mut changes {
+                None => changes = Some(self.subscribe().await?),
+                Some(changes) => {
+                    let resubmit_at = deadline.min(Instant::now() + RESUBMIT_INTERVAL);
+                    if tokio::time::timeout_at(resubmit_at, changes.next()).await == Ok(None) {
+                        return Ok(status);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Backend for HouseholdBackend {
+    async fn execute(&self, request: Request) -> Result<Response> {
+        let contract_request = match request {
+            Request::Put(put) => {
+                return Ok(Written { version: self.submit_writes(put.into()).await?.versions[0] }.into());
+            }
+            Request::Delete(delete) => {
+                return Ok(Written { version: self.submit_writes(delete.into()).await?.versions[0] }.into());
+            }
+            Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
+            Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
+            Request::CancelAction(CancelAction { request_id }) => contract::Request::Cancel { request_id },
+            Request::ReportOutcome(ReportOutcome { request_id, report }) => {
+                contract::Request::Report { request_id, report }
+            }
+            Request::RefundAction(RefundAction { request_id, refund_id, amount }) => {
+                contract::Request::Refund { request_id, refund_id, amount }
+            }
+            request => return self.read_view(|view| execute_service_read(view, request)).await,
+        };
+        Ok(self.submit_contract_request(contract_request).await?.into())
+    }
+
+    async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {
+        Ok(WatchStream::from_changes(self.node.watch_household(self.household).await?).map(drop).boxed())
+    }
+}
+
+fn execute_service_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
+    Ok(match request {
+        Request::ShowBudget(ShowBudget { name }) => escrow::get_budget_status(view, &name, None)?.into(),
+        Request::ListBudgets(_) => BudgetList { budgets: escrow::list_budget_statuses(view, None)? }.into(),
+        Request::ListActions(_) => ActionList { actions: contract::list_actions(view, None, usize::MAX)? }.into(),
+        Request::GetActionStatus(request) => {
+            contract::get_action_status(view, &request.request_id, DeviceId::CLOUD)?.into()
+        }
+        Request::ExplainAction(ExplainAction { action }) => explain_action(view, &action)?.into(),
+        request => execute_read(view, &request)?,
+    })
+}
+
+fn prepare_write(
+    view: &mut dyn ItemView,
+    DecodedWrite { key, value, replaces }: DecodedWrite,
+) -> Result<PreparedWrite> {
+    let item = view.get_item(&key)?;
+    let basis = match replaces {
+        Some(token) => token.get_basis(view, &item)?,
+        None => item.get_blind_basis(DeviceId::CLOUD, view.get_knowledge()?.cursor.position),
+    };
+    Ok(PreparedWrite { key, value, basis })
+}
+
+/// Checks the policy and the reads. An action that passes is held: only its submission is decided.
+fn explain_action(view: &mut dyn ItemView, action: &Action) -> Result<ActionStatus> {
+    let submission = action.prepare(view, DeviceId::CLOUD)?;
+    let id = ActionId::new(&action.request_id, DeviceId::CLOUD);
+    if let Some(record) = contract::get_record(view, &id)? {
+        id.check_content(&record.content_hash, &submission.content_hash)?;
+        return Ok(record.get_status(&id));
+    }
+    let (state, cause) = match contract::find_refusal(view, &get_principal(), &submission)? {
+        Some(cause) => (ActionState::Refused, cause),
+        None => (ActionState::Held, Cause::new(Reason::NeedsGate, "the policy, the reads and the grant allow it now")),
+    };
+    Ok(ActionStatus::for_submission(&submission, DeviceId::CLOUD, state).with_cause(cause))
+}

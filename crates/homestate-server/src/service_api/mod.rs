@@ -1,0 +1,51 @@
+//! The HTTP API of the assistant's cloud service: the daemon's operations, for any household.
+//!
+//! The listener has checked the service token and forwarded the request to the household's leader.
+//! Every read follows a quorum barrier. The service is a principal with the member role.
+
+mod backend;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::{Path, Request, State},
+    response::Response,
+    routing::{MethodRouter, any, get},
+};
+use homestate_api::{
+    Error, ErrorCode, Result, Scope,
+    http::{build_openapi_document, serve_operation},
+};
+
+use self::backend::HouseholdBackend;
+use crate::{Node, NodeError};
+
+pub(crate) fn build_router() -> Router<Arc<Node>> {
+    Router::new().route("/v1/households/{household}/{*operation}", any(handle_operation))
+}
+
+pub(crate) fn build_openapi_route() -> MethodRouter<Arc<Node>> {
+    get(async || Json(build_openapi_document(Scope::DeviceAndCloud)))
+}
+
+async fn handle_operation(
+    State(node): State<Arc<Node>>,
+    Path((household, name)): Path<(String, String)>,
+    request: Request,
+) -> Result<Response> {
+    let household = household.parse()?;
+    node.check_household_id(household)?;
+    serve_operation(HouseholdBackend { node, household }, Scope::DeviceAndCloud, &name, request).await
+}
+
+impl From<NodeError> for Error {
+    fn from(error: NodeError) -> Self {
+        match error {
+            NodeError::Core(error) => error.into(),
+            NodeError::Unauthenticated => Self::new(ErrorCode::Unauthenticated, error),
+            NodeError::Conflict(_) => Self::new(ErrorCode::Conflict, error),
+            NodeError::Unavailable(_) => Self::new(ErrorCode::Unavailable, error),
+        }
+    }
+}

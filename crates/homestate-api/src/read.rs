@@ -155,10 +155,7 @@ struct PageBuilder {
 
 impl PageBuilder {
     fn new(limit: Option<usize>) -> Result<Self> {
-        match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
-            limit @ 1..=MAX_PAGE_ITEMS => Ok(Self { items: Vec::new(), limit, value_bytes: 0 }),
-            limit => Err(Error::invalid_input(format!("limit is {limit}; it must be 1 to {MAX_PAGE_ITEMS}"))),
-        }
+        Ok(Self { items: Vec::new(), limit: resolve_limit(limit)?, value_bytes: 0 })
     }
 
     fn push(&mut self, item: item::Item, knowledge: &homestate_core::Knowledge) {
@@ -172,6 +169,17 @@ impl PageBuilder {
     }
 }
 
+pub(crate) fn resolve_limit(limit: Option<usize>) -> Result<usize> {
+    match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
+        limit @ 1..=MAX_PAGE_ITEMS => Ok(limit),
+        limit => Err(Error::invalid_input(format!("limit is {limit}; it must be 1 to {MAX_PAGE_ITEMS}"))),
+    }
+}
+
+pub(crate) fn build_page_error() -> Error {
+    Error::invalid_input("the page cursor is malformed; pass it unchanged")
+}
+
 fn encode_page(token: &ReadToken, last_key: &str) -> String {
     format!("{token}.{}", URL_SAFE_NO_PAD.encode(last_key))
 }
@@ -181,7 +189,7 @@ fn decode_page(text: &str) -> Result<(ReadToken, String)> {
         let (token, key) = text.split_once('.')?;
         Some((token.parse().ok()?, String::from_utf8(URL_SAFE_NO_PAD.decode(key).ok()?).ok()?))
     };
-    decode().ok_or_else(|| Error::invalid_input("the page cursor is malformed; pass it unchanged"))
+    decode().ok_or_else(build_page_error)
 }
 
 fn validate_token_prefix(token: &ReadToken, prefix: &str) -> Result<()> {

@@ -4,14 +4,17 @@ use std::{collections::BTreeMap, time::Duration};
 
 use homestate_core::{
     DeviceId, HouseholdId, Role,
-    contract::{Effect, JsonText},
+    contract::{ActionId, Effect, JsonText},
     escrow::PeriodLength,
     membership::DeviceRecord,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, ActionStatus, BudgetStatus, Error, Outcome, Policy, Report, Result};
+use crate::{
+    Action, ActionStatus, BudgetStatus, Error, Outcome, Policy, Report, Result,
+    read::{build_page_error, resolve_limit},
+};
 
 pub const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -40,7 +43,6 @@ define_requests! {
     pub struct ListDevices {}
     pub struct ShowPolicy {}
     pub struct ListBudgets {}
-    pub struct ListActions {}
     pub struct OverrideRestoreHold {}
 
     pub struct Synchronize {
@@ -110,6 +112,13 @@ define_requests! {
 
     pub struct GetActionStatus {
         pub request_id: String,
+    }
+
+    pub struct ListActions {
+        /// The most actions in the page: 1 to 10,000, by default 1,000.
+        pub limit: Option<usize>,
+        /// `next_page` of the previous page.
+        pub page: Option<String>,
     }
 
     pub struct CancelAction {
@@ -211,5 +220,28 @@ pub struct BudgetList {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ActionList {
+    /// By request id.
     pub actions: Vec<ActionStatus>,
+    /// On every page but the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_page: Option<String>,
+}
+
+impl ListActions {
+    /// `list` returns up to a number of the actions that follow an id.
+    pub fn read_page(
+        &self,
+        list: impl FnOnce(Option<&ActionId>, usize) -> Result<Vec<ActionStatus>>,
+    ) -> Result<ActionList> {
+        let parse_page = |text: &str| {
+            let id = text.split_once(':').and_then(|(device, id)| Some(ActionId::new(id, device.parse().ok()?)));
+            id.ok_or_else(build_page_error)
+        };
+        let limit = resolve_limit(self.limit)?;
+        let mut actions = list(self.page.as_deref().map(parse_page).transpose()?.as_ref(), limit + 1)?;
+        let last = (actions.len() > limit).then(|| &actions[limit - 1]);
+        let next_page = last.map(|status| format!("{}:{}", status.device, status.request_id));
+        actions.truncate(limit);
+        Ok(ActionList { actions, next_page })
+    }
 }

@@ -106,7 +106,9 @@ fn execute_service_read(view: &mut dyn ItemView, request: Request) -> Result<Res
     Ok(match request {
         Request::ShowBudget(ShowBudget { name }) => escrow::get_budget_status(view, &name, None)?.into(),
         Request::ListBudgets(_) => BudgetList { budgets: escrow::list_budget_statuses(view, None)? }.into(),
-        Request::ListActions(_) => ActionList { actions: contract::list_actions(view, None, usize::MAX)? }.into(),
+        Request::ListActions(request) => {
+            request.read_page(|after, limit| Ok(contract::list_actions(view, after, limit)?))?.into()
+        }
         Request::GetActionStatus(request) => {
             contract::get_action_status(view, &request.request_id, DeviceId::CLOUD)?.into()
         }

@@ -1,0 +1,6 @@
+//! The cloud node and the operator's commands, on clusters of real processes.
+
+mod admin;
+mod fixture;
+mod operations;
+mod sessions;

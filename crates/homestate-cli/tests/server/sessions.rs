@@ -1,0 +1,185 @@
+//! Device sessions: proxying, failover, limits, enrollment and renewal.
+
+use homestate_core::{DeviceId, Error, HouseholdId, Role, contract::ActionState, wire::CloseReason};
+use homestate_net::{
+    Connector, Credentials, DeviceKey, Invite, Protocol, connect_tcp,
+    enrollment::{self, Refusal},
+};
+use homestate_server::test_controls::TestControls;
+use serde_json::json;
+
+use crate::fixture::{Client, Cluster, wait_until};
+
+#[tokio::test]
+async fn every_node_serves_a_session_and_only_a_proxy_hints() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let mut clients = Vec::new();
+    for node in 1..=3 {
+        let mut client = cluster.connect(node, household, node).await;
+        client.put(&format!("from/{node}"), "value").await.unwrap();
+        let expected_hints = Vec::from_iter((node != leader).then(|| cluster.get_node(leader).device_address.clone()));
+        assert_eq!(client.hints, expected_hints);
+        clients.push(client);
+    }
+    for client in &mut clients {
+        for node in 1..=3 {
+            client.wait_for_key(&format!("from/{node}")).await;
+        }
+    }
+    drop(clients);
+    wait_until("the household and its connections are freed", async || {
+        let status = cluster.admin.get_node_status(leader).await.unwrap();
+        (status.active_household_count, status.connection_count) == (0, 0)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn proxied_session_closes_when_the_leader_pauses_and_the_next_one_waits_for_the_election() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let mut client = cluster.connect(follower, household, 1).await;
+    client.put("before", "value").await.unwrap();
+    cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();
+    assert_eq!(client.wait_for_close().await, Some(CloseReason::Unavailable));
+
+    let mut client = cluster.connect(follower, household, 1).await;
+    client.put("after", "value").await.unwrap();
+    client.wait_for_key("before").await;
+}
+
+#[tokio::test]
+async fn isolated_leader_confirms_nothing_and_closes_its_sessions() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let (mut writer, mut idle) = (cluster.connect(leader, household, 1).await, cluster.connect(leader, household, 2).await);
+    writer.put("before", "value").await.unwrap();
+    idle.wait_for_key("before").await;
+    let controls = TestControls { blocked_peers: (1..=3).filter(|node| *node != leader).collect(), ..Default::default() };
+    cluster.admin.set_test_controls(leader, &controls).await.unwrap();
+    assert_eq!(writer.put("during", "value").await, Err(Some(CloseReason::Unavailable)));
+    assert_eq!(idle.wait_for_close().await, Some(CloseReason::Unavailable));
+    wait_until("the health check fails", async || cluster.send_http_get(leader, "/healthz", None).await.0 == 503).await;
+}
+
+#[tokio::test]
+async fn action_whose_reply_was_dropped_commits_once() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let action = json!({ "request_id": "trip-1", "kind": "book", "writes": [{ "key": "trip/1", "value": "booked" }] });
+    cluster.admin.set_test_controls(leader, &TestControls { drop_reply_share: 1.0, ..Default::default() }).await.unwrap();
+    assert_eq!(cluster.connect(follower, household, 1).await.submit_action(action.clone()).await, Err(None));
+    let head = cluster.inspect_household(household).await.head;
+
+    cluster.admin.set_test_controls(leader, &TestControls::default()).await.unwrap();
+    let status = cluster.connect(follower, household, 1).await.submit_action(action).await.unwrap();
+    assert_eq!(status.state, ActionState::Committed);
+    assert_eq!(cluster.inspect_household(household).await.head, head);
+    assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["trip/1"]);
+}
+
+#[tokio::test]
+async fn invalid_input_closes_only_its_own_session() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let mut bystander = cluster.connect(leader, household, 1).await;
+    for node in [leader, follower] {
+        let mut client = cluster.connect(node, household, 2).await;
+        client.framed.queue_frame(&[0xff; 40]).unwrap();
+        client.framed.flush().await.unwrap();
+        assert!(matches!(client.wait_for_close().await, Some(CloseReason::Failed(Error::Malformed(_)))));
+    }
+    let unknown = HouseholdId { suffix: household.suffix ^ 1, ..household };
+    assert_eq!(cluster.connect(follower, unknown, 1).await.wait_for_close().await, Some(CloseReason::UnknownHousehold));
+    bystander.put("key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn session_limits_replace_the_oldest_and_refuse_with_a_retry_delay() {
+    let cluster = Cluster::start_with(|options| options.admission.max_connection_count = 5).await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let mut clients = Vec::new();
+    for _ in 0..5 {
+        clients.push(cluster.connect(leader, household, 1).await);
+        clients.last_mut().unwrap().put("key", "value").await.unwrap();
+    }
+    assert_eq!(clients[0].wait_for_close().await, Some(CloseReason::Unavailable));
+    let closed = cluster.connect(leader, household, 2).await.wait_for_close().await;
+    assert!(matches!(closed, Some(CloseReason::Overloaded { retry_after_ms: 1000..=3000 })), "{closed:?}");
+    clients[1].put("key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn device_that_stops_reading_delays_no_other_and_overload_refuses_only_new_bulk() {
+    const VALUE_COUNT: usize = 48;
+    let cluster = Cluster::start_with(|options| options.admission.max_bulk_bytes = 100_000).await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let mut writer = cluster.connect(leader, household, 1).await;
+    writer.put("first", "value").await.unwrap();
+    let mut stalled = cluster.connect(leader, household, 2).await;
+    stalled.wait_for_key("first").await;
+    // Incompressible, and more than the socket buffers hold.
+    for index in 0..VALUE_COUNT {
+        writer.put(&format!("bulk/{index}"), Vec::from_iter(rand::random_iter().take(500_000))).await.unwrap();
+    }
+    let mut newcomer = cluster.connect(leader, household, 3).await;
+    let closed = newcomer.put("refused", vec![7; 100_000]).await.unwrap_err();
+    assert!(matches!(closed, Some(CloseReason::Overloaded { .. })), "{closed:?}");
+    let status = writer.submit_action(json!({ "request_id": "1", "kind": "book" })).await.unwrap();
+    assert_eq!(status.state, ActionState::Committed);
+    stalled.wait_for_key(&format!("bulk/{}", VALUE_COUNT - 1)).await;
+}
+
+async fn send_enrollment(address: &str, connector: Connector, request: enrollment::Request) -> enrollment::Response {
+    enrollment::send_request(&connector, connect_tcp(address).await.unwrap(), &request).await.unwrap()
+}
+
+async fn enroll(address: &str, invite: &Invite, key: &DeviceKey) -> enrollment::Response {
+    let request = enrollment::Request::Enroll {
+        household: invite.household,
+        secret: invite.secret,
+        device_name: "phone".to_owned(),
+        signing_request: key.build_signing_request().unwrap(),
+    };
+    send_enrollment(address, Connector::for_enrollment(&invite.trust_root).unwrap(), request).await
+}
+
+async fn renew(address: &str, credentials: &Credentials) -> enrollment::Response {
+    let connector = Connector::for_node(credentials, Protocol::Enroll).unwrap();
+    send_enrollment(address, connector, enrollment::Request::Renew).await
+}
+
+#[tokio::test]
+async fn invite_works_once_and_an_expired_certificate_renews_until_the_device_is_removed() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (_, follower) = cluster.find_leader_and_follower(household).await;
+    let address = &cluster.get_node(follower).device_address;
+    let invite: Invite = cluster.admin.create_invite(household, "gisela", Role::Owner).await.unwrap().parse().unwrap();
+    let key = DeviceKey::generate().unwrap();
+    enroll(address, &invite, &key).await.unwrap();
+    enroll(address, &invite, &key).await.unwrap();
+    let refusal = enroll(address, &invite, &DeviceKey::generate().unwrap()).await.unwrap_err();
+    assert!(matches!(&refusal, Refusal::Rejected(cause) if cause.contains("already been used")), "{refusal}");
+    let devices = cluster.inspect_household(household).await.devices;
+    let [device]: [DeviceId; 1] = Vec::from_iter(devices.iter().map(|summary| summary.device)).try_into().unwrap();
+
+    let expired = cluster.issue_credentials(household, device, 400);
+    assert_eq!(Client::connect(address, &expired).await.put("key", "value").await, Err(None));
+    let renewed = Credentials { certificate: renew(address, &expired).await.unwrap().certificate, ..expired };
+    let mut client = Client::connect(address, &renewed).await;
+    client.put("key", "value").await.unwrap();
+
+    let removal = cluster.run_command(&format!("household remove-device {device} --household {household}")).await;
+    assert_eq!(removal.0, 0, "{removal:?}");
+    assert_eq!(client.wait_for_close().await, Some(CloseReason::DeviceRemoved));
+    assert!(matches!(renew(address, &renewed).await, Err(Refusal::Rejected(_))));
+}

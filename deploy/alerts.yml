@@ -1,0 +1,64 @@
+# Prometheus alert rules. They expect the nodes in the scrape job `homestate`.
+groups:
+  - name: homestate
+    rules:
+      - alert: HomestateNodeDown
+        expr: up{job="homestate"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node does not answer. Do not restart another node until it is back or its replicas are rebuilt."
+      - alert: HomestateShardStalled
+        expr: homestate_leaderless_replicas > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A replica knows no leader. If `cluster status` lists stalled shards, their households cannot commit."
+      - alert: HomestateReplicaRecovering
+        expr: homestate_recovering_replicas > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "A restarted node cannot reach enough voters to rule out an old disk. Bring its peers back, or see confirm-disk."
+      - alert: HomestateReplicaDamaged
+        expr: homestate_damaged_replicas > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica has corrupt or missing data and is being rebuilt. Check the disk."
+      - alert: HomestateShardDegraded
+        expr: homestate_degraded_shards > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A shard has had fewer than its full count of caught-up voters for 15 minutes."
+      - alert: HomestateCommitsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(homestate_round_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 commit time is above 100 ms. Check disk syncs and the network between nodes."
+      - alert: HomestateOverloaded
+        expr: rate(homestate_overload_refusals_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node has refused sessions for 10 minutes. Add nodes."
+      - alert: HomestateStorageErrors
+        expr: increase(homestate_household_failures_total[5m]) > 0
+        for: 0s
+        labels: { severity: critical }
+        annotations:
+          summary: "Storage errors closed a household's sessions. The node's log names the cause."
+      - alert: HomestateDiskBehind
+        expr: homestate_storage_buffered_bytes > 100e6
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Applied data is not reaching the disk. It is full or too slow."
+      - alert: HomestateOutboxPaused
+        expr: max(homestate_outbox_paused) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Webhooks have been paused for an hour."

@@ -62,7 +62,10 @@ async fn invalid_requests_name_their_cause_and_create_nothing() {
     let mut excess_escrow = build_creation("customer-1");
     excess_escrow.budgets[0].escrow = 2000;
     let invalid_requests = [
-        (CreateHousehold { time_zone: Some("Mars/Olympus".to_owned()), ..build_creation("customer-1") }, "Mars/Olympus"),
+        (
+            CreateHousehold { time_zone: Some("Mars/Olympus".to_owned()), ..build_creation("customer-1") },
+            "Mars/Olympus",
+        ),
         (CreateHousehold { policy: Some(json!({ "sorts": {} })), ..build_creation("customer-1") }, "sorts"),
         (CreateHousehold { name: String::new(), ..build_creation("customer-1") }, "household name"),
         (excess_escrow, "escrow"),

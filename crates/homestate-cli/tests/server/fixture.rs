@@ -35,7 +35,7 @@ const TIMEOUT: Duration = Duration::from_secs(90);
 pub struct Cluster {
     pub processes: LocalCluster,
     pub admin: AdminClient,
-    pub root: TempDir,
+    _root: TempDir,
 }
 
 impl Cluster {
@@ -52,7 +52,7 @@ impl Cluster {
         let root = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::create(&root.path().join("cluster"), options).unwrap();
         let processes = LocalCluster::start(directory, Path::new(PROGRAM)).await.unwrap();
-        Self { admin: processes.build_admin_client().unwrap(), processes, root }
+        Self { admin: processes.build_admin_client().unwrap(), processes, _root: root }
     }
 
     pub fn get_path(&self) -> &Path {
@@ -86,7 +86,8 @@ impl Cluster {
     }
 
     pub async fn connect(&self, node: NodeId, household: HouseholdId, device: u64) -> Client {
-        Client::connect(&self.get_node(node).device_address, &self.issue_credentials(household, DeviceId(device), 0)).await
+        Client::connect(&self.get_node(node).device_address, &self.issue_credentials(household, DeviceId(device), 0))
+            .await
     }
 
     /// Returns the keys in the node's own copy, or `None` if it has none.

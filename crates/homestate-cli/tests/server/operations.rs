@@ -68,7 +68,8 @@ async fn cluster_up_survives_a_lost_disk_and_resumes() {
     assert_eq!((&status["healthy"], &status["nodes"][0]["up"]), (&false.into(), &false.into()));
     fs::remove_dir_all(&lost.data_dir).unwrap();
     let restarted = Process::spawn(Command::new(&lost.command[0]).args(&lost.command[1..]));
-    wait_until("the cluster is healthy", async || run_command("cluster status", directory).await.1["healthy"] == true).await;
+    wait_until("the cluster is healthy", async || run_command("cluster status", directory).await.1["healthy"] == true)
+        .await;
     let admin = ClusterDirectory::open(directory).unwrap().build_admin_client().unwrap();
     let household = created["household"].as_str().unwrap().parse().unwrap();
     assert!(admin.get_replica_digest(lost.id, household).await.unwrap().is_some());
@@ -122,8 +123,10 @@ async fn restart_beside_a_dead_node_stalls_until_the_operator_confirms_the_disk(
     })
     .await;
     assert_eq!(cluster.run_command("cluster confirm-disk --node 2").await.0, 0);
-    wait_until("no shard is stalled", async || cluster.admin.get_cluster_status().await.unwrap().stalled_shards.is_empty())
-        .await;
+    wait_until("no shard is stalled", async || {
+        cluster.admin.get_cluster_status().await.unwrap().stalled_shards.is_empty()
+    })
+    .await;
     for household in households {
         cluster.connect(2, household, 1).await.wait_for_key("key").await;
     }

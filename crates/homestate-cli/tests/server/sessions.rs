@@ -56,10 +56,12 @@ async fn isolated_leader_confirms_nothing_and_closes_its_sessions() {
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;
     let (leader, _) = cluster.find_leader_and_follower(household).await;
-    let (mut writer, mut idle) = (cluster.connect(leader, household, 1).await, cluster.connect(leader, household, 2).await);
+    let (mut writer, mut idle) =
+        (cluster.connect(leader, household, 1).await, cluster.connect(leader, household, 2).await);
     writer.put("before", "value").await.unwrap();
     idle.wait_for_key("before").await;
-    let controls = TestControls { blocked_peers: (1..=3).filter(|node| *node != leader).collect(), ..Default::default() };
+    let controls =
+        TestControls { blocked_peers: (1..=3).filter(|node| *node != leader).collect(), ..Default::default() };
     cluster.admin.set_test_controls(leader, &controls).await.unwrap();
     assert_eq!(writer.put("during", "value").await, Err(Some(CloseReason::Unavailable)));
     assert_eq!(idle.wait_for_close().await, Some(CloseReason::Unavailable));
@@ -72,7 +74,11 @@ async fn action_whose_reply_was_dropped_commits_once() {
     let household = cluster.create_household().await;
     let (leader, follower) = cluster.find_leader_and_follower(household).await;
     let action = json!({ "request_id": "trip-1", "kind": "book", "writes": [{ "key": "trip/1", "value": "booked" }] });
-    cluster.admin.set_test_controls(leader, &TestControls { drop_reply_share: 1.0, ..Default::default() }).await.unwrap();
+    cluster
+        .admin
+        .set_test_controls(leader, &TestControls { drop_reply_share: 1.0, ..Default::default() })
+        .await
+        .unwrap();
     assert_eq!(cluster.connect(follower, household, 1).await.submit_action(action.clone()).await, Err(None));
     let head = cluster.inspect_household(household).await.head;
 

@@ -41,6 +41,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DEADLINE_WAIT: Duration = Duration::from_secs(3600);
 /// A further session replaces the device's oldest, which a silent disconnect may have left.
 const MAX_SESSIONS_PER_DEVICE: usize = 4;
+/// Above this much unsent output, the household's downloads wait. It holds several of the largest
+/// transactions, so one slow device delays no other, and it is a small part of the node's limit.
+const MAX_HOUSEHOLD_OUTPUT_BYTES: usize = 32 << 20;
 const MAX_PENDING_CALLS: usize = 1024;
 /// After this many steps the task yields to other households.
 const MAX_STEPS_PER_POLL: usize = 4;
@@ -152,8 +155,7 @@ impl Driver {
         }
         has_progress |= self.start_round(context)?;
         drop(permit);
-        self.remove_ended_sessions();
-        Ok(has_progress)
+        Ok(self.remove_ended_sessions() || has_progress)
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -220,6 +222,7 @@ impl Driver {
         self.node.metrics.round_seconds.observe(round.started_at.elapsed().as_secs_f64());
         self.round = None;
         let node = &self.node;
+        let mut output_bytes = self.count_output_bytes();
         node.with_log(self.household, |log| {
             self.authority.finish_round(log)?;
             self.head = log.get_head()?.position;
@@ -230,8 +233,9 @@ impl Driver {
                 while let Some(reply) = self.authority.poll_reply(session.id) {
                     session.queue_message(node, reply);
                 }
-                if has_live_push {
+                if has_live_push && output_bytes < MAX_HOUSEHOLD_OUTPUT_BYTES {
                     queue_log(node, &mut self.authority, log, session)?;
+                    output_bytes += session.connection.framed.queued_bytes();
                 }
             }
             Ok(())
@@ -261,9 +265,10 @@ impl Driver {
     /// such a download may have more.
     fn send_live_output(&mut self, context: &mut Context<'_>) -> NodeResult<bool> {
         let mut has_more = false;
-        for session in &mut self.sessions {
-            session.flush_output(context, &self.node);
-            if session.has_live_push(&self.authority, self.head) {
+        self.sessions.iter_mut().for_each(|session| _ = session.flush_output(context, &self.node));
+        for index in 0..self.sessions.len() {
+            if self.sessions[index].has_live_push(&self.authority, self.head) && self.has_output_room() {
+                let session = &mut self.sessions[index];
                 self.node.with_log(self.household, |log| queue_log(&self.node, &mut self.authority, log, session))?;
                 has_more |= session.flush_output(context, &self.node) && session.is_log_pending;
             }
@@ -271,9 +276,17 @@ impl Driver {
         Ok(has_more)
     }
 
+    fn count_output_bytes(&self) -> usize {
+        self.sessions.iter().map(|session| session.connection.framed.queued_bytes()).sum()
+    }
+
+    fn has_output_room(&self) -> bool {
+        self.count_output_bytes() < MAX_HOUSEHOLD_OUTPUT_BYTES
+    }
+
     fn get_bulk_class(&self, session: &Session) -> Option<Class> {
         let upload = (session.has_upload() && self.round.is_none()).then_some(Class::Upload);
-        upload.or_else(|| session.get_download_class(&self.authority, self.head))
+        upload.or_else(|| session.get_download_class(&self.authority, self.head).filter(|_| self.has_output_room()))
     }
 
     /// Requests a permit if a session has bulk work, or refuses new sessions under overload.
@@ -357,7 +370,9 @@ impl Driver {
         self.deadline_timer.take_if(|(_, timer)| timer.poll_unpin(context).is_ready()).is_some()
     }
 
-    fn remove_ended_sessions(&mut self) {
+    /// Returns whether it removed any, which may have made room for the others' output.
+    fn remove_ended_sessions(&mut self) -> bool {
+        let session_count = self.sessions.len();
         for session in self.sessions.extract_if(.., |session| session.ending.is_some()) {
             self.authority.close_session(session.id);
             if let Some(Ending::Close(reason)) = session.ending {
@@ -365,6 +380,7 @@ impl Driver {
                 tokio::spawn(session.connection.close(Some(reason)));
             }
         }
+        self.sessions.len() < session_count
     }
 
     /// Resolves once the household has been unused for [`IDLE_TIMEOUT`] and is no longer registered.

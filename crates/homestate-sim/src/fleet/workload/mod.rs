@@ -289,7 +289,7 @@ impl Uniform {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     AddDevice,
@@ -449,6 +449,41 @@ impl Workload {
 
     pub fn count_devices(&self) -> usize {
         self.cohorts.iter().map(|cohort| cohort.household_count * cohort.devices.values().sum::<usize>()).sum()
+    }
+
+    /// Estimates the storage of all devices from the preload and a fixed size for each store.
+    pub fn estimate_device_bytes(&self) -> f64 {
+        let estimate_cohort = |cohort: &Cohort| {
+            let store_bytes = 500e3 + 600.0 * cohort.item_counts.values().sum::<usize>() as f64;
+            store_bytes * (cohort.household_count * cohort.devices.values().sum::<usize>()) as f64
+        };
+        self.cohorts.iter().map(estimate_cohort).sum()
+    }
+
+    pub fn measures_escrow(&self) -> bool {
+        self.criteria
+            .iter()
+            .any(|criterion| matches!(criterion.metric, Metric::EscrowCoverage | Metric::EscrowUpdateExcessMs))
+    }
+
+    pub fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
+    /// The drain ends every fault.
+    pub fn get_fault_end_s(&self, fault: &Fault) -> f64 {
+        (fault.at_s + fault.duration_s).min(self.run.measured_duration_s)
+    }
+
+    /// Returns the intervals in which a fault stops every server.
+    pub fn list_cloud_outages(&self) -> Vec<[f64; 2]> {
+        let stops_all = |fault: &&Fault| match &fault.servers {
+            _ if !fault.kind.stops_process() || fault.at_s >= self.run.measured_duration_s => false,
+            Some(ServerSelection::Indexes(indexes)) => (0..self.servers.count).all(|index| indexes.contains(&index)),
+            Some(ServerSelection::Group(group)) => *group == ServerGroup::All,
+            None => true,
+        };
+        self.faults.iter().filter(stops_all).map(|fault| [fault.at_s, self.get_fault_end_s(fault)]).collect()
     }
 
     pub fn find_item_class(&self, name: &str) -> Option<usize> {

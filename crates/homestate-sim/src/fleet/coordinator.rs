@@ -1,0 +1,248 @@
+//! `homestate-sim run`: runs the servers and the workers of a workload on this machine.
+//!
+//! A worker prints each [`Barrier`] that it reaches as a line of JSON, and continues when it reads a
+//! line with the start time (0 until that is known). Nothing else passes between the processes.
+
+use std::{
+    fs,
+    path::Path,
+    process::Stdio,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use homestate_server::launcher::{ClusterDirectory, ClusterOptions};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
+    process::{Child, ChildStdin, ChildStdout, Command},
+    signal::unix::{SignalKind, signal},
+    time::timeout,
+};
+
+use super::{
+    arguments::RunArguments,
+    os,
+    plan::{DAY_S, plan_households},
+    report::{Report, write_reports},
+    results::is_result_file,
+    schedule::{Barrier, Timeline, get_history_clock_s, read_unix_time_s},
+    servers::{ServerOptions, Servers},
+    workload::Workload,
+};
+
+/// The store's files and lock, the rollback guard and the connection, with some reserve.
+const DESCRIPTORS_PER_DEVICE: usize = 8;
+const CORES_PER_WORKER: usize = 2;
+/// The time that one core is given to connect one online device before the start.
+const CONNECT_CORE_S: f64 = 0.008;
+/// Lets the workers report their own timeout, which names the unfinished households.
+const TIMEOUT_GRACE_S: f64 = 10.0;
+
+struct Worker {
+    child: Child,
+    input: ChildStdin,
+    output: Lines<BufReader<ChildStdout>>,
+}
+
+/// Gives each server its own cores and the devices the rest, or shares all of them if too few.
+struct CoreAssignment {
+    servers: Vec<(usize, Vec<usize>)>,
+    devices: Vec<usize>,
+    is_shared: bool,
+}
+
+fn assign_cores(workload: &Workload, cores: &[usize]) -> CoreAssignment {
+    let cores_each = workload.servers.cores_each;
+    let server_core_count = workload.servers.count * cores_each;
+    let is_shared = server_core_count >= cores.len();
+    let list_cores =
+        |index: usize| (0..cores_each).map(|offset| cores[(index * cores_each + offset) % cores.len()]).collect();
+    let servers = (0..workload.servers.count).map(|index| (index, list_cores(index))).collect();
+    CoreAssignment { servers, devices: cores[if is_shared { 0 } else { server_core_count }..].to_vec(), is_shared }
+}
+
+pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
+    let workload = arguments.common.load_workload()?;
+    let output_directory = &arguments.common.output_directory;
+    let program = arguments.servers.find_program()?;
+    let cluster_path = output_directory.join("cluster");
+    remove_earlier_run(arguments, &cluster_path)?;
+    let cores = assign_cores(&workload, &os::list_allowed_cores()?);
+    os::restrict_cores(&cores.devices)?;
+    let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
+    let cluster_options =
+        ClusterOptions { enable_test_controls: true, ..ClusterOptions::for_loopback(workload.servers.count, None)? };
+    let server_options = ServerOptions {
+        program: &program,
+        output_directory,
+        placements: cores.servers.clone(),
+        cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
+    };
+    let history_start_s = get_history_clock_s(&workload, -workload.run.history_days * DAY_S);
+    let servers = Servers::start(
+        &workload,
+        ClusterDirectory::create(&cluster_path, cluster_options)?,
+        server_options,
+        history_start_s,
+    )?;
+    if cores.is_shared {
+        let note =
+            format!("servers and devices shared {} cores, so latency results are not comparable", cores.devices.len());
+        servers.result.lock().notes.push(note);
+    }
+
+    let mut workers = Vec::new();
+    let phases = async {
+        let setup_start = Instant::now();
+        servers.wait_until_healthy().await?;
+        workers = start_workers(arguments, &workload, &cluster_path, device_directory.path(), &cores.devices)?;
+        run_phases(arguments, &workload, &servers, &mut workers, setup_start, cores.devices.len()).await
+    };
+    let mut terminate = signal(SignalKind::terminate())?;
+    let outcome = tokio::select! {
+        outcome = phases => outcome,
+        outcome = servers.supervise() => outcome,
+        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted by SIGINT")),
+        _ = terminate.recv() => Err(anyhow::anyhow!("interrupted by SIGTERM")),
+    };
+    for worker in &mut workers {
+        let _ = worker.child.kill().await;
+    }
+    let mut result = servers.kill().await?;
+    result.errors.extend(outcome.err().map(|error| format!("{error:#}")));
+    result.save(output_directory, "servers")?;
+    if !arguments.keep_data {
+        fs::remove_dir_all(&cluster_path)?;
+    }
+    write_reports(&workload, output_directory)
+}
+
+/// Removes only what an earlier run of this command left in the output directory.
+fn remove_earlier_run(arguments: &RunArguments, cluster_path: &Path) -> Result<()> {
+    let output_directory = &arguments.common.output_directory;
+    let marker = output_directory.join(".homestate-sim");
+    let directories = [cluster_path.to_owned(), arguments.common.get_history_directory()];
+    for directory in directories.iter().filter(|directory| directory.exists()) {
+        ensure!(marker.exists(), "{} exists and is not from an earlier run", directory.display());
+        fs::remove_dir_all(directory)?;
+    }
+    for entry in fs::read_dir(output_directory)?.flatten().filter(|_| marker.exists()) {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if is_result_file(&entry.path()) || (name.starts_with("server-") && name.ends_with(".log")) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(fs::write(marker, "")?)
+}
+
+fn start_workers(
+    arguments: &RunArguments,
+    workload: &Workload,
+    cluster_path: &Path,
+    device_directory: &Path,
+    cores: &[usize],
+) -> Result<Vec<Worker>> {
+    let needed_count =
+        (workload.count_devices() * DESCRIPTORS_PER_DEVICE).div_ceil(os::raise_descriptor_limit()? as usize);
+    let default_count = needed_count.max(cores.len() / CORES_PER_WORKER);
+    let worker_count = arguments.worker_count.unwrap_or(default_count).min(workload.count_households()).max(1);
+    // With more threads than cores, the kernel preempts one device's long apply step for another
+    // device's short one, as if each had its own processor.
+    let thread_count = (4 * cores.len()).div_ceil(worker_count);
+    let start_worker = |worker_index: usize| {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("worker").args(arguments.common.format_arguments());
+        command.arg("--cluster").arg(cluster_path).arg("--device-directory").arg(device_directory);
+        command.args([
+            format!("--worker-index={worker_index}"),
+            format!("--worker-count={worker_count}"),
+            format!("--thread-count={thread_count}"),
+        ]);
+        os::confine_child(command.stdin(Stdio::piped()).stdout(Stdio::piped()), cores, None)?;
+        let mut child = command.spawn().context("cannot start a worker")?;
+        let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both streams are piped");
+        Ok(Worker { child, input, output: BufReader::new(output).lines() })
+    };
+    (0..worker_count).map(start_worker).collect()
+}
+
+async fn run_phases(
+    arguments: &RunArguments,
+    workload: &Workload,
+    servers: &Servers<'_>,
+    workers: &mut [Worker],
+    setup_start: Instant,
+    device_core_count: usize,
+) -> Result<()> {
+    let run = &workload.run;
+    let record_phase = |name: &str, duration_s: f64| {
+        eprintln!("{}: {} took {duration_s:.1} s", workload.name, &name[2..]);
+        servers.result.lock().phase_durations_s.push((name.to_owned(), duration_s));
+    };
+    // The timeouts of setup and verification are for the single-machine size.
+    let get_timeout = |timeout_s: f64| {
+        if arguments.common.multi_machine { Duration::MAX } else { Duration::from_secs_f64(timeout_s) }
+    };
+    let setup = async {
+        while let Barrier::History { time_s } = wait_for_barrier(servers, workers).await? {
+            servers.set_clocks(get_history_clock_s(workload, time_s)).await?;
+            release_barrier(workers, 0.0).await?;
+        }
+        record_phase("1_history", setup_start.elapsed().as_secs_f64());
+        let restart_start = Instant::now();
+        servers.prepare_measurement().await?;
+        record_phase("2_cold_start", restart_start.elapsed().as_secs_f64());
+        anyhow::Ok(())
+    };
+    let setup_timeout = get_timeout(run.setup_timeout_s).saturating_sub(setup_start.elapsed());
+    timeout(setup_timeout, setup)
+        .await
+        .with_context(|| format!("setup exceeded setup_timeout_s = {}", run.setup_timeout_s))??;
+
+    let plans = plan_households(workload);
+    let online_count = plans.iter().flat_map(|plan| &plan.devices).filter(|device| !device.is_offline_at(0.0)).count();
+    let start_unix_s = read_unix_time_s() + 2.0 + online_count as f64 * CONNECT_CORE_S / device_core_count as f64;
+    let timeline = Timeline::start_at(start_unix_s);
+    servers.set_clocks(timeline.get_time_s()).await?;
+    release_barrier(workers, start_unix_s).await?;
+    let drained = async {
+        timeline.sleep_until(run.measured_duration_s).await;
+        record_phase("3_measured", run.measured_duration_s);
+        let drain =
+            timeout(Duration::from_secs_f64(run.drain_timeout_s + TIMEOUT_GRACE_S), wait_for_barrier(servers, workers));
+        drain.await.with_context(|| format!("the drain exceeded drain_timeout_s = {}", run.drain_timeout_s))??;
+        record_phase("4_drain", timeline.get_time_s() - run.measured_duration_s);
+        Ok(())
+    };
+    servers.measure(timeline, drained).await?;
+
+    let verify_start = Instant::now();
+    release_barrier(workers, start_unix_s).await?;
+    let exits =
+        timeout(get_timeout(run.verify_timeout_s), try_join_all(workers.iter_mut().map(|worker| worker.child.wait())));
+    let statuses =
+        exits.await.with_context(|| format!("verification exceeded verify_timeout_s = {}", run.verify_timeout_s))??;
+    ensure!(statuses.iter().all(|status| status.success()), "a worker failed in verification: {statuses:?}");
+    record_phase("6_verify", verify_start.elapsed().as_secs_f64());
+    servers.record_final_storage().await
+}
+
+async fn wait_for_barrier(servers: &Servers<'_>, workers: &mut [Worker]) -> Result<Barrier> {
+    let read_barrier = async |(index, worker): (usize, &mut Worker)| {
+        let Some(line) = worker.output.next_line().await? else {
+            let status = worker.child.wait().await?;
+            servers.result.lock().pass.unscheduled_exit_count += 1;
+            bail!("worker {index} exited with {status}");
+        };
+        serde_json::from_str(&line).with_context(|| format!("worker {index} printed {line:?}"))
+    };
+    Ok(try_join_all(workers.iter_mut().enumerate().map(read_barrier)).await?[0])
+}
+
+async fn release_barrier(workers: &mut [Worker], start_unix_s: f64) -> Result<()> {
+    for worker in workers {
+        worker.input.write_all(format!("{start_unix_s}\n").as_bytes()).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,65 @@
+//! The commands that spread a run over several machines. They share only a start time and files.
+
+use anyhow::{Context, Result};
+use homestate_server::{
+    config::{NodeAddresses, PORTS_PER_NODE},
+    launcher::{ClusterDirectory, ClusterOptions},
+};
+
+use super::{
+    arguments::{HostArguments, ProvisionArguments},
+    os,
+    schedule::{COLD_START_LEAD_S, Timeline},
+    servers::{ServerOptions, Servers},
+};
+
+/// Creates a cluster directory, with test controls, for servers on the given hosts.
+pub fn provision_cluster(arguments: &ProvisionArguments) -> Result<()> {
+    let build_node = |(index, entry): (usize, &String)| {
+        let default_zone = format!("zone-{}", index % 3 + 1);
+        let (host, zone) = entry.split_once('=').unwrap_or((entry, &default_zone));
+        let end_port = usize::from(arguments.base_port) + (index + 1) * usize::from(PORTS_PER_NODE);
+        let end_port = u16::try_from(end_port).with_context(|| format!("server {index} needs ports above 65535"))?;
+        Ok(NodeAddresses::from_base_port((index + 1).try_into()?, zone.to_owned(), host, end_port - PORTS_PER_NODE))
+    };
+    let nodes = arguments.hosts.iter().enumerate().map(build_node).collect::<Result<_>>()?;
+    let options = ClusterOptions { enable_test_controls: true, ..ClusterOptions::for_hosts(nodes) };
+    ClusterDirectory::create(&arguments.cluster, options).map(drop)
+}
+
+/// Runs one server through every phase, by the clock, and saves its measurements.
+pub async fn run_host(arguments: &HostArguments) -> Result<()> {
+    let workload = arguments.common.load_workload()?;
+    let timeline = Timeline::start_at(arguments.start_at);
+    let options = ServerOptions {
+        program: &arguments.servers.find_program()?,
+        output_directory: &arguments.common.output_directory,
+        placements: vec![(
+            arguments.server_index,
+            os::list_allowed_cores()?.into_iter().take(workload.servers.cores_each).collect(),
+        )],
+        cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
+    };
+    let servers =
+        Servers::start(&workload, ClusterDirectory::open(&arguments.cluster)?, options, timeline.get_time_s())?;
+    let run = &workload.run;
+    let drain_end_s = run.measured_duration_s + run.drain_timeout_s;
+    let phases = async {
+        timeline.sleep_until(-COLD_START_LEAD_S).await;
+        servers.prepare_measurement().await?;
+        let drained = async {
+            timeline.sleep_until(drain_end_s).await;
+            Ok(())
+        };
+        servers.measure(timeline, drained).await?;
+        timeline.sleep_until(drain_end_s + run.verify_timeout_s).await;
+        servers.record_final_storage().await
+    };
+    let outcome = tokio::select! {
+        outcome = phases => outcome,
+        outcome = servers.supervise() => outcome,
+    };
+    let mut result = servers.kill().await?;
+    result.errors.extend(outcome.err().map(|error| format!("server {}: {error:#}", arguments.server_index)));
+    result.save(&arguments.common.output_directory, &format!("server-{}", arguments.server_index))
+}

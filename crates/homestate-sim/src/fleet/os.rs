@@ -1,0 +1,192 @@
+//! Operating system facilities: CPU affinity, CPU time, memory limits and the page cache.
+
+use std::{
+    fs, io,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+
+fn check_status(status: libc::c_int) -> io::Result<()> {
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Returns the cores that this process may run on.
+pub fn list_allowed_cores() -> io::Result<Vec<usize>> {
+    // SAFETY: all-zero is a valid cpu_set_t, and every index is below CPU_SETSIZE.
+    unsafe {
+        let mut set: libc::cpu_set_t = std::mem::zeroed();
+        check_status(libc::sched_getaffinity(0, size_of_val(&set), &mut set))?;
+        Ok((0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &set)).collect())
+    }
+}
+
+fn build_core_set(cores: &[usize]) -> libc::cpu_set_t {
+    // SAFETY: all-zero is a valid cpu_set_t, and the indexes come from `list_allowed_cores`.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        cores.iter().for_each(|&core| libc::CPU_SET(core, &mut set));
+        set
+    }
+}
+
+/// Restricts the calling thread, and the threads that it starts, to `cores`.
+pub fn restrict_cores(cores: &[usize]) -> io::Result<()> {
+    let set = build_core_set(cores);
+    // SAFETY: `set` is a live local variable.
+    check_status(unsafe { libc::sched_setaffinity(0, size_of_val(&set), &set) })
+}
+
+/// Makes the child run on `cores`, join `cgroup`, and receive SIGKILL if the runner dies.
+pub fn confine_child(
+    command: &mut tokio::process::Command,
+    cores: &[usize],
+    cgroup: Option<&MemoryCgroup>,
+) -> Result<()> {
+    let set = build_core_set(cores);
+    let process_list = cgroup.map(MemoryCgroup::open_process_list).transpose()?;
+    // SAFETY: the closure makes only system calls, which are safe between fork and exec.
+    unsafe {
+        command.pre_exec(move || {
+            check_status(libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))?;
+            check_status(libc::sched_setaffinity(0, size_of_val(&set), &set))?;
+            process_list.as_ref().map_or(Ok(()), |mut file| io::Write::write_all(&mut file, b"0"))
+        });
+    }
+    command.kill_on_drop(true);
+    Ok(())
+}
+
+pub fn send_signal(pid: u32, signal: libc::c_int) -> io::Result<()> {
+    // SAFETY: kill has no memory preconditions.
+    check_status(unsafe { libc::kill(pid as libc::pid_t, signal) })
+}
+
+/// Returns the user and system time of all threads that the process has had. It works until the
+/// process is reaped.
+pub fn read_cpu_time_s(pid: u32) -> Option<f64> {
+    let mut clock = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: both pointers refer to live local variables.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0 && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_read.then_some(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
+}
+
+pub fn read_peak_resident_bytes(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?;
+    Some(kibibytes.parse::<u64>().ok()? * 1024)
+}
+
+/// Raises the soft limit on file descriptors to the hard limit, and returns it.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: `limit` is a live local variable.
+    unsafe {
+        check_status(libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit))?;
+        limit.rlim_cur = limit.rlim_max;
+        check_status(libc::setrlimit(libc::RLIMIT_NOFILE, &limit))?;
+    }
+    Ok(limit.rlim_cur)
+}
+
+/// Returns the free bytes of the file system that holds `path`.
+pub fn read_available_bytes(path: &Path) -> io::Result<u64> {
+    let directory = fs::File::open(path)?;
+    // SAFETY: all-zero is a valid statvfs, and the descriptor is open.
+    unsafe {
+        let mut statistics: libc::statvfs = std::mem::zeroed();
+        check_status(libc::fstatvfs(directory.as_raw_fd(), &mut statistics))?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
+
+/// Skips files that disappear during the traversal.
+fn visit_files(directory: &Path, visit: &mut impl FnMut(&fs::DirEntry)) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+            visit_files(&entry.path(), visit);
+        } else {
+            visit(&entry);
+        }
+    }
+}
+
+/// Returns the bytes that the file system has allocated to the files under `directory`.
+pub fn measure_directory_bytes(directory: &Path) -> u64 {
+    let mut byte_count = 0;
+    visit_files(directory, &mut |entry| byte_count += entry.metadata().map_or(0, |metadata| metadata.blocks() * 512));
+    byte_count
+}
+
+/// Writes back the files under `directory` and removes them from the page cache.
+pub fn evict_directory(directory: &Path) -> io::Result<()> {
+    let handle = fs::File::open(directory)?;
+    // SAFETY: the descriptor is open.
+    check_status(unsafe { libc::syncfs(handle.as_raw_fd()) })?;
+    visit_files(directory, &mut |entry| {
+        if let Ok(file) = fs::File::open(entry.path()) {
+            // SAFETY: the descriptor is open.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        }
+    });
+    Ok(())
+}
+
+/// A cgroup that limits memory, page cache included. It is removed on drop.
+pub struct MemoryCgroup(PathBuf);
+
+impl MemoryCgroup {
+    /// `parent` is a directory of a version 1 memory hierarchy, or a version 2 cgroup whose
+    /// `cgroup.subtree_control` enables the memory controller.
+    pub fn create(parent: &Path, name: &str, limit_bytes: u64) -> Result<Self> {
+        let path = parent.join(name);
+        fs::create_dir(&path).with_context(|| format!("cannot create the cgroup {}", path.display()))?;
+        let cgroup = Self(path);
+        let limit_file = ["memory.max", "memory.limit_in_bytes"]
+            .map(|name| cgroup.0.join(name))
+            .into_iter()
+            .find(|path| path.exists());
+        let limit_file =
+            limit_file.with_context(|| format!("{} has no memory controller for its children", parent.display()))?;
+        fs::write(&limit_file, limit_bytes.to_string())
+            .with_context(|| format!("cannot write {}", limit_file.display()))?;
+        Ok(cgroup)
+    }
+
+    fn open_process_list(&self) -> Result<fs::File> {
+        let path = self.0.join("cgroup.procs");
+        fs::OpenOptions::new().write(true).open(&path).with_context(|| format!("cannot open {}", path.display()))
+    }
+}
+
+impl Drop for MemoryCgroup {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(&self.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_without_a_memory_controller_is_rejected_and_left_empty() {
+        let parent = tempfile::tempdir().unwrap();
+        let error = MemoryCgroup::create(parent.path(), "server", 1 << 30).err().unwrap();
+        assert!(error.to_string().contains("no memory controller"));
+        assert_eq!(fs::read_dir(parent.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_confined_child_runs_on_its_cores_only() {
+        let core = *list_allowed_cores().unwrap().last().unwrap();
+        let mut command = tokio::process::Command::new("grep");
+        confine_child(command.args(["Cpus_allowed_list", "/proc/self/status"]), &[core], None).unwrap();
+        let output = String::from_utf8(command.output().await.unwrap().stdout).unwrap();
+        assert_eq!(output.split_whitespace().last().unwrap(), core.to_string());
+    }
+}

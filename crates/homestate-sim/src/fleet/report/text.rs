@@ -1,0 +1,117 @@
+//! The terminal summary of a report, and the tables that it shares with the HTML page.
+
+use std::fmt;
+
+use super::{Report, list_pass_fields, statistics::CriterionResult};
+use crate::fleet::workload::{Metric, format_name};
+
+const PRINTED_MESSAGE_COUNT: usize = 8;
+
+/// Rows of cells; the first row is the header.
+pub type Table = Vec<Vec<String>>;
+
+pub fn format_number(value: f64) -> String {
+    let decimal_count = if value.fract() == 0.0 || value.abs() >= 100.0 { 0 } else { 2 };
+    format!("{value:.decimal_count$}")
+}
+
+fn describe_criterion(result: &CriterionResult) -> Vec<String> {
+    let criterion = &result.criterion;
+    let mut words = vec![format_name(&criterion.metric), criterion.statistic.into()];
+    words.extend(criterion.cohorts.iter().flatten().cloned());
+    words.extend(criterion.device_kinds.iter().flatten().map(format_name));
+    words.extend(criterion.window_s.map(|[low, high]| format!("[{low}, {high}]")));
+    let bounds = [criterion.min.map(|min| format!(">= {min}")), criterion.max.map(|max| format!("<= {max}"))];
+    let verdict = match result.invalid_because {
+        Some(reason) => format!("MISSED ({reason})"),
+        None => if result.met { "met" } else { "MISSED" }.to_owned(),
+    };
+    let value = result.value.map_or("-".to_owned(), format_number);
+    vec![words.join(" "), value, bounds.into_iter().flatten().collect::<Vec<_>>().join(" "), verdict]
+}
+
+impl Report {
+    pub(super) fn build_criteria_table(&self) -> Table {
+        let header = ["criterion", "value", "target", "result"].map(String::from).to_vec();
+        [header].into_iter().chain(self.criteria.iter().map(describe_criterion)).collect()
+    }
+
+    pub(super) fn build_metrics_table(&self) -> Table {
+        let mut table = vec![["metric", "samples", "p50", "p90", "p99", "max", "total"].map(String::from).to_vec()];
+        for summary in &self.metrics {
+            let values = &summary.values;
+            let numbers = [summary.sample_count as f64, values.p50, values.p90, values.p99, values.max, summary.total];
+            table.push([format_name(&summary.metric)].into_iter().chain(numbers.map(format_number)).collect());
+        }
+        table
+    }
+
+    /// Returns each kind of message with its label.
+    pub(super) fn list_messages(&self) -> [(&'static str, &[String]); 4] {
+        [
+            ("note", &self.notes),
+            ("unsupported", &self.unsupported),
+            ("finding", &self.findings),
+            ("error", &self.errors),
+        ]
+    }
+}
+
+fn write_table(formatter: &mut fmt::Formatter<'_>, table: &Table) -> fmt::Result {
+    let get_width = |column: usize| table.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    for row in table {
+        write!(formatter, "{:<1$}", row[0], get_width(0))?;
+        row.iter()
+            .enumerate()
+            .skip(1)
+            .try_for_each(|(column, cell)| write!(formatter, "  {cell:>0$}", get_width(column)))?;
+        writeln!(formatter)?;
+    }
+    Ok(())
+}
+
+fn join_pairs<Name: fmt::Display>(pairs: impl IntoIterator<Item = (Name, f64)>) -> String {
+    pairs.into_iter().map(|(name, value)| format!("{name}={}", format_number(value))).collect::<Vec<_>>().join(" ")
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}: {} households, {} devices", self.workload, self.household_count, self.device_count)?;
+        writeln!(
+            formatter,
+            "phases (s): {}",
+            join_pairs(self.phase_durations_s.iter().map(|(name, &duration_s)| (name, duration_s)))
+        )?;
+        let counts = self.counts.iter().filter(|(name, _)| !name.starts_with("checked."));
+        writeln!(formatter, "counts: {}", join_pairs(counts.map(|(name, &count)| (name, count as f64))))?;
+        write_table(formatter, &self.build_metrics_table())?;
+        for (label, messages) in self.list_messages() {
+            messages
+                .iter()
+                .take(PRINTED_MESSAGE_COUNT)
+                .try_for_each(|message| writeln!(formatter, "{label}: {message}"))?;
+        }
+        write_table(formatter, &self.build_criteria_table())?;
+        writeln!(
+            formatter,
+            "{}: {}",
+            if self.passed { "PASS" } else { "FAIL" },
+            join_pairs(list_pass_fields(&self.pass))
+        )?;
+        writeln!(
+            formatter,
+            "load generator lag p99: {:.2} ms; device CPU: {:.1} s",
+            self.load_generator_lag_p99_ms, self.device_cpu_s
+        )?;
+        write!(
+            formatter,
+            "server peak RSS: {} MB; server CPU: {:.2} s",
+            self.server_peak_resident_bytes / 1_000_000,
+            self.server_cpu_s
+        )?;
+        match self.metrics.iter().find(|summary| summary.metric == Metric::ServerCpuMsPerReconnect) {
+            Some(summary) => write!(formatter, ", {:.3} ms per reconnect", summary.total),
+            None => Ok(()),
+        }
+    }
+}

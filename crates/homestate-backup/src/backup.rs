@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use homestate_core::{Cursor, Position, log::LogSource, record::Record, view::ItemView, wire::encode_positions};
-use homestate_storage::{HouseholdHandle, Storage};
+use homestate_storage::{HouseholdHandle, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,13 +41,18 @@ impl Repository {
             match self.back_up_household(&household, previous.remove(&household_id), id, &mut report).await {
                 Ok(backup) => households.push(backup),
                 Err(_) if storage.get_household(household_id).is_none() => {}
+                Err(BackupError::Storage(error @ StorageError::HouseholdRemoved(_))) => {
+                    return Err(BackupError::build_interrupted(shard, error));
+                }
                 Err(error) => return Err(error),
             }
         }
         // Otherwise the households of a replica that moved away would pass for deleted.
         if !storage.list_shards().contains(&shard) {
-            return Err(homestate_core::Error::NotFound(format!("this node's replica of shard {shard}")).into());
+            return Err(BackupError::build_interrupted(shard, "the replica has left this node"));
         }
+        // A prune that follows a completed backup may have deleted what this call uploaded or reused.
+        self.check_newest(id, |newest_id| newest_id < id).await?;
         report.uploaded_bytes += self.write_object(&build_shard_name(id, shard), &households).await?;
         Ok(report)
     }

@@ -22,9 +22,18 @@ pub enum BackupError {
     Core(#[from] homestate_core::Error),
     #[error("cannot restore household {household}: {cause}")]
     Restore { household: HouseholdId, cause: String },
+    /// Repeating the step, on the shard's current leader, continues it.
+    #[error("the step for shard {shard} was interrupted: {cause}")]
+    Interrupted { shard: u32, cause: String },
+    #[error("backup {id} cannot be changed, because backup {newest_id} is complete")]
+    Superseded { id: BackupId, newest_id: BackupId },
 }
 
 impl BackupError {
+    pub(crate) fn build_interrupted(shard: u32, cause: impl std::fmt::Display) -> Self {
+        Self::Interrupted { shard, cause: cause.to_string() }
+    }
+
     pub(crate) fn build_restore(household: HouseholdId, cause: impl std::fmt::Display) -> Self {
         Self::Restore { household, cause: cause.to_string() }
     }

@@ -103,6 +103,7 @@ impl Repository {
 
     /// Completes a backup, once every shard has been backed up. Fails if one has not.
     pub async fn complete_backup(&self, id: BackupId, shard_count: u32, cluster_state: Bytes) -> Result<BackupSummary> {
+        self.check_newest(id, |newest_id| newest_id <= id).await?;
         let mut household_count = 0;
         for shard in 0..shard_count {
             let households = self.read_shard(id, shard).await?.into_iter();
@@ -157,6 +158,14 @@ impl Repository {
             deletions.try_for_each(|_| std::future::ready(Ok(()))).await?;
         }
         Ok(deleted_count)
+    }
+
+    /// Fails unless the newest complete backup, if any, permits a change to the backup `id`.
+    pub(crate) async fn check_newest(&self, id: BackupId, is_allowed: impl FnOnce(BackupId) -> bool) -> Result<()> {
+        match self.list_backup_ids().await?.pop() {
+            Some(newest_id) if !is_allowed(newest_id) => Err(BackupError::Superseded { id, newest_id }),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn read_shard(&self, id: BackupId, shard: u32) -> Result<Vec<HouseholdBackup>> {

@@ -22,8 +22,8 @@ const ENTRY_BYTES: usize = 256 << 10;
 pub trait RestoreTarget: Sync {
     fn get_storage(&self) -> &Storage;
 
-    /// Returns the shard's clock.
-    fn get_time_ms(&self) -> i64;
+    /// Returns the shard's clock, or `None` if this node no longer leads it.
+    fn get_time_ms(&self) -> Option<i64>;
 
     /// Commits `entry` and resolves once [`Storage::apply_restore`] has had it on this node.
     fn commit_entry(
@@ -70,7 +70,7 @@ impl Repository {
         let (id, head, attempt, storage) = (backup.id, backup.head.position, rand::random(), target.get_storage());
         let commit_step = |step| async move {
             let result = target.commit_entry(id, RestoreEntry { attempt, step }).await;
-            result.map_err(|cause| BackupError::build_restore(id, cause))
+            result.map_err(|cause| BackupError::build_interrupted(id.shard, cause))
         };
         let HouseholdState { epochs, actors, live_positions } = self.read_object(&backup.state_object).await?;
         let live_positions = Arc::new(decode_positions(&live_positions)?);
@@ -95,10 +95,12 @@ impl Repository {
         }
         commit_step(RestoreStep::End { after, head, epochs, actors }).await?;
 
-        let build_conflict = || BackupError::build_restore(id, "another restore or a deletion interfered");
+        let build_conflict =
+            || BackupError::build_interrupted(id.shard, "another restore or a change of leader interfered");
         let household =
             storage.get_restoring_household(id, attempt).filter(|household| household.get_head() == backup.head);
-        let (household, now_ms) = (household.ok_or_else(build_conflict)?, target.get_time_ms());
+        let (household, now_ms) =
+            (household.ok_or_else(build_conflict)?, target.get_time_ms().ok_or_else(build_conflict)?);
         let epoch = EpochId(rand::random::<u64>().max(1));
         let prepare_hold =
             move |household: &HouseholdHandle| Ok(prepare_restore_hold(&mut household.lock()?, epoch, now_ms)?);

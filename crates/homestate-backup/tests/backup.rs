@@ -42,8 +42,8 @@ impl RestoreTarget for Node {
         &self.storage
     }
 
-    fn get_time_ms(&self) -> i64 {
-        0
+    fn get_time_ms(&self) -> Option<i64> {
+        Some(0)
     }
 
     async fn commit_entry(&self, household: HouseholdId, entry: RestoreEntry) -> Result<(), String> {
@@ -221,7 +221,7 @@ async fn an_interrupted_restore_stays_hidden_and_can_be_repeated() {
     for entry_count in 0..5 {
         target.remaining_entry_count.store(entry_count, Relaxed);
         let result = repository.restore_shard(&target, SHARD, id, None).await;
-        assert!(matches!(result, Err(BackupError::Restore { .. })));
+        assert!(matches!(result, Err(BackupError::Interrupted { .. })));
         assert_eq!(target.storage.list_households(SHARD), []);
     }
     let target = target.restore(&repository, id, &node.expected).await;
@@ -240,6 +240,8 @@ async fn an_incomplete_or_damaged_backup_is_refused() {
     assert!(matches!(repository.read_summary(None).await, Err(BackupError::NotFound(None))));
 
     let (id, _) = node.back_up(&repository).await;
+    let late_result = repository.back_up_shard(&node.storage, SHARD, id).await;
+    assert!(matches!(late_result, Err(BackupError::Superseded { .. })));
     repository.prune_backups(1).await.unwrap();
     let paths = list_files(&directory.path().join("data"));
     assert_eq!(paths.len(), 2);

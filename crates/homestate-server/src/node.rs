@@ -37,6 +37,7 @@ pub struct Node {
     pub(crate) storage: Storage,
     pub(crate) households: Households,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) backup_tasks: crate::admin::BackupTasks,
     pub(crate) metrics: Metrics,
     pub(crate) outbox: Arc<crate::outbox::Outbox>,
     pub(crate) proxy_connector: Connector,
@@ -139,7 +140,7 @@ impl Node {
         if is_directory(household) { Err(build_not_found(household)) } else { self.check_shard(household) }
     }
 
-    fn check_shard(&self, household: HouseholdId) -> NodeResult<()> {
+    pub(crate) fn check_shard(&self, household: HouseholdId) -> NodeResult<()> {
         let exists = household.shard < self.consensus.get_cluster_map().shard_count;
         exists.then_some(()).ok_or_else(|| build_not_found(household))
     }

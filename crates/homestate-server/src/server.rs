@@ -112,6 +112,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
         households: Default::default(),
+        backup_tasks: Default::default(),
         forwarded_routes: Default::default(),
         metrics: Metrics::new(),
         outbox,

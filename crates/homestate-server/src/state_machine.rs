@@ -5,7 +5,7 @@ use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
 use homestate_core::{HouseholdId, record::Append};
-use homestate_storage::{ShardExport, ShardImport, Storage};
+use homestate_storage::{RestoreEntry, ShardExport, ShardImport, Storage};
 use serde::{Deserialize, Serialize};
 
 const ENTRY_FORMAT_VERSION: u8 = 1;
@@ -15,6 +15,7 @@ const ENTRY_FORMAT_VERSION: u8 = 1;
 pub(crate) enum Entry {
     Append { household: HouseholdId, append: Append },
     DeleteHousehold { household: HouseholdId },
+    Restore { household: HouseholdId, entry: RestoreEntry },
 }
 
 impl Entry {
@@ -53,6 +54,9 @@ impl StateMachine for StorageStateMachine {
                 Some(Entry::DeleteHousehold { household }) => {
                     self.storage.delete_household(*index, household);
                 }
+                Some(Entry::Restore { household, entry }) => {
+                    self.storage.apply_restore(*index, household, entry)?;
+                }
             }
         }
         Ok(())
@@ -65,7 +69,7 @@ impl StateMachine for StorageStateMachine {
     fn get_health(&self) -> StateMachineHealth {
         StateMachineHealth {
             is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
-            is_disk_full: false,
+            is_disk_full: self.storage.is_write_failing(),
             corrupt_shards: self.storage.list_corrupt_shards(),
         }
     }

@@ -105,6 +105,10 @@ impl Signals {
         self.job_queued.notify_one();
     }
 
+    pub fn has_write_failure(&self) -> bool {
+        self.state.lock().write_failure.is_some()
+    }
+
     pub fn has_jobs(&self) -> bool {
         let state = self.state.lock();
         state.running_job_count + state.index_queue.len() + state.erase_queue.len() > 0

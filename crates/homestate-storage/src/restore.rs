@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// One Raft entry of a restore.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreEntry {
     /// Random. It fences the entries of an interrupted attempt.
     pub attempt: u64,
@@ -29,7 +29,7 @@ pub struct RestoreEntry {
 }
 
 /// The steps, in order. A step applies only if the hidden log ends at its `after`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RestoreStep {
     /// Discards any earlier attempt. It does not apply if the household exists.
     Begin,

@@ -189,6 +189,11 @@ impl Storage {
         self.node.signals.get_buffered_bytes()
     }
 
+    /// Reports whether the last background write failed, for example on a full disk. It is retried.
+    pub fn is_write_failing(&self) -> bool {
+        self.node.signals.has_write_failure() && !self.node.has_unwritable_shard()
+    }
+
     pub fn get_cache_bytes(&self) -> usize {
         self.node.cache_budget.get_used_bytes()
     }

@@ -53,6 +53,8 @@ struct Household {
     marker_rules: MarkerRules,
     repair_horizon: Position,
     deadline_ms: Option<i64>,
+    /// A restore from backup can fill an empty log between two rounds.
+    was_log_empty: bool,
 }
 
 impl Household {
@@ -64,6 +66,7 @@ impl Household {
             },
             repair_horizon: maintenance::get_repair_horizon(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
+            was_log_empty: view.get_knowledge()?.cursor.position == 0,
         })
     }
 }
@@ -140,7 +143,7 @@ impl Authority {
             return Ok(None);
         }
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
-        if self.household.is_none() {
+        if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
         }
         let is_timer_due = self.is_timer_due(now_ms) && overlay.get_head_position() > 0;

@@ -1,5 +1,7 @@
 //! The admin API: its documents, its client and its handlers.
 
+mod backup;
+mod backup_tasks;
 mod client;
 mod cluster;
 mod households;
@@ -12,6 +14,7 @@ use axum::Router;
 use homestate_core::contract::Policy;
 pub use hyper::Method;
 
+pub(crate) use self::backup_tasks::BackupTasks;
 use self::routes::{Binary, Routes};
 pub use self::{
     client::{AdminClient, AdminError},
@@ -19,9 +22,10 @@ pub use self::{
 };
 use crate::{Node, config::NodeAddresses, test_controls::TestControls};
 
-/// A route with a `{household}` parameter runs at that household's leader.
+/// A route with a `{household}` or `{shard}` parameter runs at that shard's leader.
 #[rustfmt::skip]
 fn build_routes() -> Routes {
+    use backup::*;
     use cluster::*;
     use households::*;
     Routes::new()
@@ -61,6 +65,18 @@ fn build_routes() -> Routes {
             "Replace a household's policy.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/restore-hold", override_restore_hold,
             "Reopen the gate after a restore without waiting for every device.")
+        .add::<BackupLocation, BackupPlan, _>(Method::POST, "/backups/start", start_backup,
+            "Choose the id of a new backup. Then back up each shard, and complete it.")
+        .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/backup", back_up_shard,
+            "Upload what the shard has gained since the newest complete backup. Repeat until `done`.")
+        .add::<CompleteBackup, BackupProgress, _>(Method::POST, "/backups/complete", complete_backup,
+            "Make a backup restorable, and optionally delete older ones. Repeat until `done`.")
+        .add::<BackupLocation, BackupList, _>(Method::POST, "/backups/list", list_backups,
+            "List the complete backups at a location.")
+        .add::<StartRestore, BackupPlan, _>(Method::POST, "/restores/start", start_restore,
+            "Prepare the cluster for a restore. Then restore each shard.")
+        .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/restore", restore_shard,
+            "Restore the shard's missing households, each with its gate held. Repeat until `done`.")
 }
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {

@@ -18,7 +18,9 @@ use axum::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use homestate_consensus::Leader;
-use homestate_core::{HouseholdId, Principal, limits::MAX_MESSAGE_BYTES, request};
+use homestate_core::{
+    HouseholdId, Principal, limits::MAX_MESSAGE_BYTES, membership::directory::get_directory_id, request,
+};
 use homestate_net::Connector;
 use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_util::{
@@ -49,18 +51,24 @@ impl HttpForwarder {
     }
 }
 
-/// Middleware for routes with a `{household}` parameter: the handler runs only at the leader.
+/// Middleware for routes with a `{household}` or `{shard}` parameter: the handler runs only at the leader.
 pub(crate) async fn forward_to_leader(
     State(node): State<Arc<Node>>,
     mut request: Request,
     next: Next,
 ) -> NodeResult<Response> {
     let parameters: RawPathParams = request.extract_parts().await.map_err(NodeError::from_invalid_input)?;
-    let Some((_, household)) = parameters.iter().find(|(name, _)| *name == "household") else {
-        return Ok(next.run(request).await);
+    let household = match parameters.iter().find(|(name, _)| ["household", "shard"].contains(name)) {
+        None => return Ok(next.run(request).await),
+        Some(("shard", shard)) => {
+            let directory = get_directory_id(shard.parse().map_err(NodeError::from_invalid_input)?);
+            node.check_shard(directory).map(|()| directory)?
+        }
+        Some((_, household)) => {
+            let household: HouseholdId = household.parse()?;
+            node.check_household_id(household).map(|()| household)?
+        }
     };
-    let household: HouseholdId = household.parse()?;
-    node.check_household_id(household)?;
     if node.get_led_term(household.shard).is_some() {
         return Ok(next.run(request).await);
     }

@@ -1,5 +1,6 @@
 //! `homestate cluster`: creates, runs and operates a cluster.
 
+mod backup;
 mod nodes;
 mod status;
 mod up;
@@ -52,6 +53,12 @@ pub enum Command {
     PauseOutbox(ClusterArgs),
     /// Send webhooks again
     ResumeOutbox(ClusterArgs),
+    /// Back up every household while the cluster serves. Only changes since the last backup are uploaded
+    Backup(backup::BackupArgs),
+    /// List the complete backups at a location
+    ListBackups(backup::LocationArgs),
+    /// Restore the households that the cluster lacks from a backup
+    Restore(backup::RestoreArgs),
 }
 
 #[derive(clap::Args)]
@@ -110,6 +117,9 @@ pub fn run_command(command: Command) -> Result<Output> {
                     client.call_node(node, Method::POST, "/v1/admin/node/confirm-disk", &()).await?;
                 Ok(Output::new(&confirmed, format!("Node {node} may now vote in {} shards.", confirmed.shards.len())))
             }
+            Command::Backup(args) => backup::back_up_cluster(args).await,
+            Command::ListBackups(args) => backup::list_backups(args).await,
+            Command::Restore(args) => backup::restore_cluster(args).await,
             Command::RevokeEscrow(cluster) => {
                 let text = "Shares are being recalled. An offline device releases its share at its next sync.";
                 cluster.put_setting("escrow", &EscrowSetting { revoked: true }, text).await

@@ -1,0 +1,82 @@
+//! The backup and restore steps that are running on this node.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    task::AbortHandle,
+    time::{Instant, timeout},
+};
+
+use super::BackupProgress;
+use crate::{NodeError, NodeResult};
+
+/// A request answers "not done" after this long, well within a client's timeout.
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A task that no client has asked about for this long is dropped by the next request.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(120);
+/// Bounds the disk, network and memory that backups take from serving.
+const MAX_RUNNING_COUNT: usize = 2;
+const MAX_TASK_COUNT: usize = 1024;
+
+struct Task {
+    result: Shared<BoxFuture<'static, NodeResult<BackupProgress>>>,
+    abort_handle: AbortHandle,
+    poll_time: Instant,
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.abort_handle.abort();
+    }
+}
+
+pub(crate) struct BackupTasks {
+    tasks: Mutex<HashMap<String, Task>>,
+    permits: Arc<Semaphore>,
+}
+
+impl Default for BackupTasks {
+    fn default() -> Self {
+        Self { tasks: Mutex::default(), permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)) }
+    }
+}
+
+impl BackupTasks {
+    /// Starts `step` unless a task called `name` exists, and waits briefly for that task.
+    pub async fn poll_task(
+        &self,
+        name: String,
+        step: impl Future<Output = NodeResult<BackupProgress>> + Send + 'static,
+    ) -> NodeResult<BackupProgress> {
+        let result = {
+            let mut tasks = self.tasks.lock();
+            tasks.retain(|_, task| task.poll_time.elapsed() < ABANDON_TIMEOUT);
+            if tasks.len() >= MAX_TASK_COUNT && !tasks.contains_key(&name) {
+                return Err(NodeError::from_unavailable(format!("{MAX_TASK_COUNT} backup steps are queued")));
+            }
+            let task = tasks.entry(name.clone()).or_insert_with(|| self.spawn_task(step));
+            task.poll_time = Instant::now();
+            task.result.clone()
+        };
+        let Ok(result) = timeout(POLL_TIMEOUT, result).await else { return Ok(BackupProgress::default()) };
+        self.tasks.lock().remove(&name);
+        result.map(|progress| BackupProgress { done: true, ..progress })
+    }
+
+    fn spawn_task(&self, step: impl Future<Output = NodeResult<BackupProgress>> + Send + 'static) -> Task {
+        let permits = self.permits.clone();
+        let handle = tokio::spawn(async move {
+            let _permit = permits.acquire().await;
+            step.await
+        });
+        let abort_handle = handle.abort_handle();
+        let result = handle.map(|result| result.map_err(NodeError::from_unavailable)?).boxed().shared();
+        Task { result, abort_handle, poll_time: Instant::now() }
+    }
+}

@@ -60,3 +60,10 @@ fn corrupt_truncated_and_newer_files_are_errors() {
     assert!(matches!(read_edited(|bytes| bytes[100] ^= 1), HistoryError::InvalidBlock { .. }));
     assert!(matches!(read_edited(|bytes| bytes.truncate(100)), HistoryError::InvalidBlock { .. }));
 }
+
+#[test]
+fn version_1_fixture_is_still_readable() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1.history");
+    let report = homestate_check::check_file(&fixture).unwrap();
+    assert!(report.is_clean() && report.coverage.commit_count > 0, "{report}");
+}

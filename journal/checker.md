@@ -1,0 +1,51 @@
+# Checking histories, and simulating power loss
+
+## The checker
+
+The checker was written from the promises and the workload format by an author who had not read the
+store. The problem: clients see only their own calls, and most of the promises are about what a
+replica or the authority held at a moment that no client saw.
+
+| Option | Outcome |
+|---|---|
+| Replay the authority's log and compare each decision | Rejected. It is exact, but it trusts the store's own account of the order, and needs its formats. |
+| One linearizability search over all writes and decisions | Rejected without building it. A write saved offline is concurrent with days of operations, and the search is exponential in that concurrency. |
+| Lower and upper bounds on each replica's contents, as vector clocks | Chosen. One pass, and a finding never depends on a guess. The cost is the list of blind spots in `docs/checker.md`. |
+
+Bounds miss one class of bug: two overlapping commits that each overwrite what the other read. So
+`porcupine-rs` searches for a serial order of the gate's commits. Refusals and device writes stay out
+of the search, because the bounds decide them. Held actions overlap for days, and a search that
+places a writer too early would try every subset of the overlapping readers before it backtracks. So
+the model makes a writer wait for the commits that did not see it, and a valid history needs no
+backtracking. `porcupine-rs` starts one thread per partition, which is why a household is one
+partition.
+
+Two details of the item model needed care:
+
+- A read of an absent item hides its tombstones, and a write that names no read does not say what it
+  superseded. Each write therefore has a certain and a possible set of superseded writes.
+- Operations of one device can overlap, and the order of gate commits is unknown, so a vector clock
+  has one entry per *chain* (a causally ordered run of one author's transactions), not per device.
+
+Evidence against false alarms: 2,000 random histories of an independent in-memory store in the
+tests. Evidence that the checks can fail: pairs of histories that differ by one violation, and five
+bugs seeded in that store.
+
+Size: one generated household of 65,000 preloaded items, 90,000 overwrites with their reads and five
+final states took 0.24 s to generate and record, 9.5 MB on disk, and 1.3 CPU seconds and 142 MB to
+check. Equal final states are stored once, by digest.
+
+## The power loss layer
+
+| Option | Outcome |
+|---|---|
+| FUSE, or a device-mapper target | Rejected: they need privileges that a test machine may lack, and one mount per device store does not scale to thousands. |
+| A file system trait in the store | Rejected: SQLite and `raft-engine` do their own I/O, and the code under test would differ from production. |
+| Copy a file at each sync | Rejected: the cost of a sync would follow the file's size. |
+| `LD_PRELOAD` with an undo log | Chosen. The cost follows the bytes overwritten, and an append logs only the old size. |
+
+The library is C, compiled by the build script and embedded in the crate: `open` is variadic, and
+Cargo cannot name another crate's `cdylib` as a dependency on stable. It keeps no descriptor table
+and resolves each call through `/proc`, so tracking can start after setup in a running process. Log
+records name directory entries by parent inode, not by path, so that they stay valid when a staged
+directory is renamed.

@@ -2,5 +2,6 @@
 
 mod admin;
 mod fixture;
+mod measurements;
 mod operations;
 mod sessions;

@@ -18,6 +18,7 @@ pub const PREFIX: char = '\0';
 pub const PURGE_HORIZON_KEY: &str = "\0purge";
 const FORMAT_VERSION: u8 = 1;
 
+#[inline]
 pub fn is_system_key(key: &str) -> bool {
     key.starts_with(PREFIX)
 }

@@ -155,12 +155,14 @@ pub struct SelectorSet<'a> {
 
 impl SelectorSet<'_> {
     /// The empty prefix matches every user key and no system key.
+    #[inline]
     pub fn matches(&self, key: &[u8]) -> bool {
         self.keys.contains(key) || self.prefixes.iter().any(|prefix| is_under_prefix(key, prefix))
     }
 }
 
 /// Reports whether `key` starts with `prefix`. System keys match only a system prefix.
+#[inline]
 pub fn is_under_prefix(key: &[u8], prefix: &str) -> bool {
     key.starts_with(prefix.as_bytes()) && (is_system_key(prefix) || key.first() != Some(&0))
 }

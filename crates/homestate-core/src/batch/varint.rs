@@ -1,5 +1,6 @@
 //! LEB128 integers over byte slices, inlined because key column scans spend their time here.
 
+#[inline]
 pub fn write_unsigned(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);

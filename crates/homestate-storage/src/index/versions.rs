@@ -35,6 +35,44 @@ pub fn is_absent(versions: &[StoredVersion]) -> bool {
     versions.iter().all(|stored| !stored.is_put)
 }
 
+/// What the index needs of a write, apart from its key and the versions that it supersedes.
+#[derive(Clone, Copy)]
+pub struct WriteSummary {
+    version: Version,
+    pub position: Position,
+    value_length: u32,
+    operation: Operation,
+}
+
+impl WriteSummary {
+    pub fn new(position: Position, entry: &Entry<'_>) -> Self {
+        let (version, operation) = (entry.header.version, entry.header.operation);
+        Self { version, position, value_length: entry.value_range.len() as u32, operation }
+    }
+
+    /// Applies the write to its key's `versions`, passing each superseded version that they lack to
+    /// `handle_missing`.
+    #[inline]
+    pub fn apply_to(self, supersedes: &[Version], versions: &mut Versions, mut handle_missing: impl FnMut(Version)) {
+        for version in supersedes {
+            match versions.iter().position(|stored| stored.version == *version) {
+                Some(index) => drop(versions.remove(index)),
+                None => handle_missing(*version),
+            }
+        }
+        let Self { version, position, value_length, operation } = self;
+        if operation != Operation::Retire {
+            versions.push(StoredVersion {
+                version,
+                position,
+                is_put: operation == Operation::Put,
+                value_length,
+                payload: None,
+            });
+        }
+    }
+}
+
 /// The net effect of some writes to one key.
 #[derive(Clone, Debug, Default)]
 pub struct KeyChange {
@@ -46,22 +84,9 @@ pub struct KeyChange {
 
 impl KeyChange {
     pub fn push(&mut self, position: Position, entry: &Entry<'_>) {
-        let header = &entry.header;
-        for version in &header.supersedes {
-            match self.added.iter().position(|stored| stored.version == *version) {
-                Some(index) => drop(self.added.remove(index)),
-                None => self.superseded.push(*version),
-            }
-        }
-        if header.operation != Operation::Retire {
-            self.added.push(StoredVersion {
-                version: header.version,
-                position,
-                is_put: header.operation == Operation::Put,
-                value_length: entry.value_range.len() as u32,
-                payload: None,
-            });
-        }
+        let superseded = &mut self.superseded;
+        WriteSummary::new(position, entry)
+            .apply_to(&entry.header.supersedes, &mut self.added, |version| superseded.push(version));
     }
 
     pub fn apply_to(&self, versions: &mut Versions) {

@@ -1,24 +1,23 @@
 //! Works out which writes are live, for the index builder and for a staged catch-up.
 
-use std::hint::black_box;
+use std::ops::Range;
 
-use homestate_core::{ActorId, Position, Version, log::LiveWrite};
+use homestate_core::{ActorId, Position, Version, log::LiveWrite, system::is_system_key};
 use roaring::RoaringTreemap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::LogCache;
 use crate::{
     Result,
-    format::{manifest::TableKind, table::BlockCaching},
+    format::{frame::LazyRecord, manifest::TableKind, table::BlockCaching},
     index::{
         IndexCursor, read_live_positions,
-        versions::{KeyChange, StoredVersion, Versions},
+        versions::{StoredVersion, Versions, WriteSummary},
     },
 };
 
 /// Fewer writes than this are sent as they are, whatever share of them is superseded.
 const MIN_FILTERED_WRITES: u64 = 256;
-const PREFETCH_COUNT: usize = 64;
 const SAMPLED_RECORD_COUNT: usize = 64;
 const SAMPLED_WRITE_COUNT: usize = 256;
 
@@ -28,46 +27,21 @@ impl LogCache {
     pub fn resolve_tail(&mut self, mut visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<RoaringTreemap> {
         self.load_tail_keys()?;
         let (files, runs) = (&mut self.files, &self.manifest.runs);
-        let mut writes = Vec::with_capacity(self.tail.iter().map(|record| record.versions.get_write_count()).sum());
-        self.tail.iter().for_each(|record| writes.extend(record.find_entries(|_, _| true)));
-        // Most comparisons are decided by the first 16 bytes, without following a pointer.
-        let mut order: Vec<_> =
-            writes.iter().enumerate().map(|(index, (_, entry))| (get_sort_prefix(entry.header.key), index)).collect();
-        let get_key = |index: usize| writes[index].1.header.key;
-        order.sort_unstable_by(|left, right| {
-            left.0.cmp(&right.0).then_with(|| (get_key(left.1), left.1).cmp(&(get_key(right.1), right.1)))
-        });
-
+        let tail = SortedTail::new(&self.tail);
         let mut system_cursor = IndexCursor::open(files, runs, TableKind::SystemKeys, BlockCaching::Disabled)?;
         let mut user_cursor = IndexCursor::open(files, runs, TableKind::UserKeys, BlockCaching::Disabled)?;
-        let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::new());
-        let (mut visited_count, mut prefetched_count) = (0, 0);
-        for group in order.chunk_by(|left, right| left.0 == right.0 && get_key(left.1) == get_key(right.1)) {
-            // Key order is random memory order. Independent loads overlap their cache misses.
-            visited_count += group.len();
-            if visited_count > prefetched_count {
-                for (position, entry) in order[prefetched_count..].iter().take(PREFETCH_COUNT).map(|row| &writes[row.1])
-                {
-                    let (header, key) = (&entry.header, entry.header.key.as_bytes());
-                    black_box((
-                        *position,
-                        header.version,
-                        header.supersedes.len(),
-                        entry.value_range.end,
-                        key.first().copied(),
-                        key.last().copied(),
-                    ));
-                    prefetched_count += 1;
-                }
-            }
-            let (key, mut change) = (get_key(group[0].1), KeyChange::default());
-            group.iter().for_each(|&(_, index)| change.push(writes[index].0, &writes[index].1));
-            let is_system = TableKind::for_key(key) == TableKind::SystemKeys;
-            let cursor = if is_system { &mut system_cursor } else { &mut user_cursor };
+        let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::with_capacity(tail.writes.len()));
+        for writes in tail.writes.chunk_by(|left, right| left.key_prefix == right.key_prefix && left.key == right.key) {
+            let key = writes[0].key;
+            let cursor = if is_system_key(key) { &mut system_cursor } else { &mut user_cursor };
             cursor.find_key(files, key.as_bytes())?;
             let old_versions = cursor.read_versions(files)?;
-            let mut new_versions = old_versions.clone();
-            change.apply_to(&mut new_versions);
+            let mut new_versions = if old_versions.is_empty() { Versions::new() } else { old_versions.clone() };
+            for write in writes {
+                let supersedes =
+                    &tail.superseded[write.superseded_range.start as usize..write.superseded_range.end as usize];
+                write.summary.apply_to(supersedes, &mut new_versions, |_| ());
+            }
             removed_positions.extend(old_versions.iter().map(|stored| stored.position));
             added_positions.extend(new_versions.iter().map(|stored| stored.position));
             visit(key, &old_versions, new_versions);
@@ -148,10 +122,53 @@ impl LogCache {
     }
 }
 
-fn get_sort_prefix(key: &str) -> u128 {
-    let (mut prefix, length) = ([0; 16], key.len().min(16));
-    prefix[..length].copy_from_slice(&key.as_bytes()[..length]);
-    u128::from_be_bytes(prefix)
+/// The tail's writes, ordered by key and then by position.
+struct SortedTail<'a> {
+    writes: Vec<TailWrite<'a>>,
+    superseded: Vec<Version>,
+}
+
+#[derive(Clone)]
+struct TailWrite<'a> {
+    /// The first 16 bytes of the key, which decide most comparisons without following a pointer.
+    key_prefix: [u64; 2],
+    key: &'a str,
+    summary: WriteSummary,
+    superseded_range: Range<u32>,
+}
+
+impl<'a> SortedTail<'a> {
+    fn new(records: &'a [LazyRecord]) -> Self {
+        let mut writes = Vec::with_capacity(records.iter().map(|record| record.versions.get_write_count()).sum());
+        let mut superseded = Vec::new();
+        for record in records {
+            for (position, entry) in record.find_entries(|_, _| true) {
+                let (key, start) = (entry.header.key, superseded.len() as u32);
+                superseded.extend_from_slice(&entry.header.supersedes);
+                let (summary, superseded_range) = (WriteSummary::new(position, &entry), start..superseded.len() as u32);
+                writes.push(TailWrite { key_prefix: get_key_prefix(key), key, summary, superseded_range });
+            }
+        }
+        // Integers sort without branches. Only writes with equal prefixes then compare their keys.
+        let mut order: Vec<(_, u32)> = writes.iter().map(|write| write.key_prefix).zip(0..).collect();
+        order.sort_unstable_by_key(|([high, low], _)| u128::from(*high) << 64 | u128::from(*low));
+        let mut sorted: Vec<_> = order.iter().map(|(_, index)| writes[*index as usize].clone()).collect();
+        for group in sorted.chunk_by_mut(|left, right| left.key_prefix == right.key_prefix) {
+            group.sort_unstable_by_key(|write| write.summary.position);
+            group.sort_by_key(|write| write.key);
+        }
+        Self { writes: sorted, superseded }
+    }
+}
+
+fn get_key_prefix(key: &str) -> [u64; 2] {
+    let prefix = key.as_bytes().first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len()].copy_from_slice(key.as_bytes());
+        padded
+    });
+    let prefix = u128::from_be_bytes(prefix);
+    [(prefix >> 64) as u64, prefix as u64]
 }
 
 fn build_bitmap(mut positions: Vec<Position>) -> RoaringTreemap {

@@ -9,8 +9,6 @@ use crate::DeviceId;
 
 /// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
 const GATE_RESERVE_DIVISOR: u64 = 4;
-/// The automatic split adds this fraction (1/n) of the mean demand to each device's weight.
-const BASE_WEIGHT_DIVISOR: u64 = 10;
 /// The automatic split tolerates an excess of this fraction (1/n) of the target before it recalls.
 const RECALL_TOLERANCE_DIVISOR: u64 = 8;
 
@@ -85,8 +83,9 @@ fn compute_requests(ledger: &Ledger, inputs: &SplitInputs<'_>, pool: u64) -> Vec
         eligible.map(|device| (device, get_demand(device).min(super::MAX_AMOUNT))).collect();
     let device_count = demands.len().max(1) as u64;
     let total_demand: u64 = demands.iter().map(|(_, demand)| demand).sum();
-    // Demand counts for little until it is comparable to the cap, so one purchase moves little.
-    let base_weight = (total_demand.max(ledger.definition.escrow) / device_count / BASE_WEIGHT_DIVISOR).max(1);
+    // At least half of the pool is split equally. Purely proportional shares leave a light user too
+    // little for one purchase, and deny more spends than an equal split (journal/escrow.md).
+    let base_weight = (total_demand.max(ledger.definition.escrow) / device_count).max(1);
     let total_weight = total_demand + base_weight * device_count;
     demands
         .into_iter()

@@ -8,6 +8,7 @@ mod cluster_map;
 mod driver;
 mod error;
 mod ids;
+pub mod memory;
 pub mod node;
 mod options;
 pub mod placement;

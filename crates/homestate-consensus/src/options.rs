@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Error, Result};
+
 /// The largest entry that can be proposed.
 pub(crate) const MAX_ENTRY_BYTES: usize = 32 << 20;
 
@@ -33,6 +35,21 @@ pub struct Options {
     pub max_snapshot_count: usize,
     /// A node whose WAL syncs persistently take longer, and 4 times as long as a peer's, gives up leadership.
     pub slow_sync_ms: u64,
+}
+
+impl Options {
+    pub(crate) fn validate(&self) -> Result<()> {
+        let reason = if self.tick_interval_ms == 0 || self.peer_timeout_ms < 3 * self.tick_interval_ms {
+            "tick_interval_ms must be positive, and peer_timeout_ms at least 3 times as long"
+        } else if !(1..=MAX_ENTRY_BYTES / 4).contains(&self.max_message_bytes) {
+            "max_message_bytes must be from 1 byte to 8 MiB"
+        } else if self.max_snapshot_count == 0 || self.snapshot_bytes_per_second < 1_000 {
+            "max_snapshot_count must be positive, and snapshot_bytes_per_second at least 1000"
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidConfig(format!("{reason}; got {self:?}")))
+    }
 }
 
 impl Default for Options {

@@ -68,7 +68,7 @@ pub struct ClusterStatus {
     pub leaders_settled: bool,
     pub shard_count: u32,
     pub nodes: Vec<NodeStatus>,
-    /// Groups with no leader. It may include [`METADATA_SHARD`].
+    /// Groups with no leader or no ready quorum. It may include [`METADATA_SHARD`].
     pub stalled_shards: Vec<ShardId>,
     /// Groups with a leader, and either a voter that is not ready or a pending membership change.
     pub degraded_shards: Vec<ShardId>,
@@ -84,8 +84,9 @@ impl ClusterStatus {
                 leaders.insert(replica.shard, replica);
             }
         }
+        let has_quorum = |leader: &&ReplicaStatus| leader.ready_voters.len() > leader.voters.len() / 2;
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
-        let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.contains_key(shard)).collect();
+        let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
         let is_degraded =
             |leader: &&&ReplicaStatus| leader.is_changing_membership || leader.ready_voters.len() < leader.voters.len();
         let degraded_shards: Vec<_> = leaders.values().filter(is_degraded).map(|leader| leader.shard).collect();

@@ -1,125 +1,162 @@
-//! The public handle. The driver behind it is not connected yet: `start` returns an error.
-#![allow(unused_variables)]
+//! The public handle. Requests go to the Raft thread; leaders, the map and the clocks are read without it.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Config, FaultInjection};
+use super::{
+    Config, FaultInjection,
+    event_loop::{self, Event},
+    shared::Shared,
+};
 use crate::{
     ClusterChange, ClusterMap, ClusterStatus, Error, Leader, NodeId, NodeReport, Priority, Result, ShardId,
     StateMachine,
+    node::{Reply, Request},
 };
+
+/// Sends a request, and unwraps the variant of `Reply` that it always gets.
+macro_rules! call {
+    ($handle:expr, $request:expr, $variant:path) => {
+        match $handle.submit_request($request).await? {
+            $variant(value) => Ok(value),
+            other => unreachable!("unexpected reply {other:?}"),
+        }
+    };
+}
+
+/// Stops the node when the last handle is dropped.
+struct EventSender(mpsc::UnboundedSender<Event>);
+
+impl Drop for EventSender {
+    fn drop(&mut self) {
+        let _ = self.0.send(Event::Stop);
+    }
+}
 
 /// A cloneable handle to this node's Raft groups.
 #[derive(Clone)]
-pub struct Consensus(Infallible);
+pub struct Consensus {
+    shared: Arc<Shared>,
+    events: Arc<EventSender>,
+}
 
 impl Consensus {
     /// Opens the WAL, which blocks, and starts the Raft and WAL threads. It needs no Tokio runtime.
     pub fn start(config: Config, state_machine: Arc<dyn StateMachine>) -> Result<Self> {
-        Err(Error::InvalidConfig(format!("the driver is not implemented (limit {})", crate::options::MAX_ENTRY_BYTES)))
+        let (shared, events) = event_loop::start(config, state_machine)?;
+        Ok(Self { shared, events: Arc::new(EventSender(events)) })
+    }
+
+    /// The channel is unbounded because the node bounds the requests that it accepts, and answers the rest at once.
+    async fn submit_request(&self, request: Request) -> Result<Reply> {
+        let (sender, receiver) = oneshot::channel();
+        self.events.0.send(Event::Request(request, sender)).map_err(|_| Error::Stopped)?;
+        receiver.await.map_err(|_| Error::Stopped)?
     }
 
     pub fn get_node_id(&self) -> NodeId {
-        match self.0 {}
+        self.shared.node
     }
 
     /// Appends `data` if this node leads `shard` in `term`. Resolves to the entry's index once it is committed and
     /// [`StateMachine::apply`] has returned. Dropping the future does not cancel the entry.
     pub async fn propose(&self, shard: ShardId, term: u64, data: Bytes, priority: Priority) -> Result<u64> {
-        match self.0 {}
+        call!(self, Request::Propose { shard, term, data, priority }, Reply::Index)
     }
 
     /// Resolves once a quorum has confirmed, after this call, that this node leads `shard` in `term`, and every
     /// entry committed before the call is applied. Concurrent barriers share one round trip.
     pub async fn read_barrier(&self, shard: ShardId, term: u64) -> Result<()> {
-        match self.0 {}
+        self.submit_request(Request::ReadBarrier { shard, term }).await.map(drop)
     }
 
     /// The data shards that this node leads, with their terms. A shard appears only after all entries of earlier
     /// terms are applied.
     pub fn watch_led_shards(&self) -> watch::Receiver<BTreeMap<ShardId, u64>> {
-        match self.0 {}
+        self.shared.led_shards.subscribe()
     }
 
     /// The known leader of any shard. It names this node under the condition of
     /// [`watch_led_shards`](Self::watch_led_shards), and becomes `None` when the leader is found unreachable.
     /// For a shard with no replica here it is a hint, which [`find_leader`](Self::find_leader) refreshes.
     pub fn watch_leader(&self, shard: ShardId) -> watch::Receiver<Option<Leader>> {
-        match self.0 {}
+        self.shared.watch_leader(shard)
     }
 
     /// The current value of [`watch_leader`](Self::watch_leader).
     pub fn get_leader(&self, shard: ShardId) -> Option<Leader> {
-        match self.0 {}
+        self.shared.get_leader(shard)
     }
 
     /// Asks the shard's replicas until one answers that it is the leader, for at most 5 seconds.
     /// Call it when there is no hint, or the hinted node failed.
     pub async fn find_leader(&self, shard: ShardId) -> Result<Leader> {
-        match self.0 {}
+        call!(self, Request::FindLeader { shard }, Reply::Leader)
     }
 
     /// The median wall clock of the shard's voters, in Unix milliseconds, or `None` if the shard has no replica
     /// here or fewer than a majority of clocks are known. It never decreases on this node; another leader's
     /// value can be lower, so the state machine must keep its own maximum.
     pub fn get_median_time_ms(&self, shard: ShardId) -> Option<u64> {
-        match self.0 {}
+        self.shared.get_median_time_ms(shard)
     }
 
     pub fn get_cluster_map(&self) -> Arc<ClusterMap> {
-        match self.0 {}
+        self.shared.map.borrow().clone()
     }
 
     pub fn watch_cluster_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
-        match self.0 {}
+        self.shared.map.subscribe()
     }
 
     /// Commits `change` in the metadata group, from any node, and returns a map that includes it.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<Arc<ClusterMap>> {
-        match self.0 {}
+        call!(self, Request::ChangeCluster(change), Reply::Map)
     }
 
     /// The state of this node's replicas.
     pub async fn get_node_report(&self) -> Result<NodeReport> {
-        match self.0 {}
+        call!(self, Request::GetNodeReport, Reply::NodeReport)
     }
 
     /// Collects a report from every node. A node that is silent for a second is down.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
-        match self.0 {}
+        call!(self, Request::GetClusterStatus, Reply::ClusterStatus)
     }
 
     /// Starts to hand the leadership of `shard` to the voter on `node`. Leadership later returns to the
     /// preferred node.
     pub async fn transfer_leadership(&self, shard: ShardId, node: NodeId) -> Result<()> {
-        match self.0 {}
+        self.submit_request(Request::TransferLeadership { shard, node }).await.map(drop)
     }
 
     /// The operator's assertion that this node's disk is neither old nor empty. Its recovering replicas stop
     /// waiting for unreachable voters. Returns their shards. A wrong assertion can lose committed entries.
     pub async fn confirm_disk(&self) -> Result<Vec<ShardId>> {
-        match self.0 {}
+        call!(self, Request::ConfirmDisk, Reply::Shards)
     }
 
     pub fn set_faults(&self, faults: FaultInjection) {
-        match self.0 {}
+        *self.shared.faults.write() = faults;
     }
 
     /// Hands over every leadership, for at most 2 seconds, and then stops.
     pub async fn shut_down(&self) {
-        match self.0 {}
+        // An error means that the node has already stopped.
+        let _ = self.submit_request(Request::Resign).await;
+        self.stop().await;
     }
 
     /// Stops at once, as a crash would. The WAL and the listener are closed when it resolves.
     pub async fn stop(&self) {
-        match self.0 {}
+        let _ = self.events.0.send(Event::Stop);
+        self.wait_until_stopped().await;
     }
 
     /// Resolves when consensus has stopped, by request or by a fatal error.
     pub async fn wait_until_stopped(&self) {
-        match self.0 {}
+        let _ = self.shared.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped).await;
     }
 }

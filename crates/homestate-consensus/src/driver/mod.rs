@@ -1,7 +1,18 @@
-//! The I/O around a `Node`.
+//! The I/O around a [`Node`](crate::node::Node).
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | `raft` | The node and all peer sockets, on a runtime of its own, so that a busy server delays no heartbeat |
+//! | `raft-wal` | Group commit |
+//! | `raft-snapshot`, `raft-checkpoint` | Blocking calls to the state machine |
 
 mod config;
+mod event_loop;
 mod handle;
+mod shared;
+mod transport;
+mod wal;
+mod workers;
 
 pub use config::{Clock, Config, FaultInjection, SystemClock};
 pub use handle::Consensus;

@@ -1,1 +1,341 @@
-//! The protocol of one node, with no I/O.
+//! The protocol of one node, for all its Raft groups, with no I/O, clock or randomness of its own.
+//!
+//! A driver calls [`Node::set_time`], feeds any number of inputs, and then handles what [`Node::flush`] returns.
+//! The inputs are packets, requests, ticks, and completions of WAL writes and tasks. The same seed and inputs
+//! produce the same outputs.
+
+mod admission;
+mod clock;
+mod context;
+mod dispatch;
+mod durable;
+mod election;
+mod io;
+mod leader;
+mod lifecycle;
+mod log;
+mod membership;
+mod message;
+mod metadata;
+mod peers;
+mod reconfiguration;
+mod recovery;
+mod replica;
+mod report;
+mod routing;
+mod snapshot;
+mod task;
+mod truncation;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+pub use self::{
+    clock::ClockTable,
+    durable::{EntrySummary, LogEntry, LogReader, ReplicaRecord, StoredReplica, StoredState, Tombstone, WalOperation},
+    io::{Output, Reply, Request, RequestId, Time},
+    membership::{LogPosition, Membership},
+    message::{
+        Header, Lane, LedShard, Message, Packet, RaftMessage, RaftMessageKind, ReplicaState, SnapshotHeader,
+        SnapshotProgress,
+    },
+    task::{Task, TaskResult, TaskRunner},
+};
+use self::{context::Context, peers::Peers, replica::Replica};
+use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, ShardId, StateMachine};
+
+/// Leader lists, truncation and automatic map changes run once in this many ticks.
+const MAINTENANCE_TICK_COUNT: u64 = 10;
+/// Each node also monitors this many successors by id, so that a node with no replicas gets the map.
+const RING_NEIGHBOR_COUNT: usize = 2;
+
+pub struct NodeConfig {
+    pub node: NodeId,
+    /// Must differ at every start: the boot id and all nonces derive from it.
+    pub seed: u64,
+    pub options: Options,
+    pub initial_map: Arc<ClusterMap>,
+    pub log_reader: Arc<dyn LogReader>,
+}
+
+pub struct Node {
+    context: Context,
+    replicas: BTreeMap<ShardId, Replica>,
+    tombstones: BTreeMap<ShardId, Tombstone>,
+    bootstraps: BTreeMap<ShardId, lifecycle::Bootstrap>,
+    /// Replicas that have had an input since the last flush.
+    dirty_shards: BTreeSet<ShardId>,
+    /// Replicas that need ticks.
+    active_shards: BTreeSet<ShardId>,
+    /// Replicas that wait for a WAL write.
+    writing_shards: BTreeSet<ShardId>,
+    snapshots: snapshot::Snapshots,
+    metadata: metadata::Metadata,
+    lookups: BTreeMap<ShardId, routing::Lookup>,
+    collections: BTreeMap<u64, report::Collection>,
+    /// `Resign` requests with their deadlines.
+    resignations: Vec<(RequestId, u64)>,
+    is_checkpointing: bool,
+    last_tick_ms: u64,
+    tick_count: u64,
+}
+
+impl Node {
+    /// Only the non-blocking getters of `state_machine` are called, here and in [`tick`](Self::tick).
+    pub fn new(config: NodeConfig, stored: StoredState, state_machine: &dyn StateMachine, time: Time) -> Self {
+        let mut random = SmallRng::seed_from_u64(config.seed);
+        let map = stored.map.unwrap_or(config.initial_map);
+        let context = Context {
+            node: config.node,
+            boot_id: random.random::<u64>() | 1,
+            time,
+            random,
+            log_reader: config.log_reader,
+            placement: Default::default(),
+            peers: Peers::new(config.options.peer_timeout_ms),
+            options: config.options,
+            wal: Default::default(),
+            bulk: Default::default(),
+            health: Default::default(),
+            is_resigning: false,
+            leaders: BTreeMap::new(),
+            applied_bytes: 0,
+            last_apply_ms: time.monotonic_ms,
+            next_transfer_ms: 0,
+            has_membership_change: true,
+            has_leadership_change: false,
+            outputs: vec![Output::MapChanged(map.clone())],
+            map,
+            loopback: Default::default(),
+            outbox: BTreeMap::new(),
+            deferred: BTreeMap::new(),
+        };
+        let mut node = Self {
+            context,
+            replicas: BTreeMap::new(),
+            tombstones: stored.tombstones,
+            bootstraps: BTreeMap::new(),
+            dirty_shards: BTreeSet::new(),
+            active_shards: BTreeSet::new(),
+            writing_shards: BTreeSet::new(),
+            snapshots: Default::default(),
+            metadata: Default::default(),
+            lookups: BTreeMap::new(),
+            collections: BTreeMap::new(),
+            resignations: Vec::new(),
+            is_checkpointing: false,
+            last_tick_ms: time.monotonic_ms,
+            tick_count: 0,
+        };
+        for (shard, stored) in stored.replicas {
+            let durable_index = match shard {
+                METADATA_SHARD => stored.record.truncated.index,
+                _ => state_machine.get_durable_index(shard),
+            };
+            let replica = Replica::load(shard, stored, durable_index, &mut node.context);
+            node.insert_replica(replica);
+        }
+        // A crash may have interrupted the deletion.
+        for &shard in node.tombstones.keys().filter(|shard| **shard != METADATA_SHARD) {
+            if state_machine.get_durable_index(shard) > 0 {
+                node.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
+            }
+        }
+        node.plan_bootstraps();
+        node
+    }
+
+    pub fn set_time(&mut self, time: Time) {
+        self.context.time = time;
+    }
+
+    /// Call it every `Options::tick_interval_ms`.
+    pub fn tick(&mut self, state_machine: &dyn StateMachine) {
+        let (now_ms, interval_ms) = (self.context.get_now_ms(), self.context.options.tick_interval_ms);
+        // A late tick means that this node was paused or starved, which says nothing about its peers.
+        let elapsed_ms = (now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms)).min(interval_ms * 3 / 2);
+        for node in self.context.peers.advance_silence(elapsed_ms) {
+            self.handle_peer_change(node, false);
+        }
+        self.update_health(state_machine);
+        for shard in std::mem::take(&mut self.active_shards) {
+            if let Some(replica) = self.replicas.get_mut(&shard) {
+                self.active_shards.extend(replica.tick(&mut self.context).then_some(shard));
+                self.dirty_shards.insert(shard);
+            }
+        }
+        let get_durable_index = |shard| state_machine.get_durable_index(shard);
+        self.tick_bootstraps(&get_durable_index);
+        self.tick_snapshots(elapsed_ms);
+        self.tick_changes();
+        self.tick_lookups();
+        self.advance_collections();
+        self.complete_resignations();
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(MAINTENANCE_TICK_COUNT) {
+            self.broadcast_leader_list();
+            self.truncate_logs(&get_durable_index);
+            self.request_automatic_changes();
+        }
+        self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));
+        for (node, peer) in &mut self.context.peers.table {
+            if !std::mem::take(&mut peer.has_sent_since_tick) && peer.is_monitored() {
+                self.context.outbox.entry((*node, Lane::Live)).or_default();
+            }
+        }
+        self.process_pending_work();
+        self.context.peers.table.values_mut().for_each(|peer| peer.has_sent_since_tick = false);
+        if std::mem::take(&mut self.context.peers.has_clock_change) {
+            self.publish_clocks();
+        }
+    }
+
+    fn update_health(&mut self, state_machine: &dyn StateMachine) {
+        let mut health = state_machine.get_health();
+        for shard in std::mem::take(&mut health.corrupt_shards) {
+            self.report_corruption(shard);
+        }
+        let is_slow = self.context.wal.get_latency_ms(self.context.get_now_ms()) > self.context.options.slow_sync_ms;
+        if is_slow || health.is_disk_full {
+            self.active_shards.extend(self.replicas.keys());
+        }
+        self.context.health = health;
+    }
+
+    /// The state machine's copy of `shard` is unusable.
+    pub fn report_corruption(&mut self, shard: ShardId) {
+        self.update_replica(shard, |replica, context| {
+            if !replica.is_frozen {
+                replica.mark_damaged(context);
+            }
+        });
+    }
+
+    /// The connection from `node` was closed, which fails over sooner than the timeout.
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        if self.context.peers.record_disconnect(node) {
+            self.handle_peer_change(node, false);
+        }
+    }
+
+    fn handle_peer_change(&mut self, node: NodeId, has_restarted: bool) {
+        if has_restarted || !self.context.peers.is_reachable(node) {
+            self.forget_hints(node, |_| false);
+        }
+        for bootstrap in self.bootstraps.values_mut().filter(|bootstrap| bootstrap.unanswered.contains(&node)) {
+            bootstrap.next_query_ms = 0;
+        }
+        let shared = self.replicas.values().filter(|replica| {
+            replica.membership.find_member(node).is_some() || replica.get_followed_node() == Some(node)
+        });
+        for shard in shared.map(|replica| replica.shard).collect::<Vec<_>>() {
+            self.update_replica(shard, |replica, context| replica.handle_peer_change(node, has_restarted, context));
+        }
+    }
+
+    /// The outstanding [`Output::Write`] is durable.
+    pub fn complete_write(&mut self) {
+        self.context.wal.complete_write(self.context.get_now_ms());
+        for shard in std::mem::take(&mut self.writing_shards) {
+            self.update_replica(shard, |replica, context| replica.complete_write(context));
+        }
+        self.context.release_deferred_messages();
+    }
+
+    pub fn complete_task(&mut self, result: TaskResult) {
+        self.is_checkpointing &= result != TaskResult::CheckpointEnded;
+        self.complete_snapshot_task(result);
+    }
+
+    /// Processes the inputs so far. More inputs per flush mean larger WAL writes and packets.
+    pub fn flush(&mut self) -> Vec<Output> {
+        self.process_pending_work();
+        std::mem::take(&mut self.context.outputs)
+    }
+
+    fn update_replica<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> Option<T> {
+        let replica = self.replicas.get_mut(&shard)?;
+        self.dirty_shards.insert(shard);
+        self.active_shards.insert(shard);
+        Some(update(replica, &mut self.context))
+    }
+
+    fn process_pending_work(&mut self) {
+        loop {
+            while let Some(shard) = self.dirty_shards.pop_first() {
+                self.process_replica(shard);
+            }
+            self.admit_bulk_proposals();
+            self.advance_changes();
+            if let Some(message) = self.context.loopback.pop_front() {
+                self.receive_message(self.context.node, message, true);
+            } else if self.dirty_shards.is_empty() {
+                break;
+            }
+        }
+        let has_leadership_change = std::mem::take(&mut self.context.has_leadership_change);
+        if std::mem::take(&mut self.context.has_membership_change) || has_leadership_change {
+            self.update_needed_peers();
+            self.publish_clocks();
+        }
+        if has_leadership_change {
+            self.broadcast_leader_list();
+        }
+        self.context.emit_io();
+    }
+
+    fn process_replica(&mut self, shard: ShardId) {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        replica.process_ready(&mut self.context);
+        if !replica.membership.has_retired(replica.id) && replica.advance_transfer(&self.context) {
+            replica.process_ready(&mut self.context);
+        }
+        if replica.has_unpersisted_state() {
+            self.writing_shards.insert(shard);
+        }
+        let applied_map = replica.applied_map.take();
+        if replica.membership.has_retired(replica.id) {
+            let membership = replica.membership.clone();
+            self.remove_replica(shard, membership);
+        }
+        match applied_map.map(|data| postcard::from_bytes(&data)) {
+            Some(Ok(map)) => self.adopt_map(Arc::new(map)),
+            Some(Err(_)) => self.report_corruption(shard),
+            None => {}
+        }
+    }
+
+    fn update_needed_peers(&mut self) {
+        let context = &mut self.context;
+        let mut needed: BTreeSet<_> = self.metadata.suspects.keys().copied().collect();
+        for replica in self.replicas.values() {
+            needed.extend(replica.membership.iter_members().map(ReplicaId::get_node));
+            if replica.leadership.is_some() {
+                needed.extend(context.get_targets(replica.shard));
+            }
+        }
+        needed.extend(self.bootstraps.values().flat_map(|bootstrap| &bootstrap.unanswered));
+        let successors = context.map.nodes.range((Bound::Excluded(context.node), Bound::Unbounded));
+        needed.extend(successors.chain(&context.map.nodes).take(RING_NEIGHBOR_COUNT).map(|(node, _)| node));
+        needed.remove(&context.node);
+        context.peers.set_needed(&needed);
+    }
+
+    fn publish_clocks(&mut self) {
+        let peers = self.context.peers.table.iter();
+        let list_voters = |replica: &Replica| replica.membership.voters.iter().map(|voter| voter.get_node()).collect();
+        let table = ClockTable {
+            node: self.context.node,
+            offsets_ms: peers.filter_map(|(node, peer)| Some((*node, peer.clock_offset_ms?))).collect(),
+            voters: self.replicas.iter().map(|(shard, replica)| (*shard, list_voters(replica))).collect(),
+        };
+        // First, so that the median is available by the time a new leadership is announced.
+        self.context.outputs.retain(|output| !matches!(output, Output::ClocksChanged(_)));
+        self.context.outputs.insert(0, Output::ClocksChanged(table));
+    }
+}

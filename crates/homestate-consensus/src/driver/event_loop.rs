@@ -1,0 +1,197 @@
+//! The Raft thread: feeds events to the node in batches, and carries out its outputs.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::TcpListener,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use tokio::{
+    runtime,
+    sync::{mpsc, oneshot},
+    task::LocalSet,
+    time::MissedTickBehavior,
+};
+
+use super::{Config, shared::Shared, transport::Transport, wal::Wal, workers::Workers};
+use crate::{
+    Error, NodeId, Result, StateMachine,
+    node::{Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
+};
+
+/// Received packets that wait for the node. When it is full, the sockets are not read.
+const PACKET_QUEUE_LENGTH: usize = 64;
+const MAX_BATCH_EVENT_COUNT: usize = 1_024;
+
+pub(super) enum Event {
+    Request(Request, oneshot::Sender<Result<Reply>>),
+    Packet(NodeId, Packet),
+    Disconnected(NodeId),
+    WriteCompleted,
+    TaskCompleted(TaskResult),
+    Stop,
+}
+
+struct EventLoop {
+    node: Node,
+    shared: Arc<Shared>,
+    state_machine: Arc<dyn StateMachine>,
+    transport: Transport,
+    /// Before `workers`, so that a worker which is retrying sees the channel close.
+    events: mpsc::UnboundedReceiver<Event>,
+    replies: HashMap<RequestId, oneshot::Sender<Result<Reply>>>,
+    next_request_id: RequestId,
+    workers: Workers,
+}
+
+/// Reports the stop even after a panic.
+struct StopGuard(Arc<Shared>);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        self.0.mark_stopped();
+    }
+}
+
+pub(super) fn start(
+    config: Config,
+    state_machine: Arc<dyn StateMachine>,
+) -> Result<(Arc<Shared>, mpsc::UnboundedSender<Event>)> {
+    config.options.validate()?;
+    let (wal, stored) = Wal::open(&config.wal_directory)?;
+    let initial_map = Arc::new(config.initial_map.clone());
+    let shared = Arc::new(Shared::new(&config, stored.map.clone().unwrap_or(initial_map.clone())));
+    let transport = Transport::new(shared.clone(), &config.credentials)?;
+    let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
+    let node_config = NodeConfig {
+        node: config.node,
+        seed: rand::random(),
+        options: config.options,
+        initial_map,
+        log_reader: wal.get_reader(),
+    };
+    let node = Node::new(node_config, stored, &*state_machine, shared.get_time());
+
+    let convert_error = |error: std::io::Error| Error::Transport(error.to_string());
+    config.listener.set_nonblocking(true).map_err(convert_error)?;
+    let (sender, events) = mpsc::unbounded_channel();
+    let event_loop = EventLoop {
+        workers: Workers::start(wal, &state_machine, &shared, &sender)?,
+        node,
+        shared: shared.clone(),
+        state_machine,
+        transport,
+        events,
+        replies: HashMap::new(),
+        next_request_id: 0,
+    };
+    let guard = StopGuard(shared.clone());
+    let run_thread = move || {
+        let _guard = guard;
+        let result = runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .and_then(|runtime| LocalSet::new().block_on(&runtime, event_loop.run(config.listener, tick_interval)));
+        if let Err(error) = result {
+            tracing::error!(%error, "cannot run the Raft thread");
+        }
+    };
+    thread::Builder::new().name("raft".to_owned()).spawn(run_thread).map_err(convert_error)?;
+    Ok((shared, sender))
+}
+
+impl EventLoop {
+    async fn run(mut self, listener: TcpListener, tick_interval: Duration) -> std::io::Result<()> {
+        let (packet_sender, mut packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
+        self.transport.start_listening(tokio::net::TcpListener::from_std(listener)?, packet_sender);
+        let mut ticks = tokio::time::interval(tick_interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.handle_outputs();
+            let first = tokio::select! {
+                biased;
+                _ = ticks.tick() => None,
+                event = self.events.recv() => Some(event.unwrap_or(Event::Stop)),
+                event = packets.recv() => Some(event.unwrap_or(Event::Stop)),
+            };
+            let time = self.shared.get_time();
+            self.node.set_time(time);
+            let is_tick = first.is_none();
+            let mut next = first;
+            for _ in 0..MAX_BATCH_EVENT_COUNT {
+                let event = next.take().or_else(|| packets.try_recv().or_else(|_| self.events.try_recv()).ok());
+                match event {
+                    Some(Event::Stop) => return Ok(()),
+                    Some(event) => self.handle_event(event),
+                    None => break,
+                }
+            }
+            if is_tick {
+                self.node.tick(&*self.state_machine);
+                self.transport.close_idle_connections(time.monotonic_ms);
+            }
+            if !self.events.is_empty() {
+                // The socket tasks share this thread, and must run between batches.
+                self.handle_outputs();
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Request(request, reply) => {
+                self.next_request_id += 1;
+                self.replies.insert(self.next_request_id, reply);
+                self.node.submit_request(self.next_request_id, request);
+            }
+            Event::Packet(from, packet) => self.node.receive_packet(from, packet),
+            Event::Disconnected(from) => self.node.handle_disconnect(from),
+            Event::WriteCompleted => self.node.complete_write(),
+            Event::TaskCompleted(result) => self.node.complete_task(result),
+            Event::Stop => {}
+        }
+    }
+
+    fn handle_outputs(&mut self) {
+        let mut failed_shards = BTreeSet::new();
+        let now_ms = self.shared.get_time().monotonic_ms;
+        for output in self.node.flush() {
+            match output {
+                Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
+                Output::Reconnect(node) => self.transport.reconnect(node),
+                Output::Write(operations) => drop(self.workers.writes.send(operations)),
+                Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
+                Output::Apply { shard, entries } => {
+                    if let Err(error) = self.state_machine.apply(shard, &entries) {
+                        tracing::error!(shard, %error, "cannot apply committed entries");
+                        failed_shards.insert(shard);
+                    }
+                }
+                Output::Task(task) => self.workers.submit_task(task),
+                Output::Reply { request_id, mut result } => {
+                    // A reply does not name its shard, and must not claim an entry that was not applied.
+                    if let (Ok(Reply::Index(_) | Reply::Done), Some(&shard)) = (&result, failed_shards.first()) {
+                        result = Err(Error::OutcomeUnknown { shard });
+                    }
+                    let _ = self.replies.remove(&request_id).map(|reply| reply.send(result));
+                }
+                Output::LeaderChanged { shard, .. } if failed_shards.contains(&shard) => {
+                    self.shared.set_leader(shard, None)
+                }
+                Output::LeaderChanged { shard, leader } => self.shared.set_leader(shard, leader),
+                Output::MapChanged(map) => {
+                    self.transport.update_addresses(&map);
+                    self.shared.map.send_replace(map);
+                }
+                Output::ClocksChanged(table) => self.shared.set_clocks(table),
+            }
+        }
+        if !failed_shards.is_empty() {
+            failed_shards.into_iter().for_each(|shard| self.node.report_corruption(shard));
+            self.handle_outputs();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What the Raft thread publishes for handles to read.
+
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use super::{Clock, Config, FaultInjection};
+use crate::{
+    ClusterMap, Leader, METADATA_SHARD, NodeId, ShardId,
+    node::{ClockTable, Time},
+};
+
+pub(super) struct Shared {
+    pub node: NodeId,
+    started: Instant,
+    clock: Arc<dyn Clock>,
+    pub map: watch::Sender<Arc<ClusterMap>>,
+    pub led_shards: watch::Sender<BTreeMap<ShardId, u64>>,
+    leaders: RwLock<BTreeMap<ShardId, watch::Sender<Option<Leader>>>>,
+    /// The table, and the highest median returned for each shard.
+    clocks: Mutex<(ClockTable, BTreeMap<ShardId, u64>)>,
+    pub faults: RwLock<FaultInjection>,
+    pub is_stopped: watch::Sender<bool>,
+}
+
+impl Shared {
+    pub fn new(config: &Config, map: Arc<ClusterMap>) -> Self {
+        Self {
+            node: config.node,
+            started: Instant::now(),
+            clock: config.clock.clone(),
+            map: watch::Sender::new(map),
+            led_shards: watch::Sender::default(),
+            leaders: RwLock::default(),
+            clocks: Mutex::default(),
+            faults: RwLock::new(config.faults.clone()),
+            is_stopped: watch::Sender::new(false),
+        }
+    }
+
+    pub fn get_time(&self) -> Time {
+        Time { monotonic_ms: self.started.elapsed().as_millis() as u64, wall_ms: self.clock.get_wall_time_ms() }
+    }
+
+    pub fn is_blocked(&self, peer: NodeId) -> bool {
+        let faults = self.faults.read();
+        faults.is_isolated || faults.blocked_peers.contains(&peer)
+    }
+
+    pub fn get_leader(&self, shard: ShardId) -> Option<Leader> {
+        self.leaders.read().get(&shard).and_then(|leader| *leader.borrow())
+    }
+
+    pub fn watch_leader(&self, shard: ShardId) -> watch::Receiver<Option<Leader>> {
+        self.leaders.write().entry(shard).or_default().subscribe()
+    }
+
+    pub fn set_leader(&self, shard: ShardId, leader: Option<Leader>) {
+        let term = leader.filter(|leader| leader.node == self.node && shard != METADATA_SHARD).map(|own| own.term);
+        self.led_shards.send_if_modified(|led_shards| match term {
+            Some(term) => led_shards.insert(shard, term) != Some(term),
+            None => led_shards.remove(&shard).is_some(),
+        });
+        // The send waits for receivers that hold a borrow, so it must not hold the map's lock.
+        let sender = self.leaders.write().entry(shard).or_default().clone();
+        sender.send_replace(leader);
+    }
+
+    pub fn set_clocks(&self, table: ClockTable) {
+        self.clocks.lock().0 = table;
+    }
+
+    pub fn get_median_time_ms(&self, shard: ShardId) -> Option<u64> {
+        let time = self.get_time();
+        let (table, highest) = &mut *self.clocks.lock();
+        let median_ms = table.compute_median_ms(shard, time)?;
+        let highest_ms = highest.entry(shard).or_default();
+        *highest_ms = median_ms.max(*highest_ms);
+        Some(*highest_ms)
+    }
+
+    pub fn mark_stopped(&self) {
+        let shards: Vec<_> = self.leaders.read().keys().copied().collect();
+        shards.into_iter().for_each(|shard| self.set_leader(shard, None));
+        self.is_stopped.send_replace(true);
+    }
+}

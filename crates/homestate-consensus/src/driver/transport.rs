@@ -1,0 +1,262 @@
+//! Peer connections over mutual TLS.
+//!
+//! A connection carries one lane in one direction, and is opened by the first packet. Delivery is best effort: a
+//! packet is dropped if the queue is full or the connection fails, and the node retransmits what matters.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+
+use homestate_net::{Acceptor, Connector, Credentials, Framed, Identity, Protocol, TlsStream, connect_tcp};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::{AbortHandle, spawn_local},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::{event_loop::Event, shared::Shared};
+use crate::{
+    ClusterMap, Error, NodeId, Result,
+    node::{Lane, Packet},
+    options::MAX_ENTRY_BYTES,
+};
+
+const PROTOCOL_VERSION: u32 = 1;
+const MAX_FRAME_BYTES: usize = 2 * MAX_ENTRY_BYTES;
+/// Per connection. Each packet counts as at least `MIN_PACKET_BYTES`, which bounds the count too.
+const MAX_QUEUED_BYTES: usize = 2 * MAX_ENTRY_BYTES;
+const MIN_PACKET_BYTES: usize = 4 << 10;
+/// Packets are coalesced into one socket write up to this size.
+const MAX_WRITE_BYTES: usize = 64 << 10;
+const MAX_HANDSHAKE_COUNT: usize = 256;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_DELAY: Duration = Duration::from_millis(40);
+/// A connection whose writes make no progress for this long is replaced.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+type ConnectionError = Box<dyn std::error::Error>;
+type Connection = Framed<TlsStream<TcpStream>>;
+
+/// The first frame of a connection.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    protocol_version: u32,
+    lane: Lane,
+}
+
+struct QueuedPacket {
+    packet: Packet,
+    /// Set by an injected delay.
+    due: Option<Instant>,
+    _permit: OwnedSemaphorePermit,
+}
+
+struct Outbound {
+    queue: mpsc::UnboundedSender<QueuedPacket>,
+    capacity: Arc<Semaphore>,
+    task: AbortHandle,
+    last_use_ms: u64,
+}
+
+impl Drop for Outbound {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub(super) struct Transport {
+    shared: Arc<Shared>,
+    connector: Connector,
+    acceptor: Acceptor,
+    /// Includes removed nodes, whose last replicas may still be moving.
+    addresses: BTreeMap<NodeId, String>,
+    outbound: BTreeMap<(NodeId, Lane), Outbound>,
+}
+
+impl Transport {
+    pub fn new(shared: Arc<Shared>, credentials: &Credentials) -> Result<Self> {
+        let convert_error = |error: homestate_net::Error| Error::Transport(error.to_string());
+        let identity = credentials.parse_identity().map_err(convert_error)?;
+        if identity != Identity::Node(shared.node) {
+            return Err(Error::InvalidConfig(format!("node {} has the certificate of {identity:?}", shared.node)));
+        }
+        Ok(Self {
+            shared,
+            connector: Connector::for_node(credentials, Protocol::Raft).map_err(convert_error)?,
+            acceptor: Acceptor::for_node(credentials).map_err(convert_error)?,
+            addresses: BTreeMap::new(),
+            outbound: BTreeMap::new(),
+        })
+    }
+
+    pub fn update_addresses(&mut self, map: &ClusterMap) {
+        for (&node, record) in &map.nodes {
+            let address = &record.info.peer_address;
+            if self.addresses.get(&node) != Some(address) {
+                self.addresses.insert(node, address.clone());
+                self.outbound.retain(|(peer, _), _| *peer != node);
+            }
+        }
+    }
+
+    pub fn close_idle_connections(&mut self, now_ms: u64) {
+        self.outbound.retain(|_, outbound| now_ms - outbound.last_use_ms < IDLE_TIMEOUT.as_millis() as u64);
+    }
+
+    /// TCP retransmits ever more slowly during a partition, so a new connection recovers sooner than the old one.
+    pub fn reconnect(&mut self, node: NodeId) {
+        self.outbound.retain(|(peer, _), _| *peer != node);
+    }
+
+    pub fn send_packet(&mut self, to: NodeId, lane: Lane, packet: Packet, now_ms: u64) {
+        let Some(address) = self.addresses.get(&to).filter(|_| !self.shared.is_blocked(to)) else { return };
+        let outbound = self.outbound.entry((to, lane)).or_insert_with(|| {
+            let (queue, receiver) = mpsc::unbounded_channel();
+            let task = spawn_local(run_outbound(self.connector.clone(), to, address.clone(), lane, receiver));
+            let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+            Outbound { queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
+        });
+        outbound.last_use_ms = now_ms;
+        let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
+        if let Ok(permit) = outbound.capacity.clone().try_acquire_many_owned(length) {
+            let delay = self.shared.faults.read().send_delay;
+            let due = (!delay.is_zero()).then(|| Instant::now() + delay);
+            let _ = outbound.queue.send(QueuedPacket { packet, due, _permit: permit });
+        }
+    }
+
+    pub fn start_listening(&self, listener: TcpListener, events: mpsc::Sender<Event>) {
+        let inbound = Rc::new(Inbound {
+            acceptor: self.acceptor.clone(),
+            shared: self.shared.clone(),
+            events,
+            handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
+            connections: RefCell::default(),
+        });
+        spawn_local(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => drop(spawn_local(inbound.clone().accept_connection(stream))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a peer connection");
+                        sleep(RECONNECT_DELAY).await;
+                    }
+                }
+            }
+        });
+    }
+}
+
+async fn run_outbound(
+    connector: Connector,
+    node: NodeId,
+    address: String,
+    lane: Lane,
+    mut queue: mpsc::UnboundedReceiver<QueuedPacket>,
+) {
+    while let Some(first) = queue.recv().await {
+        let result: Result<(), ConnectionError> = async {
+            let connection = timeout(CONNECT_TIMEOUT, connect(&connector, node, &address, lane)).await??;
+            write_packets(connection, first, &mut queue).await
+        }
+        .await;
+        if let Err(error) = result {
+            tracing::debug!(node, address, %error, "peer connection failed");
+            while queue.try_recv().is_ok() {}
+            sleep(RECONNECT_DELAY).await;
+        }
+    }
+}
+
+async fn connect(
+    connector: &Connector,
+    node: NodeId,
+    address: &str,
+    lane: Lane,
+) -> Result<Connection, ConnectionError> {
+    let connected = connector.connect(connect_tcp(address).await?).await?;
+    if connected.identity != Identity::Node(node) {
+        return Err(format!("expected node {node}, found {:?}", connected.identity).into());
+    }
+    let mut connection = Framed::new(connected.stream, MAX_FRAME_BYTES);
+    connection.queue(&Hello { protocol_version: PROTOCOL_VERSION, lane })?;
+    Ok(connection)
+}
+
+async fn write_packets(
+    mut connection: Connection,
+    mut next: QueuedPacket,
+    queue: &mut mpsc::UnboundedReceiver<QueuedPacket>,
+) -> Result<(), ConnectionError> {
+    loop {
+        if let Some(due) = next.due.filter(|due| *due > Instant::now()) {
+            timeout(WRITE_TIMEOUT, connection.flush()).await??;
+            sleep_until(due).await;
+        }
+        connection.queue(&next.packet)?;
+        drop(next);
+        if queue.is_empty() || connection.queued_bytes() >= MAX_WRITE_BYTES {
+            timeout(WRITE_TIMEOUT, connection.flush()).await??;
+        }
+        next = tokio::select! {
+            biased;
+            packet = queue.recv() => packet.ok_or("the transport is closed")?,
+            // The peer sends nothing, so this detects its exit before a packet is lost.
+            result = connection.receive_frame() => return Err(result.err().map_or("unexpected frame".into(), Into::into)),
+        };
+    }
+}
+
+struct Inbound {
+    acceptor: Acceptor,
+    shared: Arc<Shared>,
+    events: mpsc::Sender<Event>,
+    handshakes: Semaphore,
+    /// A new connection replaces the previous one of its node and lane.
+    connections: RefCell<BTreeMap<(NodeId, Lane), AbortHandle>>,
+}
+
+impl Inbound {
+    async fn accept_connection(self: Rc<Self>, stream: TcpStream) {
+        let Ok(_permit) = self.handshakes.try_acquire() else { return };
+        let result = timeout(CONNECT_TIMEOUT, self.run_handshake(stream)).await;
+        match result.map_err(ConnectionError::from).flatten() {
+            Ok((node, lane, connection)) => {
+                let task = spawn_local(self.clone().read_packets(node, lane, connection));
+                if let Some(previous) = self.connections.borrow_mut().insert((node, lane), task.abort_handle()) {
+                    previous.abort();
+                }
+            }
+            Err(error) => tracing::debug!(%error, "rejected a peer connection"),
+        }
+    }
+
+    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, Connection), ConnectionError> {
+        let accepted = self.acceptor.accept(stream).await?;
+        let (Protocol::Raft, Some(Identity::Node(node))) = (accepted.protocol, accepted.identity) else {
+            return Err("the peer port serves only the Raft protocol".into());
+        };
+        let mut connection = Framed::new(accepted.stream, MAX_FRAME_BYTES);
+        let Hello { protocol_version, lane } = connection.receive().await?;
+        if protocol_version != PROTOCOL_VERSION {
+            tracing::error!(node, protocol_version, expected = PROTOCOL_VERSION, "unsupported peer protocol version");
+            return Err("unsupported protocol version".into());
+        }
+        Ok((node, lane, connection))
+    }
+
+    async fn read_packets(self: Rc<Self>, node: NodeId, lane: Lane, mut connection: Connection) {
+        let error = loop {
+            match connection.receive().await {
+                Ok(_) if self.shared.is_blocked(node) => {}
+                Ok(packet) => drop(self.events.send(Event::Packet(node, packet)).await),
+                Err(error) => break error,
+            }
+        };
+        tracing::debug!(node, %error, "peer connection closed");
+        if lane == Lane::Live {
+            let _ = self.events.send(Event::Disconnected(node)).await;
+        }
+    }
+}

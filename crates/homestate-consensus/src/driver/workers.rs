@@ -1,0 +1,121 @@
+//! The threads that block: one for the WAL, and two for the state machine.
+
+use std::{
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::{event_loop::Event, shared::Shared, wal::Wal};
+use crate::{
+    Error, Result, StateMachine,
+    node::{Task, TaskRunner, WalOperation},
+};
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The channels need no bound: the node has one write, one checkpoint and one task per transfer outstanding.
+/// Dropping this waits for the threads.
+pub(super) struct Workers {
+    pub writes: mpsc::Sender<Vec<WalOperation>>,
+    checkpoints: mpsc::Sender<Task>,
+    tasks: mpsc::Sender<Task>,
+    /// Last, so that the channels close first.
+    _threads: [Worker; 3],
+}
+
+struct Worker(Option<JoinHandle<()>>);
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // A panic has already been reported, and has stopped the node.
+        let _ = self.0.take().map(JoinHandle::join);
+    }
+}
+
+/// Stops the node when a worker exits, which is early only after a panic or a fatal error.
+struct ExitGuard(UnboundedSender<Event>);
+
+impl Drop for ExitGuard {
+    fn drop(&mut self) {
+        let _ = self.0.send(Event::Stop);
+    }
+}
+
+fn spawn_worker<T: Send + 'static>(
+    name: &str,
+    events: &UnboundedSender<Event>,
+    run: impl FnOnce(mpsc::Receiver<T>, &UnboundedSender<Event>) + Send + 'static,
+) -> Result<(mpsc::Sender<T>, Worker)> {
+    let (sender, receiver) = mpsc::channel();
+    let guard = ExitGuard(events.clone());
+    let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
+        let guard = guard;
+        run(receiver, &guard.0);
+    });
+    let thread = thread.map_err(|error| Error::InvalidConfig(format!("cannot start thread {name}: {error}")))?;
+    Ok((sender, Worker(Some(thread))))
+}
+
+impl Workers {
+    pub fn start(
+        wal: Wal,
+        state_machine: &Arc<dyn StateMachine>,
+        shared: &Arc<Shared>,
+        events: &UnboundedSender<Event>,
+    ) -> Result<Self> {
+        let spawn_task_worker = |name| {
+            let state_machine = state_machine.clone();
+            spawn_worker(name, events, move |tasks, events| {
+                let mut runner = TaskRunner::default();
+                for result in tasks.iter().filter_map(|task| runner.run_task(task, &*state_machine)) {
+                    let _ = events.send(Event::TaskCompleted(result));
+                }
+            })
+        };
+        let shared = shared.clone();
+        let wal = spawn_worker("raft-wal", events, move |writes, events| run_writes(wal, &shared, writes, events))?;
+        let checkpoints = spawn_task_worker("raft-checkpoint")?;
+        let tasks = spawn_task_worker("raft-snapshot")?;
+        Ok(Self {
+            writes: wal.0,
+            checkpoints: checkpoints.0,
+            tasks: tasks.0,
+            _threads: [wal.1, checkpoints.1, tasks.1],
+        })
+    }
+
+    pub fn submit_task(&self, task: Task) {
+        let _ = if task == Task::Checkpoint { self.checkpoints.send(task) } else { self.tasks.send(task) };
+    }
+}
+
+fn run_writes(
+    mut wal: Wal,
+    shared: &Shared,
+    writes: mpsc::Receiver<Vec<WalOperation>>,
+    events: &UnboundedSender<Event>,
+) {
+    for operations in writes {
+        let mut has_failed = false;
+        while let Err(error) = wal.write_operations(&operations) {
+            if !std::mem::replace(&mut has_failed, true) {
+                tracing::error!(%error, "cannot write the WAL; retrying");
+            }
+            if events.is_closed() {
+                return;
+            }
+            thread::sleep(WRITE_RETRY_INTERVAL);
+        }
+        let sync_delay = shared.faults.read().sync_delay;
+        if !sync_delay.is_zero() {
+            thread::sleep(sync_delay);
+        }
+        let _ = events.send(Event::WriteCompleted);
+        if let Err(error) = wal.reclaim_space() {
+            tracing::warn!(%error, "cannot reclaim WAL space");
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A WAL and a state machine in memory, for simulators and tests.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{
+    ClusterMap, CommittedEntry, Error, Result, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError,
+    StateMachineHealth,
+    node::{LogEntry, LogReader, ReplicaRecord, StoredReplica, StoredState, Tombstone, WalOperation},
+};
+
+#[derive(Clone, Default)]
+struct WalContents {
+    map: Option<Arc<ClusterMap>>,
+    replicas: BTreeMap<ShardId, (ReplicaRecord, VecDeque<LogEntry>)>,
+    tombstones: BTreeMap<ShardId, Tombstone>,
+}
+
+/// The reference semantics of [`WalOperation`]. A clone is an independent copy of the disk.
+#[derive(Default)]
+pub struct MemoryWal(Mutex<WalContents>);
+
+impl Clone for MemoryWal {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.0.lock().clone()))
+    }
+}
+
+impl MemoryWal {
+    pub fn apply_operation(&self, operation: WalOperation) {
+        let mut contents = self.0.lock();
+        match operation {
+            WalOperation::Update { shard, is_reset, record, entries } => {
+                contents.tombstones.remove(&shard);
+                let previous = contents.replicas.remove(&shard).filter(|_| !is_reset);
+                let mut log = previous.map(|(_, log)| log).unwrap_or_default();
+                let first_index = entries.first().map_or(u64::MAX, |entry| entry.position.index);
+                while log.pop_back_if(|entry| entry.position.index >= first_index).is_some() {}
+                log.extend(entries);
+                while log.pop_front_if(|entry| entry.position.index <= record.truncated.index).is_some() {}
+                contents.replicas.insert(shard, (record, log));
+            }
+            WalOperation::Remove { shard, tombstone } => {
+                contents.replicas.remove(&shard);
+                contents.tombstones.insert(shard, tombstone);
+            }
+            WalOperation::SetMap(map) => contents.map = Some(map),
+        }
+    }
+
+    pub fn load_state(&self) -> StoredState {
+        let contents = self.0.lock();
+        let replicas = contents.replicas.iter().map(|(shard, (record, log))| {
+            (*shard, StoredReplica { record: record.clone(), entries: log.iter().map(LogEntry::summarize).collect() })
+        });
+        StoredState { map: contents.map.clone(), replicas: replicas.collect(), tombstones: contents.tombstones.clone() }
+    }
+}
+
+impl LogReader for MemoryWal {
+    fn read_payload(&self, shard: ShardId, index: u64) -> Result<Bytes> {
+        let contents = self.0.lock();
+        let entry = contents.replicas.get(&shard).and_then(|(record, log)| {
+            log.get(index.checked_sub(record.truncated.index + 1)? as usize).map(|entry| entry.data.clone())
+        });
+        entry.ok_or_else(|| Error::Wal(format!("shard {shard} has no entry {index}")))
+    }
+}
+
+#[derive(Clone, Default)]
+struct ShardContents {
+    /// The payload of entry `n` is at `n - 1`.
+    payloads: Vec<Bytes>,
+    durable_count: usize,
+}
+
+#[derive(Default)]
+struct StateMachineContents {
+    shards: BTreeMap<ShardId, ShardContents>,
+    corrupt_shards: BTreeSet<ShardId>,
+    is_disk_full: bool,
+}
+
+/// A state machine whose state is the list of applied payloads. Clones share the state.
+#[derive(Clone, Default)]
+pub struct MemoryStateMachine(Arc<Mutex<StateMachineContents>>);
+
+impl MemoryStateMachine {
+    /// The payload of entry `n` is at `n - 1`.
+    pub fn get_payloads(&self, shard: ShardId) -> Vec<Bytes> {
+        self.0.lock().shards.get(&shard).map(|contents| contents.payloads.clone()).unwrap_or_default()
+    }
+
+    /// An independent copy of what survives a power loss.
+    pub fn copy_durable_state(&self) -> Self {
+        let mut shards = self.0.lock().shards.clone();
+        shards.values_mut().for_each(|contents| contents.payloads.truncate(contents.durable_count));
+        Self(Arc::new(Mutex::new(StateMachineContents { shards, ..Default::default() })))
+    }
+
+    /// Reports `shard` as corrupt until it is replaced or removed.
+    pub fn mark_corrupt(&self, shard: ShardId) {
+        self.0.lock().corrupt_shards.insert(shard);
+    }
+
+    pub fn set_disk_full(&self, is_disk_full: bool) {
+        self.0.lock().is_disk_full = is_disk_full;
+    }
+
+    fn replace_shard(&self, shard: ShardId, payloads: Vec<Bytes>) {
+        let mut contents = self.0.lock();
+        contents.corrupt_shards.remove(&shard);
+        contents.shards.insert(shard, ShardContents { durable_count: payloads.len(), payloads });
+    }
+}
+
+impl StateMachine for MemoryStateMachine {
+    fn apply(&self, shard: ShardId, entries: &[CommittedEntry]) -> Result<(), StateMachineError> {
+        let mut contents = self.0.lock();
+        let payloads = &mut contents.shards.entry(shard).or_default().payloads;
+        for entry in entries {
+            if entry.index != payloads.len() as u64 + 1 {
+                return Err(format!("entry {} of shard {shard} follows {}", entry.index, payloads.len()).into());
+            }
+            payloads.push(entry.data.clone());
+        }
+        Ok(())
+    }
+
+    fn get_durable_index(&self, shard: ShardId) -> u64 {
+        self.0.lock().shards.get(&shard).map_or(0, |contents| contents.durable_count as u64)
+    }
+
+    fn get_health(&self) -> StateMachineHealth {
+        let contents = self.0.lock();
+        let corrupt_shards = contents.corrupt_shards.iter().copied().collect();
+        StateMachineHealth { is_backlogged: false, is_disk_full: contents.is_disk_full, corrupt_shards }
+    }
+
+    fn checkpoint(&self) -> Result<(), StateMachineError> {
+        self.0.lock().shards.values_mut().for_each(|contents| contents.durable_count = contents.payloads.len());
+        Ok(())
+    }
+
+    fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        let payloads = self.get_payloads(shard);
+        Ok(Box::new(MemorySource { index: payloads.len() as u64, data: postcard::to_stdvec(&payloads)?.into() }))
+    }
+
+    fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
+        Ok(Box::new(MemorySink { state_machine: self.clone(), shard, data: Vec::new() }))
+    }
+
+    fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError> {
+        self.replace_shard(shard, Vec::new());
+        Ok(())
+    }
+}
+
+struct MemorySource {
+    index: u64,
+    data: Bytes,
+}
+
+impl SnapshotSource for MemorySource {
+    fn get_index(&self) -> u64 {
+        self.index
+    }
+
+    fn get_length(&self) -> u64 {
+        self.data.len() as u64
+    }
+
+    fn read_chunk(&mut self, offset: u64, max_length: usize) -> Result<Bytes, StateMachineError> {
+        Ok(self.data.slice(offset as usize..self.data.len().min(offset as usize + max_length)))
+    }
+}
+
+struct MemorySink {
+    state_machine: MemoryStateMachine,
+    shard: ShardId,
+    data: Vec<u8>,
+}
+
+impl SnapshotSink for MemorySink {
+    fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
+        assert_eq!(offset, self.data.len() as u64, "chunks arrive in order, each once");
+        self.data.extend_from_slice(data);
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
+        self.state_machine.replace_shard(self.shard, postcard::from_bytes(&self.data)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,203 @@
+//! The state that all replicas of a node share: time, peers, the map, the WAL queue and the outbox.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use rand::{Rng, rngs::SmallRng};
+
+use super::{
+    Header, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time, WalOperation, admission::BulkBudget,
+    peers::Peers,
+};
+use crate::{ClusterMap, Leader, NodeId, Options, Result, ShardId, StateMachineHealth, placement::Placement};
+
+/// The sync latency is the minimum of this many writes, so that only sustained slowness counts.
+const LATENCY_SAMPLE_COUNT: usize = 8;
+/// An outstanding write of this age counts as the sync latency.
+const STALLED_WRITE_MS: u64 = 500;
+
+/// Group commit: operations accumulate while one write is outstanding. Writes are numbered from 1.
+#[derive(Default)]
+pub(super) struct WalQueue {
+    operations: Vec<WalOperation>,
+    pub queued_bytes: usize,
+    pub durable_sequence: u64,
+    outstanding_since_ms: Option<u64>,
+    latencies_ms: VecDeque<u64>,
+}
+
+impl WalQueue {
+    /// Returns the sequence number of the write that will include `operation`.
+    pub fn push_operation(&mut self, operation: WalOperation) -> u64 {
+        if let WalOperation::Update { entries, .. } = &operation {
+            self.queued_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        }
+        self.operations.push(operation);
+        self.durable_sequence + 1 + u64::from(self.outstanding_since_ms.is_some())
+    }
+
+    fn start_write(&mut self, now_ms: u64) -> Option<Vec<WalOperation>> {
+        if self.outstanding_since_ms.is_some() || self.operations.is_empty() {
+            return None;
+        }
+        (self.outstanding_since_ms, self.queued_bytes) = (Some(now_ms), 0);
+        Some(std::mem::take(&mut self.operations))
+    }
+
+    pub fn complete_write(&mut self, now_ms: u64) {
+        let started_ms = self.outstanding_since_ms.take().expect("complete_write follows Output::Write");
+        self.durable_sequence += 1;
+        self.latencies_ms.truncate(LATENCY_SAMPLE_COUNT - 1);
+        self.latencies_ms.push_front(now_ms - started_ms);
+    }
+
+    pub fn get_latency_ms(&self, now_ms: u64) -> u64 {
+        let is_sampled = self.latencies_ms.len() == LATENCY_SAMPLE_COUNT;
+        let recent_ms = self.latencies_ms.iter().copied().min().filter(|_| is_sampled);
+        let stalled_ms = self.outstanding_since_ms.map(|since| now_ms - since).filter(|age| *age >= STALLED_WRITE_MS);
+        recent_ms.max(stalled_ms).unwrap_or(0)
+    }
+}
+
+pub(super) struct DeferredMessage {
+    to: NodeId,
+    /// The message is dropped if the recipient restarts before it leaves.
+    recipient_boot_id: u64,
+    message: Message,
+}
+
+pub(super) struct Context {
+    pub node: NodeId,
+    pub boot_id: u64,
+    pub time: Time,
+    pub options: Options,
+    pub random: SmallRng,
+    pub log_reader: Arc<dyn LogReader>,
+    pub map: Arc<ClusterMap>,
+    pub placement: Placement,
+    pub peers: Peers,
+    pub wal: WalQueue,
+    pub bulk: BulkBudget,
+    pub health: StateMachineHealth,
+    pub is_resigning: bool,
+    /// The known ready leader of each shard.
+    pub leaders: BTreeMap<ShardId, Leader>,
+    /// The bytes applied since the last checkpoint request, and the time of the last apply.
+    pub applied_bytes: u64,
+    pub last_apply_ms: u64,
+    /// Leadership transfers are spread out, because each one closes the shard's sessions.
+    pub next_transfer_ms: u64,
+    pub has_membership_change: bool,
+    pub has_leadership_change: bool,
+    pub outputs: Vec<Output>,
+    pub loopback: VecDeque<Message>,
+    pub outbox: BTreeMap<(NodeId, Lane), Vec<Message>>,
+    /// Messages by the sequence number of the write that they wait for.
+    pub deferred: BTreeMap<u64, Vec<DeferredMessage>>,
+}
+
+impl Context {
+    pub fn get_now_ms(&self) -> u64 {
+        self.time.monotonic_ms
+    }
+
+    /// Never 0.
+    pub fn generate_nonce(&mut self) -> u64 {
+        self.random.random::<u64>() | 1
+    }
+
+    /// A time from `minimum_ms` to twice that from now.
+    pub fn generate_deadline_ms(&mut self, minimum_ms: u64) -> u64 {
+        self.get_now_ms() + self.random.random_range(minimum_ms..=2 * minimum_ms)
+    }
+
+    pub fn get_targets(&mut self, shard: ShardId) -> Vec<NodeId> {
+        self.placement.get_targets(&self.map, shard).to_vec()
+    }
+
+    pub fn accepts_leadership(&self) -> bool {
+        !self.is_resigning && !self.health.is_disk_full
+    }
+
+    pub fn reply(&mut self, request_id: RequestId, result: Result<Reply>) {
+        self.outputs.push(Output::Reply { request_id, result });
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_on_lane(to, Lane::Live, message);
+    }
+
+    pub fn send_on_lane(&mut self, to: NodeId, lane: Lane, message: Message) {
+        if to == self.node {
+            self.loopback.push_back(message);
+        } else {
+            self.outbox.entry((to, lane)).or_default().push(message);
+        }
+    }
+
+    pub fn send_after_write(&mut self, write_sequence: u64, to: NodeId, message: Message) {
+        if write_sequence <= self.wal.durable_sequence {
+            return self.send(to, message);
+        }
+        let recipient_boot_id = self.peers.get_header(to).boot_id;
+        self.deferred.entry(write_sequence).or_default().push(DeferredMessage { to, recipient_boot_id, message });
+    }
+
+    pub fn release_deferred_messages(&mut self) {
+        for deferred in self.deferred.remove(&self.wal.durable_sequence).unwrap_or_default() {
+            if deferred.recipient_boot_id == self.peers.get_header(deferred.to).boot_id {
+                self.send(deferred.to, deferred.message);
+            }
+        }
+    }
+
+    pub fn set_leader(&mut self, shard: ShardId, leader: Option<Leader>) {
+        let previous = match leader {
+            Some(leader) => self.leaders.insert(shard, leader),
+            None => self.leaders.remove(&shard),
+        };
+        if previous != leader {
+            self.outputs.push(Output::LeaderChanged { shard, leader });
+        }
+    }
+
+    /// Turns the WAL queue and the outbox into outputs.
+    pub fn emit_io(&mut self) {
+        let now_ms = self.get_now_ms();
+        self.outputs.extend(self.wal.start_write(now_ms).map(Output::Write));
+        let header = Header {
+            boot_id: self.boot_id,
+            map_version: self.map.version,
+            wall_time_ms: self.time.wall_ms,
+            sync_latency_ms: self.wal.get_latency_ms(now_ms),
+            accepts_leadership: self.accepts_leadership(),
+            ..Header::default()
+        };
+        for ((to, lane), mut messages) in std::mem::take(&mut self.outbox) {
+            let header = self.peers.address_header(to, header);
+            if let Some(peer) = self.peers.table.get_mut(&to).filter(|_| lane == Lane::Live) {
+                peer.has_sent_since_tick = true;
+            }
+            loop {
+                let rest = messages.split_off(count_packet_messages(&messages, self.options.max_message_bytes));
+                self.outputs.push(Output::Send { to, lane, packet: Packet { header, messages } });
+                messages = rest;
+                if messages.is_empty() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+/// The length of the longest prefix within `max_bytes`, and at least 1 unless `messages` is empty.
+fn count_packet_messages(messages: &[Message], max_bytes: usize) -> usize {
+    let mut total_bytes = 0;
+    let exceeds_limit = |message: &Message| {
+        total_bytes += message.get_payload_bytes();
+        total_bytes > max_bytes
+    };
+    messages.iter().position(exceeds_limit).map_or(messages.len(), |index| index.max(1))
+}

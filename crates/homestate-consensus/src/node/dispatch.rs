@@ -1,0 +1,161 @@
+//! Routes packets and requests to the module that handles them.
+
+use super::{Message, Node, Packet, RaftMessage, Reply, Request, RequestId, context::Context, replica::Replica};
+use crate::{Error, NodeId, ReplicaId, Result, ShardId};
+
+const RESIGN_TIMEOUT_MS: u64 = 2_000;
+
+impl Node {
+    /// `from` must be authenticated.
+    pub fn receive_packet(&mut self, from: NodeId, packet: Packet) {
+        let Packet { header, messages } = packet;
+        if from == self.context.node {
+            return;
+        }
+        let known_boot_id = self.context.peers.get_header(from).boot_id;
+        let has_restarted = known_boot_id != header.boot_id && known_boot_id != 0;
+        if has_restarted {
+            // Replies to the previous boot must leave with its id.
+            self.process_pending_work();
+        }
+        let reachability = self.context.peers.record_packet(from, header, self.context.time);
+        if known_boot_id != header.boot_id || reachability.is_some() {
+            self.handle_peer_change(from, has_restarted);
+        }
+        self.observe_map_version(from, header.map_version);
+        for message in messages {
+            self.receive_message(from, message, header.recipient_boot_id == self.context.boot_id);
+        }
+    }
+
+    /// `is_for_this_boot` is false if the sender may be answering a request from before this node's start.
+    pub(super) fn receive_message(&mut self, from: NodeId, message: Message, is_for_this_boot: bool) {
+        match message {
+            Message::Raft(message) if is_for_this_boot || !message.is_reply() => {
+                self.receive_raft_message(from, message)
+            }
+            Message::Absent { shard, replica } if is_for_this_boot && replica.get_node() == from => {
+                self.update_replica(shard, |local, _| local.receive_absent(replica));
+            }
+            Message::ConfirmReply { shard, replica, term, round } if is_for_this_boot && replica.get_node() == from => {
+                self.update_replica(shard, |local, _| local.receive_confirmation(replica, term, round));
+            }
+            Message::Raft(_) | Message::Absent { .. } | Message::ConfirmReply { .. } => {}
+            Message::ConfirmRequest { shard, replica, term, round } => {
+                if self.get_local_term(shard) > term {
+                    self.send_state(from, shard, 0);
+                } else if self.find_addressed_replica(from, shard, replica).is_some_and(Replica::is_participating) {
+                    self.context.send(from, Message::ConfirmReply { shard, replica, term, round });
+                }
+            }
+            Message::Query { shard, nonce } => self.receive_query(from, shard, nonce),
+            Message::QueryReply { shard, nonce, is_new, state } => {
+                self.receive_query_reply(from, shard, nonce, is_new, state.map(|state| *state));
+            }
+            Message::LeaderList(list) => self.receive_leader_list(from, &list),
+            Message::SnapshotChunk { header, offset, data } => self.receive_snapshot_chunk(from, *header, offset, data),
+            Message::SnapshotReply { transfer_id, progress, .. } => self.receive_snapshot_reply(transfer_id, progress),
+            Message::MapRequest => self.context.send(from, Message::Map(self.context.map.clone())),
+            Message::Map(map) => self.adopt_map(map),
+            Message::ChangeRequest { change_id, change } => self.receive_change_request(from, change_id, change),
+            Message::ChangeReply { change_id, result } => self.receive_change_reply(change_id, result),
+            Message::ReportRequest { nonce } => {
+                let report = self.build_report();
+                self.context.send(from, Message::Report { nonce, report });
+            }
+            Message::Report { nonce, report } => self.receive_report(from, nonce, report),
+        }
+    }
+
+    fn receive_raft_message(&mut self, from: NodeId, message: RaftMessage) {
+        if message.from.get_node() != from || !message.is_well_formed() {
+            return tracing::warn!(from, shard = message.shard, "dropping a malformed Raft message");
+        }
+        if self.find_addressed_replica(from, message.shard, message.to).is_some() {
+            self.update_replica(message.shard, |replica, context| replica.receive_raft_message(message, context));
+        }
+    }
+
+    /// Tells the sender if this node does not have the replica.
+    fn find_addressed_replica(&mut self, from: NodeId, shard: ShardId, id: ReplicaId) -> Option<&Replica> {
+        match self.replicas.get(&shard) {
+            Some(replica) if replica.is_frozen => return None,
+            Some(replica) if replica.id == id && !replica.is_damaged => return self.replicas.get(&shard),
+            _ => {}
+        }
+        self.send_state(from, shard, 0);
+        self.context.send(from, Message::Absent { shard, replica: id });
+        None
+    }
+
+    pub fn submit_request(&mut self, request_id: RequestId, request: Request) {
+        match request {
+            Request::Propose { shard, term, data, priority } => {
+                self.submit_to_leader(request_id, shard, |replica, context| {
+                    replica.queue_proposal(Some(request_id), term, data, priority, context).map(|()| None)
+                });
+            }
+            Request::ReadBarrier { shard, term } => {
+                self.submit_to_leader(request_id, shard, |replica, _| {
+                    replica.queue_barrier(request_id, term).map(|()| None)
+                });
+            }
+            Request::TransferLeadership { shard, node } => {
+                self.submit_to_leader(request_id, shard, |replica, context| {
+                    replica.request_transfer(node, context).map(|()| Some(Reply::Done))
+                });
+            }
+            Request::FindLeader { shard } if self.context.map.contains_shard(shard) => {
+                self.start_lookup(shard, Some(request_id));
+            }
+            Request::FindLeader { shard } => self.context.reply(request_id, Err(Error::UnknownShard { shard })),
+            Request::ChangeCluster(change) => self.request_change(Some(request_id), change),
+            Request::GetNodeReport => {
+                let report = self.build_report();
+                self.context.reply(request_id, Ok(Reply::NodeReport(report)));
+            }
+            Request::GetClusterStatus => self.start_collection(request_id),
+            Request::ConfirmDisk => {
+                let intact = self.replicas.values_mut().filter(|replica| !replica.is_damaged);
+                let shards = intact.filter_map(|replica| replica.recovery.confirm_disk().then_some(replica.shard));
+                self.context.reply(request_id, Ok(Reply::Shards(shards.collect())));
+            }
+            Request::Resign => {
+                self.context.is_resigning = true;
+                self.active_shards.extend(self.replicas.keys());
+                self.resignations.push((request_id, self.context.get_now_ms() + RESIGN_TIMEOUT_MS));
+            }
+        }
+    }
+
+    /// `submit` returns `None` if the reply comes later.
+    fn submit_to_leader(
+        &mut self,
+        request_id: RequestId,
+        shard: ShardId,
+        submit: impl FnOnce(&mut Replica, &mut Context) -> Result<Option<Reply>>,
+    ) {
+        let is_data_shard = shard < self.context.map.shard_count;
+        let result = match is_data_shard {
+            true => self.update_replica(shard, submit).unwrap_or(Err(Error::NotLeader { shard })),
+            false => Err(Error::UnknownShard { shard }),
+        };
+        if let Some(result) = result.transpose() {
+            self.context.reply(request_id, result);
+        }
+    }
+
+    /// A resignation is complete when no led group has a voter that could take over.
+    pub(super) fn complete_resignations(&mut self) {
+        if self.resignations.is_empty() {
+            return;
+        }
+        let context = &mut self.context;
+        let can_transfer =
+            |replica: &Replica| replica.leadership.is_some() && replica.select_successor(&[], context).is_some();
+        let (now_ms, is_done) = (context.get_now_ms(), !self.replicas.values().any(can_transfer));
+        for (request_id, _) in self.resignations.extract_if(.., |(_, deadline_ms)| is_done || now_ms >= *deadline_ms) {
+            context.reply(request_id, Ok(Reply::Done));
+        }
+    }
+}

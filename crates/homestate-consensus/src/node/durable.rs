@@ -1,0 +1,113 @@
+//! What a node stores in its WAL, and what it gets back at a start.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType};
+use serde::{Deserialize, Serialize};
+
+use super::{LogPosition, Membership};
+use crate::{ClusterMap, ReplicaId, Result, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub position: LogPosition,
+    /// `data` is an encoded [`Membership`].
+    pub is_membership: bool,
+    pub data: Bytes,
+}
+
+impl LogEntry {
+    pub fn from_raft(entry: Entry) -> Self {
+        Self {
+            position: LogPosition { term: entry.term, index: entry.index },
+            is_membership: entry.entry_type != EntryType::EntryNormal,
+            data: entry.data,
+        }
+    }
+
+    pub fn into_raft(self) -> Entry {
+        Entry {
+            entry_type: if self.is_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal },
+            term: self.position.term,
+            index: self.position.index,
+            data: self.data,
+            ..Default::default()
+        }
+    }
+
+    pub fn summarize(&self) -> EntrySummary {
+        EntrySummary { term: self.position.term, length: self.data.len() as u32, is_membership: self.is_membership }
+    }
+}
+
+/// An entry without its payload, which [`LogReader`] provides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntrySummary {
+    pub term: u64,
+    pub length: u32,
+    pub is_membership: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaRecord {
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub vote: u64,
+    pub commit_index: u64,
+    /// The last entry that is no longer in the log.
+    pub truncated: LogPosition,
+    /// Committed, and at least as new as any membership entry up to `truncated`.
+    pub membership: Membership,
+}
+
+/// What remains of a removed replica. It leads a peer with an old disk to the current members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub term: u64,
+    /// A committed membership without the replica.
+    pub membership: Membership,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WalOperation {
+    /// Replaces the record and drops the entries up to `record.truncated`. `entries` replace all entries from
+    /// their first index on. `is_reset` first drops everything stored for the shard, a tombstone included.
+    Update {
+        shard: ShardId,
+        is_reset: bool,
+        record: ReplicaRecord,
+        entries: Vec<LogEntry>,
+    },
+    /// Replaces everything stored for the shard.
+    Remove {
+        shard: ShardId,
+        tombstone: Tombstone,
+    },
+    SetMap(Arc<ClusterMap>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredReplica {
+    pub record: ReplicaRecord,
+    /// The entries that follow `record.truncated`.
+    pub entries: Vec<EntrySummary>,
+}
+
+/// The result of every durable [`WalOperation`]. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredState {
+    pub map: Option<Arc<ClusterMap>>,
+    pub replicas: BTreeMap<ShardId, StoredReplica>,
+    pub tombstones: BTreeMap<ShardId, Tombstone>,
+}
+
+/// Reads durable entries: at a start, and for a follower that is behind the entries in memory.
+pub trait LogReader: Send + Sync {
+    /// Returns the payload of one entry. An error marks the replica as damaged.
+    fn read_payload(&self, shard: ShardId, index: u64) -> Result<Bytes>;
+}
+
+pub(super) fn encode_payload(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("memberships and cluster maps are serializable").into()
+}

@@ -1,0 +1,165 @@
+//! Elections, started by the failure detector.
+//!
+//! A follower forgets its leader when that node becomes unreachable, restarts, or stops listing the shard.
+//! Voters then campaign in placement order, so that split votes are rare and the preferred node usually wins.
+//! Pre-votes need a majority that has forgotten the leader, so one node's false suspicion changes nothing.
+
+use raft::StateRole;
+
+use super::{Message, RaftMessage, RaftMessageKind, context::Context, replica::Replica};
+use crate::{NodeId, ReplicaId};
+
+/// Pre-votes are retried at every tick this many times, and after that at the peer timeout.
+const FAST_ATTEMPT_COUNT: u32 = 10;
+const QUERY_INTERVAL_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub(super) struct Election {
+    deadline_ms: u64,
+    /// Campaigns since a leader was last known.
+    attempt_count: u32,
+    /// Terms since a leader was last known. The wait for votes grows with it, for slow disks and links.
+    term_count: u64,
+    observed_term: u64,
+    next_query_ms: u64,
+}
+
+impl Replica {
+    pub fn may_campaign(&self) -> bool {
+        // A sole voter wins at once, and `raft` requires a new leader's log to be durable.
+        self.is_participating()
+            && self.recovery.log_floor.is_none()
+            && self.raw.raft.promotable()
+            && (self.membership.voters.len() > 1 || !self.has_unpersisted_state())
+    }
+
+    pub fn get_followed_node(&self) -> Option<NodeId> {
+        let raft = &self.raw.raft;
+        (raft.state == StateRole::Follower && raft.leader_id != raft::INVALID_ID)
+            .then(|| ReplicaId(raft.leader_id).get_node())
+    }
+
+    /// A new term means a vote in progress, which needs two WAL syncs and a round trip.
+    pub fn update_election_deadline(&mut self, context: &mut Context) {
+        let is_new_term = std::mem::replace(&mut self.election.observed_term, self.raw.raft.term) != self.get_term();
+        if self.raw.raft.leader_id != raft::INVALID_ID {
+            (self.election.attempt_count, self.election.term_count) = (0, 0);
+            self.election.deadline_ms = context.get_now_ms() + context.options.peer_timeout_ms;
+            self.election.next_query_ms = self.election.deadline_ms;
+        } else if is_new_term {
+            let timeout_ms = (context.options.peer_timeout_ms / 2) << self.election.term_count.min(5);
+            self.election.term_count += 1;
+            self.election.deadline_ms =
+                context.generate_deadline_ms(timeout_ms + 2 * self.get_sync_latency_ms(context));
+        }
+    }
+
+    /// The median sync latency of the voters, which is what a quorum waits for.
+    pub fn get_sync_latency_ms(&self, context: &Context) -> u64 {
+        let get_latency = |voter: &ReplicaId| match *voter == self.id {
+            true => context.wal.get_latency_ms(context.get_now_ms()),
+            false => context.peers.get_header(voter.get_node()).sync_latency_ms,
+        };
+        let mut latencies: Vec<_> = self.membership.voters.iter().map(get_latency).collect();
+        latencies.sort_unstable();
+        latencies[latencies.len() / 2].min(QUERY_INTERVAL_MS)
+    }
+
+    /// The reachable voters that campaign before this replica.
+    fn count_preferred_voters(&self, excluded: Option<NodeId>, context: &mut Context) -> u64 {
+        let targets = context.get_targets(self.shard);
+        let get_order = |node: NodeId| (targets.iter().position(|target| *target == node).unwrap_or(usize::MAX), node);
+        let voters = self.membership.voters.iter().map(|voter| voter.get_node());
+        let eligible = voters.filter(|node| Some(*node) != excluded && context.peers.is_reachable(*node));
+        let count = eligible.filter(|node| get_order(*node) < get_order(context.node)).count() as u64;
+        if context.accepts_leadership() { count } else { count + self.membership.voters.len() as u64 }
+    }
+
+    pub fn schedule_first_election(&mut self, context: &mut Context) {
+        let delay_ms = self.count_preferred_voters(None, context) * context.options.peer_timeout_ms;
+        (self.election.deadline_ms, self.election.next_query_ms) = (context.get_now_ms() + delay_ms, 0);
+        self.tick_election(context);
+    }
+
+    /// Does nothing unless the replica follows `node`.
+    pub fn forget_leader(&mut self, node: NodeId, context: &mut Context) {
+        if self.get_followed_node() == Some(node) {
+            self.raw.raft.leader_id = raft::INVALID_ID;
+            let delay_ms = self.count_preferred_voters(Some(node), context) * 2 * context.options.tick_interval_ms;
+            self.election.deadline_ms = context.get_now_ms() + delay_ms;
+            self.tick_election(context);
+        }
+    }
+
+    /// Returns whether the replica has no leader.
+    pub fn tick_election(&mut self, context: &mut Context) -> bool {
+        if let Some(node) = self.get_followed_node().filter(|node| !context.peers.is_reachable(*node)) {
+            self.forget_leader(node, context);
+        }
+        if self.raw.raft.leader_id != raft::INVALID_ID {
+            return false;
+        }
+        let now_ms = context.get_now_ms();
+        if now_ms >= self.election.next_query_ms && (self.recovery.is_complete || self.is_damaged) {
+            // A leader answers with an append, and any member tells a removed replica of its removal.
+            self.election.next_query_ms = now_ms + QUERY_INTERVAL_MS;
+            let mut nodes = context.get_targets(self.shard);
+            nodes.retain(|node| self.membership.find_member(*node).is_none());
+            nodes.extend(self.membership.iter_members().map(ReplicaId::get_node));
+            nodes.retain(|node| *node != context.node);
+            for node in nodes {
+                context.send(node, Message::Query { shard: self.shard, nonce: 0 });
+            }
+        }
+        if now_ms >= self.election.deadline_ms {
+            self.election.attempt_count += 1;
+            let is_fast = self.election.attempt_count <= FAST_ATTEMPT_COUNT && self.may_campaign();
+            let options = &context.options;
+            let retry_ms = if is_fast { options.tick_interval_ms / 2 } else { options.peer_timeout_ms };
+            self.election.deadline_ms = context.generate_deadline_ms(retry_ms);
+            if self.may_campaign() {
+                self.raw.campaign().expect("campaigning does not fail");
+                self.synchronize_role(context);
+            } else if self.recovery.log_floor.is_some() {
+                self.recovery.start_round(context);
+            }
+        }
+        true
+    }
+
+    pub fn receive_vote_request(&mut self, request: RaftMessage, context: &mut Context) {
+        if self.leadership.is_some() {
+            self.probe_follower(request.from, context);
+        } else if request.from.0 == self.raw.raft.leader_id && request.term > self.get_term() {
+            self.raw.raft.leader_id = raft::INVALID_ID;
+        }
+        if self.recovery.log_floor.is_some_and(|floor| request.position < floor) {
+            return;
+        }
+        let is_contested = request.kind == RaftMessageKind::PreVote
+            && request.term > self.get_term()
+            && self.raw.raft.leader_id == raft::INVALID_ID
+            && self.raw.raft.state != StateRole::Candidate
+            && self.election.attempt_count <= FAST_ATTEMPT_COUNT;
+        if is_contested {
+            let is_pre_candidate = self.raw.raft.state == StateRole::PreCandidate;
+            let last_position = self.get_last_position();
+            if request.position < last_position {
+                if self.election.term_count == 0 && !is_pre_candidate {
+                    self.election.deadline_ms = 0;
+                    self.tick_election(context);
+                }
+            } else if is_pre_candidate && request.position == last_position && self.id < request.from {
+                // Of two simultaneous pre-candidates, only the one with the lower id proceeds.
+                return;
+            } else {
+                if is_pre_candidate {
+                    self.step_down(self.get_term(), context);
+                }
+                self.election.attempt_count += 1;
+                self.election.deadline_ms = context.generate_deadline_ms(2 * context.options.tick_interval_ms);
+            }
+        }
+        self.step_raft(request, context);
+    }
+}

@@ -1,0 +1,239 @@
+//! The leader's view of its followers: flow control, retransmission and the quorum check.
+
+use std::collections::BTreeMap;
+
+use raft::{Progress, ProgressState};
+
+use super::{Message, admission::Requests, context::Context, reconfiguration::Transfer, replica::Replica};
+use crate::{NodeId, ReplicaId, ShardId};
+
+/// The unacknowledged appends to a live follower. One that is catching up has 1, so that its appends can change
+/// lanes without being reordered.
+pub(super) const LIVE_WINDOW: usize = 64;
+/// A leader steps down if its oldest request waits this long, although a quorum of nodes is reachable.
+const STALL_TIMEOUT_MS: u64 = 5_000;
+
+#[derive(Default)]
+pub(super) struct Follower {
+    is_live: bool,
+    /// The node says that it does not have this replica.
+    pub is_absent: bool,
+    pub confirmed_round: u64,
+    /// While entries are unacknowledged: the matched index, and when it was first observed.
+    stall: Option<(u64, u64)>,
+}
+
+pub(super) struct Leadership {
+    pub term: u64,
+    /// Set once the first entry of the term is applied.
+    pub ready_since_ms: Option<u64>,
+    pub followers: BTreeMap<ReplicaId, Follower>,
+    pub requests: Requests,
+    pub transfer: Option<Transfer>,
+    pub next_transfer_ms: u64,
+    /// While work is outstanding: the applied index and confirmed round, and when they were first observed.
+    stall: Option<((u64, u64), u64)>,
+}
+
+impl Leadership {
+    pub fn fail_requests(self, shard: ShardId, context: &mut Context) {
+        if context.leaders.get(&shard).is_some_and(|leader| leader.node == context.node) {
+            context.set_leader(shard, None);
+        }
+        context.has_leadership_change = true;
+        self.requests.fail_all(shard, context);
+    }
+}
+
+/// Returns for how long `value` has been the same.
+fn measure_stall_ms<T: PartialEq + Copy>(stall: &mut Option<(T, u64)>, value: T, now_ms: u64) -> u64 {
+    stall.take_if(|(observed, _)| *observed != value);
+    now_ms - stall.get_or_insert((value, now_ms)).1
+}
+
+impl Replica {
+    pub fn begin_leadership(&mut self, context: &mut Context) {
+        self.leadership = Some(Box::new(Leadership {
+            term: self.get_term(),
+            ready_since_ms: None,
+            followers: BTreeMap::new(),
+            requests: Requests::default(),
+            transfer: None,
+            next_transfer_ms: 0,
+            stall: None,
+        }));
+        context.has_leadership_change = true;
+        self.synchronize_followers(context);
+    }
+
+    pub fn synchronize_followers(&mut self, context: &mut Context) {
+        let state = self.leadership.is_some().then(|| self.get_state());
+        let Some((leadership, state)) = self.leadership.as_mut().zip(state) else { return };
+        for (removed, _) in leadership.followers.extract_if(.., |id, _| self.membership.has_retired(*id)) {
+            let state = Some(Box::new(state.clone()));
+            context.send(removed.get_node(), Message::QueryReply { shard: self.shard, nonce: 0, is_new: false, state });
+        }
+        for member in self.membership.iter_members().filter(|member| *member != self.id) {
+            leadership.followers.entry(member).or_insert_with(|| {
+                self.raw.raft.adjust_max_inflight_msgs(member.0, 1);
+                Follower::default()
+            });
+        }
+    }
+
+    fn get_follower_mut(&mut self, id: ReplicaId) -> Option<(&mut Follower, &mut Progress)> {
+        self.leadership.as_mut()?.followers.get_mut(&id).zip(self.raw.raft.mut_prs().get_mut(id.0))
+    }
+
+    pub fn iter_followers(&self) -> impl Iterator<Item = (ReplicaId, &Follower, &Progress)> {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        followers.filter_map(|(id, follower)| Some((*id, follower, self.raw.raft.prs().get(id.0)?)))
+    }
+
+    pub fn is_catching_up(&self, id: ReplicaId) -> bool {
+        self.iter_followers().any(|(other, follower, _)| other == id && !follower.is_live)
+    }
+
+    /// Whether `id` is this leader, or a follower that is reachable, recovered and caught up.
+    pub fn is_member_ready(&self, id: ReplicaId) -> bool {
+        id == self.id || self.iter_followers().any(|(other, follower, _)| other == id && follower.is_live)
+    }
+
+    /// Payloads after this index may still be sent to a live follower.
+    pub fn get_lowest_live_index(&self) -> u64 {
+        let live = self.iter_followers().filter(|(_, follower, _)| follower.is_live);
+        live.map(|(_, _, progress)| progress.next_idx - 1).min().unwrap_or(u64::MAX)
+    }
+
+    /// Call it after a change of the follower's progress.
+    pub fn update_follower_window(&mut self, id: ReplicaId) {
+        let last_index = self.raw.raft.raft_log.last_index();
+        let Some((follower, progress)) = self.get_follower_mut(id) else { return };
+        let is_live = progress.state == ProgressState::Replicate
+            && if follower.is_live { !progress.ins.full() } else { progress.next_idx > last_index };
+        follower.is_absent &= progress.state != ProgressState::Replicate;
+        if std::mem::replace(&mut follower.is_live, is_live) != is_live {
+            progress.ins.set_cap(if is_live { LIVE_WINDOW } else { 1 });
+        }
+    }
+
+    /// Forgets what the follower has acknowledged: its disk may have been rolled back.
+    pub fn reset_follower(&mut self, id: ReplicaId, is_absent: bool) {
+        let last_index = self.raw.raft.raft_log.last_index();
+        let Some((follower, progress)) = self.get_follower_mut(id) else { return };
+        *progress = Progress::new(last_index + 1, 1);
+        progress.pause();
+        *follower = Follower { is_absent, ..Follower::default() };
+    }
+
+    pub fn receive_absent(&mut self, id: ReplicaId) {
+        if self.get_follower_mut(id).is_some_and(|(_, progress)| progress.state != ProgressState::Snapshot) {
+            self.reset_follower(id, true);
+        }
+    }
+
+    /// Pauses replication for a snapshot.
+    pub fn begin_snapshot(&mut self, id: ReplicaId) {
+        if let Some((_, progress)) = self.get_follower_mut(id) {
+            progress.become_snapshot(u64::MAX);
+        }
+        self.update_follower_window(id);
+    }
+
+    pub fn end_snapshot(&mut self, id: ReplicaId, context: &mut Context) {
+        self.reset_follower(id, false);
+        self.probe_follower(id, context);
+    }
+
+    /// Sends an append, which also tells the follower who leads.
+    pub fn probe_follower(&mut self, id: ReplicaId, context: &Context) {
+        if let Some((_, progress)) = self.get_follower_mut(id).filter(|_| context.peers.is_reachable(id.get_node())) {
+            progress.resume();
+            self.raw.raft.send_append(id.0);
+        }
+    }
+
+    /// Assumes that the appends in flight are lost.
+    fn suspend_follower(&mut self, id: ReplicaId) {
+        let Some((follower, progress)) = self.get_follower_mut(id) else { return };
+        if progress.state == ProgressState::Replicate {
+            progress.become_probe();
+        }
+        progress.pause();
+        follower.stall = None;
+        self.update_follower_window(id);
+    }
+
+    pub fn handle_peer_change(&mut self, node: NodeId, has_restarted: bool, context: &mut Context) {
+        let is_reachable = context.peers.is_reachable(node);
+        if is_reachable {
+            self.recovery.retry_now();
+            self.tick_recovery(context);
+        }
+        if has_restarted || !is_reachable {
+            self.forget_leader(node, context);
+        }
+        let Some(id) = self.membership.find_member(node).filter(|_| self.leadership.is_some()) else { return };
+        if has_restarted {
+            self.reset_follower(id, false);
+        } else {
+            self.suspend_follower(id);
+        }
+        self.probe_follower(id, context);
+    }
+
+    /// Returns whether the leader has work in progress.
+    pub fn tick_leader(&mut self, context: &mut Context) -> bool {
+        let (now_ms, last_index) = (context.get_now_ms(), self.raw.raft.raft_log.last_index());
+        let leadership = self.leadership.as_mut().expect("checked by the caller");
+        let is_waiting = self.applied_index < last_index || leadership.requests.has_barriers();
+        leadership.stall = leadership.stall.filter(|_| is_waiting);
+        let progress = (self.applied_index, leadership.requests.confirmed_round);
+        let is_stalled = is_waiting && measure_stall_ms(&mut leadership.stall, progress, now_ms) > STALL_TIMEOUT_MS;
+        if is_stalled || !self.membership.has_quorum(|voter| context.peers.is_reachable(voter.get_node())) {
+            self.step_down(self.get_term(), context);
+            return true;
+        }
+        let followers: Vec<_> = leadership.followers.keys().copied().collect();
+        let mut is_active = is_waiting || leadership.requests.has_proposals();
+        self.retransmit_barrier(context);
+        for id in followers {
+            is_active |= self.tick_follower(id, context);
+        }
+        is_active | self.tick_reconfiguration(context)
+    }
+
+    /// Returns whether the follower is reachable and lacks entries or the commit index.
+    fn tick_follower(&mut self, id: ReplicaId, context: &mut Context) -> bool {
+        if !context.peers.is_reachable(id.get_node()) {
+            self.suspend_follower(id);
+            return false;
+        }
+        let (last_index, commit_index) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.committed);
+        let Some((follower, progress)) = self.get_follower_mut(id) else { return false };
+        if progress.state == ProgressState::Snapshot {
+            return true;
+        }
+        if progress.matched == last_index && progress.state == ProgressState::Replicate {
+            follower.stall = None;
+            let lacks_commit_index = progress.committed_index < commit_index;
+            if lacks_commit_index {
+                self.probe_follower(id, context);
+            }
+            return lacks_commit_index;
+        }
+        // A follower with a long WAL queue is slow, not lossy, so the timeout is longer than a failover.
+        let timeout_ms = if follower.is_live { 2 } else { 1 } * context.options.peer_timeout_ms
+            + 4 * context.peers.get_header(id.get_node()).sync_latency_ms;
+        let stall_ms = measure_stall_ms(&mut follower.stall, progress.matched, context.get_now_ms());
+        if stall_ms >= timeout_ms {
+            self.suspend_follower(id);
+            self.probe_follower(id, context);
+            context.send(id.get_node(), Message::Query { shard: self.shard, nonce: 0 });
+        } else if progress.state == ProgressState::Probe && !progress.paused {
+            self.probe_follower(id, context);
+        }
+        self.update_follower_window(id);
+        true
+    }
+}

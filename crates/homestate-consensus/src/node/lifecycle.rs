@@ -1,0 +1,195 @@
+//! The creation of groups, the removal of replicas, and the queries that both rely on.
+//!
+//! An empty disk cannot tell a new cluster from a lost disk. So a node creates an initial replica only if its map
+//! lists the group as new, and every other initial voter agrees and has never left term 0. Otherwise it stays
+//! absent, and the leader replaces it with a learner under a new id.
+
+use std::collections::BTreeSet;
+
+use super::{
+    LogPosition, Membership, Message, Node, Output, ReplicaRecord, ReplicaState, Task, Tombstone, WalOperation,
+    replica::Replica,
+};
+use crate::{Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
+
+pub(super) struct Bootstrap {
+    nonce: u64,
+    /// The initial voters that have not yet agreed.
+    pub unanswered: BTreeSet<NodeId>,
+    pub next_query_ms: u64,
+    /// The state machine is known to have applied nothing.
+    is_empty: bool,
+}
+
+impl Node {
+    /// Call it when the map has changed.
+    pub(super) fn plan_bootstraps(&mut self) {
+        let (map, node) = (self.context.map.clone(), self.context.node);
+        self.bootstraps.retain(|shard, _| map.new_shards.contains_key(shard));
+        for (&shard, voters) in map.new_shards.iter().filter(|(_, voters)| voters.contains(&node)) {
+            if !self.replicas.contains_key(&shard) && !self.tombstones.contains_key(&shard) {
+                let unanswered = voters.iter().copied().filter(|voter| *voter != self.context.node).collect();
+                let nonce = self.context.generate_nonce();
+                self.bootstraps.entry(shard).or_insert(Bootstrap {
+                    nonce,
+                    unanswered,
+                    next_query_ms: 0,
+                    is_empty: false,
+                });
+            }
+        }
+    }
+
+    pub(super) fn tick_bootstraps(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
+        let context = &mut self.context;
+        self.bootstraps.retain(|&shard, bootstrap| {
+            bootstrap.is_empty = bootstrap.is_empty || shard == METADATA_SHARD || get_durable_index(shard) == 0;
+            if !bootstrap.is_empty {
+                tracing::warn!(
+                    shard,
+                    "the state machine has applied entries and the WAL is empty; not creating the group"
+                );
+            } else if context.get_now_ms() >= bootstrap.next_query_ms {
+                bootstrap.next_query_ms = context.get_now_ms() + context.options.peer_timeout_ms;
+                for node in &bootstrap.unanswered {
+                    context.send(*node, Message::Query { shard, nonce: bootstrap.nonce });
+                }
+            }
+            bootstrap.is_empty
+        });
+        for shard in self.bootstraps.keys().copied().collect::<Vec<_>>() {
+            self.complete_bootstrap(shard);
+        }
+    }
+
+    fn complete_bootstrap(&mut self, shard: ShardId) {
+        if !self.bootstraps[&shard].unanswered.is_empty() || self.snapshots.is_receiving(shard) {
+            return;
+        }
+        let record = ReplicaRecord {
+            replica: ReplicaId::new(self.context.node, 0),
+            term: 0,
+            vote: 0,
+            commit_index: 0,
+            truncated: LogPosition::default(),
+            membership: Membership::new(&self.context.map.new_shards[&shard]),
+        };
+        let replica = Replica::create(shard, record, &mut self.context);
+        // The other voters are waiting for this replica to exist.
+        for voter in replica.membership.voters.iter().filter(|voter| **voter != replica.id) {
+            self.context.send_after_write(
+                replica.last_write_sequence,
+                voter.get_node(),
+                Message::Query { shard, nonce: 0 },
+            );
+        }
+        self.insert_replica(replica);
+    }
+
+    pub(super) fn insert_replica(&mut self, replica: Replica) {
+        let shard = replica.shard;
+        self.bootstraps.remove(&shard);
+        self.replicas.insert(shard, replica);
+        self.update_replica(shard, |replica, context| replica.tick_recovery(context));
+    }
+
+    /// Replaces the replica with a tombstone, and deletes its data. `membership` is committed and excludes it.
+    pub(super) fn remove_replica(&mut self, shard: ShardId, membership: Membership) {
+        let mut replica = self.replicas.remove(&shard).expect("checked by the caller");
+        if let Some(leadership) = replica.leadership.take() {
+            leadership.fail_requests(shard, &mut self.context);
+        }
+        let tombstone = Tombstone { term: replica.get_term().max(membership.position.term), membership };
+        self.context.wal.push_operation(WalOperation::Remove { shard, tombstone: tombstone.clone() });
+        self.context.has_membership_change = true;
+        self.tombstones.insert(shard, tombstone);
+        self.cancel_incoming(shard);
+        if shard != METADATA_SHARD {
+            self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
+        }
+    }
+
+    pub(super) fn get_local_term(&self, shard: ShardId) -> u64 {
+        let tombstone_term = || self.tombstones.get(&shard).map_or(0, |tombstone| tombstone.term);
+        self.replicas.get(&shard).map_or_else(tombstone_term, Replica::get_term)
+    }
+
+    pub(super) fn receive_query(&mut self, from: NodeId, shard: ShardId, nonce: u64) {
+        self.send_state(from, shard, nonce);
+        let Some(replica) = self.replicas.get(&shard) else { return };
+        let Some(member) = replica.membership.find_member(from) else { return };
+        if nonce == 0 && replica.leadership.is_some() {
+            self.update_replica(shard, |replica, context| replica.probe_follower(member, context));
+        } else if nonce == 0 && replica.get_term() == 0 {
+            self.update_replica(shard, |replica, context| replica.handle_peer_change(from, false, context));
+        }
+    }
+
+    /// Recovering replicas answer too, or a restart of the whole cluster would deadlock.
+    pub(super) fn send_state(&mut self, to: NodeId, shard: ShardId, nonce: u64) {
+        let replica = self.replicas.get(&shard);
+        let state = replica.map(Replica::get_state).or_else(|| {
+            self.tombstones.get(&shard).map(|tombstone| ReplicaState {
+                term: tombstone.term,
+                last_position: tombstone.membership.position,
+                is_electable: false,
+                is_ready_leader: false,
+                membership: tombstone.membership.clone(),
+                pending_memberships: Vec::new(),
+            })
+        });
+        // A new replica says that it exists only once that is durable.
+        let write_sequence = replica.filter(|replica| replica.get_term() == 0).map_or(0, |new| new.last_write_sequence);
+        let is_new = self.context.map.new_shards.contains_key(&shard);
+        let reply = Message::QueryReply { shard, nonce, is_new, state: state.map(Box::new) };
+        self.context.send_after_write(write_sequence, to, reply);
+    }
+
+    pub(super) fn receive_query_reply(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        nonce: u64,
+        is_new: bool,
+        state: Option<ReplicaState>,
+    ) {
+        if let Some(bootstrap) = self.bootstraps.get_mut(&shard).filter(|bootstrap| bootstrap.nonce == nonce) {
+            if state.as_ref().is_some_and(|state| state.term > 0) {
+                self.bootstraps.remove(&shard);
+            } else if is_new {
+                bootstrap.unanswered.remove(&from);
+                self.complete_bootstrap(shard);
+            }
+        }
+        if let Some(state) = &state {
+            self.learn_from_state(shard, state);
+            self.add_lookup_candidates(shard, &state.membership);
+            if state.is_ready_leader {
+                self.confirm_leader(shard, Leader { node: from, term: state.term });
+            }
+        }
+        if nonce != 0 {
+            self.update_replica(shard, |replica, context| replica.receive_recovery_reply(from, nonce, state, context));
+        }
+    }
+
+    fn learn_from_state(&mut self, shard: ShardId, state: &ReplicaState) {
+        let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_frozen) else { return };
+        if state.membership.has_retired(replica.id) {
+            return self.remove_replica(shard, state.membership.clone());
+        }
+        self.update_replica(shard, |replica, context| {
+            if replica.leadership.is_some() && state.term > replica.get_term() {
+                replica.step_down(state.term, context);
+            }
+            // A leader that removed itself cannot announce the commit, and the old voters may lack a quorum.
+            let LogPosition { term, index } = state.membership.position;
+            if replica.leadership.is_none() && term > 0 && replica.raw.raft.raft_log.maybe_commit(index, term) {
+                let is_campaigning = replica.raw.raft.state != raft::StateRole::Follower;
+                if is_campaigning {
+                    replica.step_down(replica.get_term(), context);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,99 @@
+//! The members of one Raft group. A membership entry holds the whole new membership and changes at most one voter.
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ReplicaId};
+
+/// Ordered as Raft orders logs: by term, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// A node has at most one replica among `voters` and `learners`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// 0 for the initial membership, and one more with each change.
+    pub version: u32,
+    /// The entry that holds this membership.
+    pub position: LogPosition,
+    pub voters: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+    /// The voters before a voter change. A replica that does not know that the change is committed can still win
+    /// an election among them, so recovery must cover them until the next membership entry, which clears this.
+    pub previous_voters: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MembershipChange {
+    AddLearner(NodeId),
+    Promote(ReplicaId),
+    Remove(ReplicaId),
+    ClearPreviousVoters,
+}
+
+impl Membership {
+    pub(super) fn new(nodes: &[NodeId]) -> Self {
+        Self {
+            version: 0,
+            position: LogPosition::default(),
+            voters: nodes.iter().map(|node| ReplicaId::new(*node, 0)).collect(),
+            learners: Vec::new(),
+            previous_voters: Vec::new(),
+        }
+    }
+
+    pub(super) fn iter_members(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub(super) fn find_member(&self, node: NodeId) -> Option<ReplicaId> {
+        self.iter_members().find(|member| member.get_node() == node)
+    }
+
+    /// Whether `replica` was added and then removed.
+    pub(super) fn has_retired(&self, replica: ReplicaId) -> bool {
+        self.version >= replica.get_membership_version() && self.iter_members().all(|member| member != replica)
+    }
+
+    pub(super) fn has_quorum(&self, is_counted: impl Fn(ReplicaId) -> bool) -> bool {
+        self.voters.iter().filter(|voter| is_counted(**voter)).count() > self.voters.len() / 2
+    }
+
+    pub(super) fn apply_change(&self, change: MembershipChange, position: LogPosition) -> Self {
+        let mut next = Self { version: self.version + 1, position, previous_voters: Vec::new(), ..self.clone() };
+        match change {
+            MembershipChange::AddLearner(node) => next.learners.push(ReplicaId::new(node, next.version)),
+            MembershipChange::Promote(replica) => {
+                next.learners.retain(|learner| *learner != replica);
+                next.voters.push(replica);
+            }
+            MembershipChange::Remove(replica) => {
+                next.learners.retain(|learner| *learner != replica);
+                next.voters.retain(|voter| *voter != replica);
+            }
+            MembershipChange::ClearPreviousVoters => {}
+        }
+        if next.voters != self.voters {
+            next.previous_voters.clone_from(&self.voters);
+        }
+        next
+    }
+
+    pub(super) fn to_conf_state(&self) -> ConfState {
+        ConfState::from((self.voters.iter().map(|voter| voter.0), self.learners.iter().map(|learner| learner.0)))
+    }
+
+    /// The change from `self` to its successor `next`, or `None` if the members are the same.
+    pub(super) fn build_conf_change(&self, next: &Self) -> Option<ConfChangeV2> {
+        let find_new = |old: &[ReplicaId], new: &[ReplicaId]| new.iter().copied().find(|id| !old.contains(id));
+        let (change_type, replica) = None
+            .or(find_new(&self.voters, &next.voters).map(|id| (ConfChangeType::AddNode, id)))
+            .or(find_new(&self.learners, &next.learners).map(|id| (ConfChangeType::AddLearnerNode, id)))
+            .or(self.iter_members().find(|id| next.has_retired(*id)).map(|id| (ConfChangeType::RemoveNode, id)))?;
+        let change = ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() };
+        Some(ConfChangeV2 { changes: vec![change].into(), ..Default::default() })
+    }
+}

@@ -1,0 +1,253 @@
+//! The peer protocol. Packets may be lost, duplicated, delayed and reordered.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::{LogEntry, LogPosition, Membership};
+use crate::{ClusterChange, ClusterMap, NodeReport, ReplicaId, Result, ShardId};
+
+/// Each lane has its own connection, so that catch-up and snapshots never delay live traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    Live,
+    Background,
+}
+
+/// A packet with no messages is a heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Packet {
+    pub header: Header,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Random at each start of the sender.
+    pub boot_id: u64,
+    /// The recipient's `boot_id` as the sender knows it. Replies to an earlier boot are dropped.
+    pub recipient_boot_id: u64,
+    pub map_version: u64,
+    pub wall_time_ms: u64,
+    pub sync_latency_ms: u64,
+    /// False if the recipient has timed out at the sender. This detects a one-way partition on both sides.
+    pub is_receiving: bool,
+    pub requests_heartbeats: bool,
+    pub accepts_leadership: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Raft(RaftMessage),
+    /// The sender does not have the replica that a message addressed.
+    Absent {
+        shard: ShardId,
+        replica: ReplicaId,
+    },
+    /// A read barrier. The replica confirms it unless it has seen a higher term.
+    ConfirmRequest {
+        shard: ShardId,
+        replica: ReplicaId,
+        term: u64,
+        round: u64,
+    },
+    ConfirmReply {
+        shard: ShardId,
+        replica: ReplicaId,
+        term: u64,
+        round: u64,
+    },
+    /// Serves recovery, the creation of groups and leader lookup. Nonce 0 is for uses that accept a stale reply.
+    Query {
+        shard: ShardId,
+        nonce: u64,
+    },
+    /// `is_new`: the sender's map lists the shard in `new_shards`.
+    QueryReply {
+        shard: ShardId,
+        nonce: u64,
+        is_new: bool,
+        state: Option<Box<ReplicaState>>,
+    },
+    /// Every group that the sender leads.
+    LeaderList(Vec<LedShard>),
+    SnapshotChunk {
+        header: Box<SnapshotHeader>,
+        offset: u64,
+        data: Bytes,
+    },
+    SnapshotReply {
+        shard: ShardId,
+        transfer_id: u64,
+        progress: SnapshotProgress,
+    },
+    MapRequest,
+    Map(Arc<ClusterMap>),
+    ChangeRequest {
+        change_id: u64,
+        change: ClusterChange,
+    },
+    ChangeReply {
+        change_id: u64,
+        result: Result<Arc<ClusterMap>>,
+    },
+    ReportRequest {
+        nonce: u64,
+    },
+    Report {
+        nonce: u64,
+        report: NodeReport,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedShard {
+    pub shard: ShardId,
+    pub term: u64,
+    /// The leader has applied all entries of earlier terms.
+    pub is_ready: bool,
+}
+
+/// The state of a replica or a tombstone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaState {
+    pub term: u64,
+    pub last_position: LogPosition,
+    /// The replica is intact, and a voter in `membership`.
+    pub is_electable: bool,
+    pub is_ready_leader: bool,
+    /// The newest membership known to be committed.
+    pub membership: Membership,
+    /// The newer memberships in the log.
+    pub pending_memberships: Vec<Membership>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotHeader {
+    pub shard: ShardId,
+    pub transfer_id: u64,
+    pub recipient: ReplicaId,
+    pub leader_term: u64,
+    pub position: LogPosition,
+    pub membership: Membership,
+    pub length: u64,
+    /// The whole snapshot of the metadata group.
+    pub map: Option<Arc<ClusterMap>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotProgress {
+    /// The offset that the recipient needs next.
+    Offset(u64),
+    Installed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftMessageKind {
+    Append,
+    AppendReply,
+    PreVote,
+    PreVoteReply,
+    Vote,
+    VoteReply,
+    TimeoutNow,
+}
+
+const MESSAGE_TYPES: [(RaftMessageKind, MessageType); 7] = [
+    (RaftMessageKind::Append, MessageType::MsgAppend),
+    (RaftMessageKind::AppendReply, MessageType::MsgAppendResponse),
+    (RaftMessageKind::PreVote, MessageType::MsgRequestPreVote),
+    (RaftMessageKind::PreVoteReply, MessageType::MsgRequestPreVoteResponse),
+    (RaftMessageKind::Vote, MessageType::MsgRequestVote),
+    (RaftMessageKind::VoteReply, MessageType::MsgRequestVoteResponse),
+    (RaftMessageKind::TimeoutNow, MessageType::MsgTimeoutNow),
+];
+
+/// The subset of `raft`'s message that is used. No received bytes reach its protobuf decoder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub shard: ShardId,
+    pub kind: RaftMessageKind,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: u64,
+    pub position: LogPosition,
+    pub commit: LogPosition,
+    /// The hint of a rejection.
+    pub rejection: Option<u64>,
+    /// The vote request follows a leadership transfer, and overrides a live leader.
+    pub is_transfer: bool,
+    pub entries: Vec<LogEntry>,
+}
+
+impl RaftMessage {
+    pub(super) fn from_raft(shard: ShardId, message: eraftpb::Message) -> Option<Self> {
+        let (kind, _) = MESSAGE_TYPES.into_iter().find(|(_, message_type)| *message_type == message.msg_type)?;
+        Some(Self {
+            shard,
+            kind,
+            from: ReplicaId(message.from),
+            to: ReplicaId(message.to),
+            term: message.term,
+            position: LogPosition { term: message.log_term, index: message.index },
+            commit: LogPosition { term: message.commit_term, index: message.commit },
+            rejection: message.reject.then_some(message.reject_hint),
+            is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
+            entries: message.entries.into_iter().map(LogEntry::from_raft).collect(),
+        })
+    }
+
+    pub(super) fn into_raft(self) -> eraftpb::Message {
+        eraftpb::Message {
+            msg_type: MESSAGE_TYPES[self.kind as usize].1,
+            from: self.from.0,
+            to: self.to.0,
+            term: self.term,
+            log_term: self.position.term,
+            index: self.position.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.rejection.is_some(),
+            reject_hint: self.rejection.unwrap_or(0),
+            context: if self.is_transfer { Bytes::from_static(raft::CAMPAIGN_TRANSFER) } else { Bytes::new() },
+            entries: self.entries.into_iter().map(LogEntry::into_raft).collect(),
+            ..Default::default()
+        }
+    }
+
+    pub(super) fn is_reply(&self) -> bool {
+        matches!(self.kind, RaftMessageKind::AppendReply | RaftMessageKind::PreVoteReply | RaftMessageKind::VoteReply)
+    }
+
+    pub(super) fn get_payload_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.data.len()).sum()
+    }
+
+    /// Checks what `raft` assumes without checking: a term, consecutive entries, decodable memberships.
+    pub(super) fn is_well_formed(&self) -> bool {
+        let is_valid = |(entry, offset): (&LogEntry, u64)| {
+            self.position.index.checked_add(offset) == Some(entry.position.index)
+                && (!entry.is_membership || postcard::from_bytes::<Membership>(&entry.data).is_ok())
+        };
+        self.term > 0 && self.entries.iter().zip(1..).all(is_valid)
+    }
+}
+
+impl Packet {
+    /// The bytes of entries and snapshot chunks.
+    pub fn get_payload_bytes(&self) -> usize {
+        self.messages.iter().map(Message::get_payload_bytes).sum()
+    }
+}
+
+impl Message {
+    pub(super) fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Raft(message) => message.get_payload_bytes(),
+            Self::SnapshotChunk { data, .. } => data.len(),
+            _ => 0,
+        }
+    }
+}

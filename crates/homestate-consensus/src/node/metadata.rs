@@ -1,0 +1,195 @@
+//! The metadata group, and the gossip that spreads its map.
+//!
+//! Each entry of the group is a whole new map. Every packet header carries the sender's map version, and a node
+//! that sees a higher one fetches that map. Data shards use only the local copy, so they run while the group is down.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::{Message, Node, Output, Reply, RequestId, WalOperation, durable::encode_payload};
+use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
+
+const CHANGE_TIMEOUT_MS: u64 = 10_000;
+const MAX_QUEUED_CHANGE_COUNT: usize = 4_096;
+/// The metadata leader marks a node down only after it has itself heard nothing for this many peer timeouts.
+const VERIFICATION_TIMEOUT_COUNT: u64 = 4;
+
+struct PendingChange {
+    /// `None` for a change of the node's own.
+    request_id: Option<RequestId>,
+    change: ClusterChange,
+    next_attempt_ms: u64,
+    deadline_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Metadata {
+    /// The changes that this node has requested, by change id.
+    pending: BTreeMap<u64, PendingChange>,
+    /// On the leader: the changes for the next entry, with their requester and change id.
+    queued: Vec<(NodeId, u64, ClusterChange)>,
+    /// On the leader: the term and the requesters of the uncommitted entry.
+    proposed: Option<(u64, Vec<(NodeId, u64)>)>,
+    /// On the leader: nodes that others report as silent, with the time until which each is monitored.
+    pub suspects: BTreeMap<NodeId, u64>,
+    next_map_request_ms: u64,
+}
+
+impl Metadata {
+    pub fn has_pending_changes(&self) -> bool {
+        !self.pending.is_empty()
+    }
+}
+
+impl Node {
+    pub(super) fn observe_map_version(&mut self, from: NodeId, version: u64) {
+        let now_ms = self.context.get_now_ms();
+        if version > self.context.map.version && now_ms >= self.metadata.next_map_request_ms {
+            self.metadata.next_map_request_ms = now_ms + 2 * self.context.options.tick_interval_ms;
+            self.context.send(from, Message::MapRequest);
+        }
+    }
+
+    pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
+        let context = &mut self.context;
+        if map.version <= context.map.version {
+            return;
+        }
+        if (&map.nodes, map.shard_count) != (&context.map.nodes, context.map.shard_count) {
+            context.placement.clear();
+            self.active_shards.extend(self.replicas.keys());
+        }
+        context.wal.push_operation(WalOperation::SetMap(map.clone()));
+        context.outputs.push(Output::MapChanged(map.clone()));
+        (context.map, context.has_membership_change) = (map, true);
+        self.plan_bootstraps();
+    }
+
+    pub(super) fn request_change(&mut self, request_id: Option<RequestId>, change: ClusterChange) {
+        let deadline_ms = self.context.get_now_ms() + CHANGE_TIMEOUT_MS;
+        let pending = PendingChange { request_id, change, next_attempt_ms: 0, deadline_ms };
+        self.metadata.pending.insert(self.context.generate_nonce(), pending);
+        self.tick_changes();
+    }
+
+    pub(super) fn tick_changes(&mut self) {
+        let context = &mut self.context;
+        let (now_ms, leader) = (context.get_now_ms(), context.leaders.get(&METADATA_SHARD).copied());
+        let mut needs_lookup = false;
+        self.metadata.pending.retain(|&change_id, pending| {
+            if now_ms >= pending.deadline_ms {
+                if let Some(request_id) = pending.request_id {
+                    let subject = "the metadata group; the change may still take effect".to_owned();
+                    context.reply(request_id, Err(Error::Timeout(subject)));
+                }
+                return false;
+            }
+            if now_ms >= pending.next_attempt_ms {
+                needs_lookup |= leader.is_none() || pending.next_attempt_ms > 0;
+                if let Some(leader) = leader {
+                    pending.next_attempt_ms = now_ms + 2 * context.options.peer_timeout_ms;
+                    context.send(leader.node, Message::ChangeRequest { change_id, change: pending.change.clone() });
+                }
+            }
+            true
+        });
+        if needs_lookup {
+            self.start_lookup(METADATA_SHARD, None);
+        }
+    }
+
+    pub(super) fn receive_change_reply(&mut self, change_id: u64, result: Result<Arc<ClusterMap>>) {
+        if let Ok(map) = &result {
+            self.adopt_map(map.clone());
+        }
+        if let Some(request_id) = self.metadata.pending.remove(&change_id).and_then(|pending| pending.request_id) {
+            self.context.reply(request_id, result.map(Reply::Map));
+        }
+    }
+
+    pub(super) fn receive_change_request(&mut self, from: NodeId, change_id: u64, change: ClusterChange) {
+        let is_leader = self.replicas.get(&METADATA_SHARD).is_some_and(|replica| replica.is_ready_leader());
+        if !is_leader || self.metadata.queued.len() >= MAX_QUEUED_CHANGE_COUNT {
+            return;
+        }
+        if let ClusterChange::MarkDown(node) = change {
+            let timeout_ms = VERIFICATION_TIMEOUT_COUNT * self.context.options.peer_timeout_ms;
+            let is_new = self.metadata.suspects.insert(node, self.context.get_now_ms() + 2 * timeout_ms).is_none();
+            self.context.has_membership_change |= is_new;
+            let peer = self.context.peers.table.get(&node);
+            if !peer.is_some_and(|peer| peer.is_monitored() && peer.silence_ms >= timeout_ms) {
+                return;
+            }
+        }
+        self.metadata.queued.push((from, change_id, change));
+    }
+
+    /// On the leader: answers the committed changes, and proposes the queued ones as one entry.
+    pub(super) fn advance_changes(&mut self) {
+        if self.metadata.queued.is_empty() && self.metadata.proposed.is_none() {
+            return;
+        }
+        let Some(replica) = self.replicas.get_mut(&METADATA_SHARD).filter(|replica| replica.is_ready_leader()) else {
+            // The requesters retry.
+            (self.metadata.queued, self.metadata.proposed) = (Vec::new(), None);
+            return;
+        };
+        if replica.leadership.as_ref().is_some_and(|leadership| leadership.requests.has_proposals()) {
+            return;
+        }
+        let (context, term) = (&mut self.context, replica.get_term());
+        let committed = self.metadata.proposed.take().filter(|(proposed_term, _)| *proposed_term == term);
+        for (node, change_id) in committed.map(|(_, requesters)| requesters).unwrap_or_default() {
+            context.send(node, Message::ChangeReply { change_id, result: Ok(context.map.clone()) });
+        }
+        if self.metadata.queued.is_empty() {
+            return;
+        }
+        let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
+        for (node, change_id, change) in self.metadata.queued.drain(..) {
+            match map.apply_change(&change) {
+                Ok(()) => requesters.push((node, change_id)),
+                Err(error) => context.send(node, Message::ChangeReply { change_id, result: Err(error) }),
+            }
+        }
+        // An unchanged map is proposed too: its commit proves that this node still leads.
+        map.version += u64::from(map != *context.map);
+        if !requesters.is_empty()
+            && replica.queue_proposal(None, term, encode_payload(&map), Priority::Interactive, context).is_ok()
+        {
+            self.metadata.proposed = Some((term, requesters));
+            self.dirty_shards.insert(METADATA_SHARD);
+        }
+    }
+
+    /// Requests the changes that nodes make by themselves.
+    pub(super) fn request_automatic_changes(&mut self) {
+        let (map, context) = (self.context.map.clone(), &mut self.context);
+        let now_ms = context.get_now_ms();
+        context.has_membership_change |= self.metadata.suspects.extract_if(.., |_, until| now_ms >= *until).count() > 0;
+        if self.metadata.pending.values().any(|pending| pending.request_id.is_none()) {
+            return;
+        }
+        let mut changes = Vec::new();
+        if map.get_node_state(context.node) == Some(NodeState::Down) {
+            changes.push(ClusterChange::MarkUp(context.node));
+        }
+        let led = self.replicas.values().filter(|replica| replica.is_ready_leader()).map(|replica| replica.shard);
+        let started: Vec<_> = led.filter(|shard| map.new_shards.contains_key(shard)).collect();
+        if !started.is_empty() {
+            changes.push(ClusterChange::MarkStarted(started));
+        }
+        let has_spare_node = || {
+            let active = map.nodes.values().filter(|record| record.state == NodeState::Active);
+            active.count() > usize::from(map.replication_factor)
+        };
+        for (&node, peer) in &context.peers.table {
+            let is_silent = peer.is_monitored() && peer.silence_ms >= context.options.repair_delay_ms;
+            if is_silent && map.get_node_state(node) == Some(NodeState::Active) && has_spare_node() {
+                changes.push(ClusterChange::MarkDown(node));
+            }
+        }
+        for change in changes {
+            self.request_change(None, change);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The failure detector: one heartbeat per peer node, shared by all groups.
+//!
+//! A peer is *monitored* if this node needs it or it requests heartbeats. It is *reachable* while packets arrive
+//! from it and its headers say that ours arrive too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Header, Time};
+use crate::NodeId;
+
+/// A peer that is not needed is forgotten after this many peer timeouts of silence.
+const EXPIRY_TIMEOUT_COUNT: u64 = 10;
+/// The connections to an unreachable peer are replaced after every this many peer timeouts.
+const RECONNECT_TIMEOUT_COUNT: u64 = 10;
+/// Smaller changes of a peer's clock offset are network jitter.
+const CLOCK_TOLERANCE_MS: u64 = 20;
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// The latest header. All zero until the first packet.
+    pub header: Header,
+    /// Advanced by ticks, so it excludes time in which this node was itself paused.
+    pub silence_ms: u64,
+    /// The peer's wall clock minus this node's monotonic clock.
+    pub clock_offset_ms: Option<i64>,
+    pub has_sent_since_tick: bool,
+    is_needed: bool,
+    /// A peer is presumed reachable when monitoring begins.
+    is_unreachable: bool,
+    reachable_since_ms: u64,
+    next_reconnect_ms: Option<u64>,
+}
+
+impl Peer {
+    pub fn is_monitored(&self) -> bool {
+        self.is_needed || self.header.requests_heartbeats
+    }
+}
+
+pub(super) struct Peers {
+    pub table: BTreeMap<NodeId, Peer>,
+    timeout_ms: u64,
+    pub has_clock_change: bool,
+}
+
+impl Peers {
+    pub fn new(timeout_ms: u64) -> Self {
+        Self { table: BTreeMap::new(), timeout_ms, has_clock_change: false }
+    }
+
+    /// True for this node itself, and for a node that is not monitored.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.table.get(&node).is_none_or(|peer| !peer.is_unreachable)
+    }
+
+    /// How long `node` has been reachable in its current boot, or `None` if it has not been heard.
+    pub fn get_uptime_ms(&self, node: NodeId, now_ms: u64) -> Option<u64> {
+        let peer = self.table.get(&node).filter(|peer| !peer.is_unreachable && peer.header.boot_id != 0)?;
+        Some(now_ms - peer.reachable_since_ms)
+    }
+
+    pub fn get_header(&self, node: NodeId) -> Header {
+        self.table.get(&node).map(|peer| peer.header).unwrap_or_default()
+    }
+
+    pub fn set_needed(&mut self, needed: &BTreeSet<NodeId>) {
+        for node in needed {
+            self.table.entry(*node).or_default();
+        }
+        for (node, peer) in &mut self.table {
+            if !peer.is_monitored() && needed.contains(node) {
+                (peer.silence_ms, peer.is_unreachable) = (0, false);
+            }
+            peer.is_needed = needed.contains(node);
+        }
+    }
+
+    /// Returns the new reachability if it changed.
+    pub fn record_packet(&mut self, node: NodeId, header: Header, time: Time) -> Option<bool> {
+        let peer = self.table.entry(node).or_default();
+        let was_reachable = !peer.is_unreachable;
+        if !was_reachable || peer.header.boot_id != header.boot_id {
+            peer.reachable_since_ms = time.monotonic_ms;
+        }
+        (peer.header, peer.silence_ms, peer.is_unreachable) = (header, 0, !header.is_receiving);
+        let offset_ms = (header.wall_time_ms as i64).wrapping_sub(time.monotonic_ms as i64);
+        if peer.clock_offset_ms.is_none_or(|known| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS) {
+            peer.clock_offset_ms = Some(offset_ms);
+            self.has_clock_change = true;
+        }
+        (was_reachable != header.is_receiving).then_some(header.is_receiving)
+    }
+
+    /// Returns whether the peer became unreachable.
+    pub fn record_disconnect(&mut self, node: NodeId) -> bool {
+        let Some(peer) = self.table.get_mut(&node).filter(|peer| peer.is_monitored()) else { return false };
+        peer.silence_ms = peer.silence_ms.max(self.timeout_ms);
+        !std::mem::replace(&mut peer.is_unreachable, true)
+    }
+
+    /// Returns the peers that became unreachable.
+    pub fn advance_silence(&mut self, elapsed_ms: u64) -> Vec<NodeId> {
+        let mut timed_out = Vec::new();
+        self.table.retain(|node, peer| {
+            peer.silence_ms += elapsed_ms;
+            if peer.is_monitored() && peer.silence_ms >= self.timeout_ms && !peer.is_unreachable {
+                peer.is_unreachable = true;
+                timed_out.push(*node);
+            }
+            peer.is_needed || peer.silence_ms < EXPIRY_TIMEOUT_COUNT * self.timeout_ms
+        });
+        timed_out
+    }
+
+    /// Returns the peers whose connections should be replaced now.
+    pub fn list_stuck_peers(&mut self, now_ms: u64) -> Vec<NodeId> {
+        let mut stuck = Vec::new();
+        for (node, peer) in &mut self.table {
+            if !peer.is_unreachable {
+                peer.next_reconnect_ms = None;
+            } else if peer.next_reconnect_ms.is_none_or(|due_ms| now_ms >= due_ms) {
+                let previous = peer.next_reconnect_ms.replace(now_ms + RECONNECT_TIMEOUT_COUNT * self.timeout_ms);
+                stuck.extend(previous.map(|_| *node));
+            }
+        }
+        stuck
+    }
+
+    /// Completes `header` with the fields that depend on the recipient.
+    pub fn address_header(&self, node: NodeId, header: Header) -> Header {
+        let peer = self.table.get(&node);
+        Header {
+            recipient_boot_id: peer.map_or(0, |peer| peer.header.boot_id),
+            is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || peer.silence_ms < self.timeout_ms),
+            requests_heartbeats: peer.is_some_and(|peer| peer.is_needed),
+            ..header
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Each leader moves its own group toward the target placement, one member at a time, and hands leadership to the
+//! preferred node or away from a slow or full disk.
+
+use super::{
+    LogEntry, LogPosition, context::Context, durable::encode_payload, membership::MembershipChange, replica::Replica,
+};
+use crate::{Error, NodeId, ReplicaId, Result};
+
+/// A leader's sync latency must be this many times a peer's to count as slow.
+const SLOW_DISK_RATIO: u64 = 4;
+const TRANSFER_RETRY_MS: u64 = 2_000;
+
+/// Proposals are held during a transfer, so that those in the log complete and the others fail without effect.
+pub(super) struct Transfer {
+    target: ReplicaId,
+    started_ms: u64,
+}
+
+impl Replica {
+    pub fn has_pending_membership(&self) -> bool {
+        self.raw.raft.has_pending_conf()
+    }
+
+    pub fn matches_targets(&self, targets: &[NodeId]) -> bool {
+        let membership = &self.membership;
+        membership.learners.is_empty()
+            && membership.previous_voters.is_empty()
+            && membership.voters.len() == targets.len()
+            && membership.voters.iter().all(|voter| targets.contains(&voter.get_node()))
+    }
+
+    /// Returns whether the membership or the leader differs from the placement.
+    pub fn tick_reconfiguration(&mut self, context: &mut Context) -> bool {
+        if !self.is_ready_leader() || self.advance_transfer(context) || self.has_pending_membership() {
+            return true;
+        }
+        let targets = context.get_targets(self.shard);
+        let now_ms = context.get_now_ms();
+        let successor = self.select_successor(&targets, context);
+        let leadership = self.leadership.as_ref().expect("checked above");
+        if let Some((target, is_urgent)) = successor.filter(|_| now_ms >= leadership.next_transfer_ms) {
+            let delay_ms = context.options.leader_return_delay_ms;
+            let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
+                && context.peers.get_uptime_ms(target.get_node(), now_ms) >= Some(delay_ms);
+            if is_urgent || is_stable && now_ms >= context.next_transfer_ms {
+                context.next_transfer_ms = now_ms + context.options.tick_interval_ms / 2;
+                self.start_transfer(target, context);
+                return true;
+            }
+        }
+        if let Some(change) = self.plan_membership_change(&targets, context) {
+            self.propose_membership(change);
+            return true;
+        }
+        !self.matches_targets(&targets) || targets.first() != Some(&context.node) || !context.accepts_leadership()
+    }
+
+    fn plan_membership_change(&self, targets: &[NodeId], context: &Context) -> Option<MembershipChange> {
+        let membership = &self.membership;
+        if !membership.previous_voters.is_empty() {
+            return Some(MembershipChange::ClearPreviousVoters);
+        }
+        let is_target = |member: &ReplicaId| targets.contains(&member.get_node());
+        let keeps_quorum = |removed: &ReplicaId| {
+            let others = || membership.voters.iter().filter(|voter| *voter != removed);
+            others().filter(|voter| self.is_member_ready(**voter)).count() > others().count() / 2
+        };
+        let absent = self.iter_followers().filter(|(_, follower, _)| follower.is_absent).map(|(id, _, _)| id);
+        let lost_voter = absent.filter(|id| membership.voters.contains(id)).find(keeps_quorum);
+        let unneeded_learner = membership.learners.iter().copied().find(|learner| !is_target(learner));
+        if let Some(member) = lost_voter.or(unneeded_learner) {
+            return Some(MembershipChange::Remove(member));
+        }
+        if membership.voters.len() > targets.len() {
+            // A leader never removes itself: it is not a target, so it transfers leadership first.
+            let surplus = membership.voters.iter().copied().filter(|voter| !is_target(voter) && *voter != self.id);
+            let removed = surplus.filter(keeps_quorum).min_by_key(|voter| self.is_member_ready(*voter));
+            return removed.map(MembershipChange::Remove);
+        }
+        if let Some(learner) = membership.learners.iter().find(|learner| self.is_member_ready(**learner)) {
+            return Some(MembershipChange::Promote(*learner));
+        }
+        let is_addable = |node: &&NodeId| {
+            membership.find_member(**node).is_none()
+                && context.peers.get_uptime_ms(**node, context.get_now_ms()).is_some()
+        };
+        targets.iter().find(is_addable).map(|node| MembershipChange::AddLearner(*node))
+    }
+
+    fn propose_membership(&mut self, change: MembershipChange) {
+        tracing::debug!(shard = self.shard, ?change, "changing the membership");
+        let raft = &mut self.raw.raft;
+        let position = LogPosition { term: raft.term, index: raft.raft_log.last_index() + 1 };
+        let data = encode_payload(&self.membership.apply_change(change, position));
+        let entry = LogEntry { position, is_membership: true, data };
+        assert!(raft.append_entry(&mut [entry.into_raft()]), "max_uncommitted_size is unlimited");
+        raft.pending_conf_index = position.index;
+        raft.bcast_append();
+    }
+
+    /// The voter that should lead instead of this replica, and whether this node is unfit to lead.
+    pub fn select_successor(&self, targets: &[NodeId], context: &Context) -> Option<(ReplicaId, bool)> {
+        let own_latency_ms = context.wal.get_latency_ms(context.get_now_ms());
+        let slow_ms = context.options.slow_sync_ms;
+        let get_rank =
+            |voter: ReplicaId| targets.iter().position(|node| *node == voter.get_node()).unwrap_or(usize::MAX);
+        let evaluate = |voter: ReplicaId| {
+            let header = context.peers.get_header(voter.get_node());
+            let is_slower = own_latency_ms > slow_ms && own_latency_ms > SLOW_DISK_RATIO * header.sync_latency_ms;
+            let is_urgent = is_slower || !context.accepts_leadership();
+            // The gap between the two thresholds prevents leadership from oscillating.
+            let is_fast_enough = header.sync_latency_ms <= (slow_ms / 2).max(2 * own_latency_ms);
+            let is_preferred = get_rank(voter) < get_rank(self.id) && is_fast_enough;
+            (header.accepts_leadership && (is_urgent || is_preferred)).then_some((voter, is_urgent))
+        };
+        let voters = self.membership.voters.iter().copied();
+        let ready = voters.filter(|voter| *voter != self.id && self.is_member_ready(*voter));
+        ready.filter_map(evaluate).min_by_key(|(voter, _)| get_rank(*voter))
+    }
+
+    pub fn request_transfer(&mut self, node: NodeId, context: &mut Context) -> Result<()> {
+        let shard = self.shard;
+        if !self.is_ready_leader() {
+            return Err(Error::NotLeader { shard });
+        }
+        let voter = self.membership.voters.iter().find(|voter| voter.get_node() == node);
+        let target = *voter.ok_or(Error::NotVoter { shard, node })?;
+        if target != self.id {
+            self.start_transfer(target, context);
+        }
+        Ok(())
+    }
+
+    fn start_transfer(&mut self, target: ReplicaId, context: &mut Context) {
+        tracing::debug!(shard = self.shard, ?target, "transferring leadership");
+        self.raw.raft.abort_leader_transfer();
+        let leadership = self.leadership.as_mut().expect("checked by the caller");
+        leadership.transfer = Some(Transfer { target, started_ms: context.get_now_ms() });
+        self.advance_transfer(context);
+    }
+
+    /// Returns whether a transfer is in progress.
+    pub fn advance_transfer(&mut self, context: &Context) -> bool {
+        let Some(leadership) = &mut self.leadership else { return false };
+        let Some(transfer) = &leadership.transfer else { return false };
+        let elapsed_ms = context.get_now_ms() - transfer.started_ms;
+        if elapsed_ms > context.options.peer_timeout_ms {
+            self.raw.raft.abort_leader_transfer();
+            (leadership.transfer, leadership.next_transfer_ms) = (None, context.get_now_ms() + TRANSFER_RETRY_MS);
+            return false;
+        }
+        // A leader with a stalled disk never finishes applying, so the wait for that is limited.
+        let is_drained = self.applied_index == self.raw.raft.raft_log.last_index();
+        if is_drained || elapsed_ms >= 2 * context.options.tick_interval_ms {
+            self.raw.transfer_leader(transfer.target.0);
+        }
+        true
+    }
+}

@@ -1,0 +1,180 @@
+//! The rule for an old or empty disk.
+//!
+//! A node cannot see that its disk was rolled back, so after every start a replica neither votes, campaigns nor
+//! acknowledges until enough other voters have answered a query to intersect every quorum without it.
+//! Whatever it promised before the start is then known to one of them. It adopts the highest term heard as
+//! already voted in, and supports no candidate whose log is behind the most advanced one heard: the *log floor*.
+//!
+//! The floor may include an entry that was never synced and is later lost. So a replica that is still behind it
+//! and has no leader queries again, and replaces the floor.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{LogPosition, Membership, Message, ReplicaState, context::Context, replica::Replica};
+use crate::{NodeId, ReplicaId};
+
+/// The vote of a term in which the replica may have voted before its start. It matches no candidate.
+const UNKNOWN_VOTE: u64 = u64::MAX;
+const MAX_QUERY_INTERVAL_MS: u64 = 1_000;
+
+struct QueryRound {
+    nonce: u64,
+    /// `None` is a node with no state for the shard.
+    replies: BTreeMap<NodeId, Option<ReplicaState>>,
+    attempt_count: u32,
+    next_attempt_ms: u64,
+}
+
+pub(super) struct Recovery {
+    pub is_complete: bool,
+    /// `None` once the replica's own log has reached it.
+    pub log_floor: Option<LogPosition>,
+    round: Option<QueryRound>,
+    /// The operator has vouched for the disk, so a round ends without the unreachable voters.
+    is_disk_confirmed: bool,
+    /// The last node that sent a Raft message during recovery. It may be the only known current member.
+    contact: Option<NodeId>,
+}
+
+impl Recovery {
+    pub fn new(context: &mut Context) -> Self {
+        let mut recovery =
+            Self { is_complete: false, log_floor: None, round: None, is_disk_confirmed: false, contact: None };
+        recovery.start_round(context);
+        recovery
+    }
+
+    /// Does nothing if a round is in progress.
+    pub fn start_round(&mut self, context: &mut Context) {
+        self.round.get_or_insert_with(|| QueryRound {
+            nonce: context.generate_nonce(),
+            replies: BTreeMap::new(),
+            attempt_count: 0,
+            next_attempt_ms: 0,
+        });
+    }
+
+    pub fn add_contact(&mut self, node: NodeId) {
+        self.contact = Some(node);
+    }
+
+    pub fn retry_now(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.next_attempt_ms = 0;
+        }
+    }
+
+    pub fn release_log_floor(&mut self, last_position: LogPosition) {
+        if self.log_floor.take_if(|floor| last_position >= *floor).is_some() {
+            self.round = None;
+        }
+    }
+
+    /// Returns whether the replica was waiting for a round.
+    pub fn confirm_disk(&mut self) -> bool {
+        self.is_disk_confirmed |= self.round.is_some();
+        self.retry_now();
+        self.round.is_some()
+    }
+}
+
+/// The voter sets in which the replica may have been counted: the newest committed membership that was heard,
+/// its predecessor, and the uncommitted successors in the most advanced log.
+fn list_voter_sets<'a>(states: &[&'a ReplicaState]) -> Vec<&'a [ReplicaId]> {
+    let committed = states.iter().map(|state| &state.membership).max_by_key(|membership| membership.version);
+    let committed = committed.expect("the replica's own state is included");
+    let most_advanced = states.iter().max_by_key(|state| state.last_position).expect("not empty");
+    let pending = most_advanced.pending_memberships.iter().filter(|pending| pending.version > committed.version);
+    let get_sets = |membership: &'a Membership| [&membership.voters[..], &membership.previous_voters[..]];
+    [committed].into_iter().chain(pending).flat_map(get_sets).filter(|voters| !voters.is_empty()).collect()
+}
+
+impl QueryRound {
+    fn intersects_every_quorum(&self, voters: &[ReplicaId], own_node: NodeId, is_new_group: bool) -> bool {
+        let replies = || voters.iter().filter_map(|voter| self.replies.get(&voter.get_node()));
+        let empty_count = replies().filter(|reply| reply.is_none()).count();
+        if is_new_group {
+            // The first election waits until every voter exists. After it, no state means a lost disk.
+            let other_count = voters.iter().filter(|voter| voter.get_node() != own_node).count();
+            return empty_count == 0 && replies().count() == other_count;
+        }
+        // An empty disk answers for its retired replica, but only a minority of disks can be empty.
+        let counted = replies().count() - empty_count + empty_count.min((voters.len() - 1) / 2);
+        let is_only_voter = matches!(voters, [voter] if voter.get_node() == own_node);
+        voters.len() - counted <= voters.len() / 2 || is_only_voter
+    }
+}
+
+impl Replica {
+    /// Returns whether a round is in progress.
+    pub fn tick_recovery(&mut self, context: &mut Context) -> bool {
+        let is_due = |round: &QueryRound| context.get_now_ms() >= round.next_attempt_ms;
+        if !self.is_damaged && self.recovery.round.as_ref().is_some_and(is_due) {
+            self.evaluate_round(true, context);
+        }
+        self.recovery.round.is_some()
+    }
+
+    pub fn receive_recovery_reply(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        state: Option<ReplicaState>,
+        context: &mut Context,
+    ) {
+        if let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) {
+            // A reordered reply must not hide a later one.
+            let reply = round.replies.entry(from).or_default();
+            if reply.is_none() {
+                *reply = state;
+            }
+            if !self.is_damaged && !self.is_frozen {
+                self.evaluate_round(false, context);
+            }
+        }
+    }
+
+    fn evaluate_round(&mut self, is_retry_due: bool, context: &mut Context) {
+        let own_state = self.get_state();
+        let round = self.recovery.round.as_mut().expect("checked by the caller");
+        let states: Vec<_> = round.replies.values().flatten().chain([&own_state]).collect();
+        let term = states.iter().map(|state| state.term).max().unwrap_or(0);
+        let voter_sets = list_voter_sets(&states);
+        let mut unanswered: BTreeSet<_> = voter_sets.concat().iter().map(|voter| voter.get_node()).collect();
+        unanswered.retain(|node| *node != context.node && !matches!(round.replies.get(node), Some(Some(_))));
+
+        let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0));
+        let is_overridden = self.recovery.is_disk_confirmed
+            && unanswered.iter().all(|node| round.replies.contains_key(node) || !context.peers.is_reachable(*node));
+        if is_covered || is_overridden {
+            // A log that cannot campaign would block every election. Its committed entries are in one that can.
+            let floor = states.iter().filter(|state| state.is_electable).map(|state| state.last_position).max();
+            return self.complete_round(term, floor, context);
+        }
+        if is_retry_due {
+            if round.attempt_count > 0 {
+                unanswered.extend(self.recovery.contact.into_iter().chain(context.get_targets(self.shard)));
+                unanswered.remove(&context.node);
+            }
+            for node in unanswered {
+                context.send(node, Message::Query { shard: self.shard, nonce: round.nonce });
+            }
+            let interval_ms = context.options.tick_interval_ms << round.attempt_count.min(8);
+            round.next_attempt_ms = context.get_now_ms() + interval_ms.min(MAX_QUERY_INTERVAL_MS);
+            round.attempt_count += 1;
+        }
+    }
+
+    fn complete_round(&mut self, term: u64, floor: Option<LogPosition>, context: &mut Context) {
+        self.recovery.round = None;
+        self.recovery.log_floor = floor.filter(|floor| *floor > self.get_last_position());
+        if !std::mem::replace(&mut self.recovery.is_complete, true) {
+            if term > 0 {
+                self.raw.raft.become_follower(term, raft::INVALID_ID);
+                self.raw.raft.vote = UNKNOWN_VOTE;
+            }
+            self.synchronize_role(context);
+            self.schedule_first_election(context);
+        }
+    }
+}

@@ -1,0 +1,366 @@
+//! One replica: a `raft` instance, and the processing of its ready state.
+//!
+//! The instance is never ticked. The node's failure detector replaces Raft's heartbeats and timers, so a replica
+//! with no work in progress costs nothing.
+
+use std::collections::VecDeque;
+
+use raft::{
+    RaftState, RawNode, StateRole,
+    eraftpb::{self, Entry, EntryType, HardState},
+};
+
+use super::{
+    Lane, LogEntry, LogPosition, Membership, Message, Output, RaftMessage, RaftMessageKind, ReplicaRecord,
+    ReplicaState, StoredReplica, WalOperation,
+    context::Context,
+    election::Election,
+    leader::{LIVE_WINDOW, Leadership},
+    log::{ENTRY_OVERHEAD_BYTES, Log},
+    recovery::Recovery,
+};
+use crate::{CommittedEntry, Leader, METADATA_SHARD, ReplicaId, ShardId};
+
+/// Larger appends are dropped while the state machine is backlogged, and use the background lane in a catch-up.
+const SMALL_APPEND_BYTES: usize = 16 << 10;
+/// Appends are dropped while this much waits for the WAL. The leader retransmits them.
+const MAX_WAL_QUEUE_BYTES: usize = 64 << 20;
+
+pub(super) struct Replica {
+    pub shard: ShardId,
+    pub id: ReplicaId,
+    pub raw: RawNode<Log>,
+    /// The newest applied membership, which `raw` uses.
+    pub membership: Membership,
+    pub applied_index: u64,
+    /// The state machine already includes the entries up to this index. It can exceed the stored commit index.
+    skip_index: u64,
+    /// The replica takes no part in Raft, and its stored data is left alone until a snapshot replaces it.
+    pub is_damaged: bool,
+    /// A snapshot is being installed, so nothing may change.
+    pub is_frozen: bool,
+    pub recovery: Recovery,
+    pub election: Election,
+    pub leadership: Option<Box<Leadership>>,
+    /// The record must be written even if `raw` has no change.
+    pub needs_write: bool,
+    pub last_write_sequence: u64,
+    /// The write that holds the current term and vote.
+    vote_write_sequence: u64,
+    /// Write sequence numbers, with the `Ready` number that each completes.
+    unpersisted: VecDeque<(u64, u64)>,
+    /// Applied entries of the metadata group, for the node to adopt.
+    pub applied_map: Option<bytes::Bytes>,
+}
+
+impl Replica {
+    /// `durable_index` is the state machine's.
+    pub fn load(shard: ShardId, stored: StoredReplica, durable_index: u64, context: &mut Context) -> Self {
+        let StoredReplica { mut record, entries } = stored;
+        let mut is_damaged = durable_index < record.truncated.index;
+        let applied_index = durable_index.min(record.commit_index).max(record.truncated.index);
+        let mut log = Log::new(shard, context.log_reader.clone(), record.truncated);
+        if log.load_entries(entries, applied_index).is_err() || log.get_last_index() < record.commit_index {
+            log = Log::new(shard, context.log_reader.clone(), record.truncated);
+            (is_damaged, record.commit_index) = (true, record.truncated.index);
+        }
+        if is_damaged {
+            tracing::error!(shard, durable_index, "the log is unreadable or the state machine is behind it");
+        }
+        let applied_index = applied_index.min(record.commit_index);
+        let applied_memberships = log.memberships.iter().filter(|entry| entry.position.index <= applied_index);
+        let membership = applied_memberships
+            .chain([&record.membership])
+            .max_by_key(|entry| entry.version)
+            .expect("not empty")
+            .clone();
+        let hard_state =
+            HardState { term: record.term, vote: record.vote, commit: record.commit_index, ..Default::default() };
+        log.initial_state = RaftState::new(hard_state, membership.to_conf_state());
+        let config = raft::Config {
+            applied: applied_index,
+            max_size_per_msg: context.options.max_message_bytes as u64,
+            max_inflight_msgs: LIVE_WINDOW,
+            pre_vote: true,
+            // With no ticks, this makes a replica that knows a leader ignore vote requests.
+            check_quorum: true,
+            // The next append or tick carries the commit index.
+            skip_bcast_commit: true,
+            ..raft::Config::new(record.replica.0)
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        context.has_membership_change = true;
+        Self {
+            shard,
+            id: record.replica,
+            raw: RawNode::new(&config, log, &logger).expect("the configuration and the membership are valid"),
+            membership,
+            applied_index,
+            skip_index: durable_index,
+            is_damaged,
+            is_frozen: false,
+            recovery: Recovery::new(context),
+            election: Election::default(),
+            leadership: None,
+            needs_write: false,
+            last_write_sequence: 0,
+            vote_write_sequence: 0,
+            unpersisted: VecDeque::new(),
+            applied_map: None,
+        }
+    }
+
+    /// A replica with an empty log, which replaces whatever the WAL holds for the shard.
+    pub fn create(shard: ShardId, record: ReplicaRecord, context: &mut Context) -> Self {
+        let operation = WalOperation::Update { shard, is_reset: true, record: record.clone(), entries: Vec::new() };
+        let durable_index = record.truncated.index;
+        let mut replica = Self::load(shard, StoredReplica { record, entries: Vec::new() }, durable_index, context);
+        replica.last_write_sequence = context.wal.push_operation(operation);
+        replica.vote_write_sequence = replica.last_write_sequence;
+        replica
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.raw.raft.term
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        let log = &self.raw.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Whether the replica may vote and acknowledge.
+    pub fn is_participating(&self) -> bool {
+        self.recovery.is_complete && !self.is_damaged && !self.is_frozen
+    }
+
+    pub fn is_ready_leader(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.ready_since_ms.is_some())
+    }
+
+    pub fn has_unpersisted_state(&self) -> bool {
+        !self.unpersisted.is_empty() || !self.raw.raft.raft_log.unstable_entries().is_empty()
+    }
+
+    pub fn get_state(&self) -> ReplicaState {
+        let log = &self.raw.raft.raft_log;
+        let unstable = log.unstable_entries().iter().filter(|entry| entry.entry_type != EntryType::EntryNormal);
+        let stable = log.store.memberships.iter().filter(|entry| entry.position.index < log.unstable.offset).cloned();
+        let mut membership = self.membership.clone();
+        let mut pending_memberships = Vec::new();
+        for entry in stable.chain(unstable.filter_map(|entry| postcard::from_bytes(&entry.data).ok())) {
+            if entry.version > membership.version && entry.position.index <= log.committed {
+                membership = entry;
+            } else if entry.version > membership.version {
+                pending_memberships.push(entry);
+            }
+        }
+        ReplicaState {
+            term: self.get_term(),
+            last_position: self.get_last_position(),
+            is_electable: !self.is_damaged && membership.voters.contains(&self.id),
+            is_ready_leader: self.is_ready_leader(),
+            membership,
+            pending_memberships,
+        }
+    }
+
+    pub fn receive_raft_message(&mut self, message: RaftMessage, context: &mut Context) {
+        if !self.is_participating() {
+            return self.recovery.add_contact(message.from.get_node());
+        }
+        let (kind, from) = (message.kind, message.from);
+        match kind {
+            RaftMessageKind::Append => {
+                let payload_bytes = message.get_payload_bytes();
+                let is_full = context.health.is_disk_full && self.shard != METADATA_SHARD
+                    || context.wal.queued_bytes > MAX_WAL_QUEUE_BYTES;
+                if is_full && payload_bytes > 0 || context.health.is_backlogged && payload_bytes > SMALL_APPEND_BYTES {
+                    return;
+                }
+                self.step_raft(message, context);
+            }
+            RaftMessageKind::AppendReply => {
+                self.step_raft(message, context);
+                self.update_follower_window(from);
+            }
+            RaftMessageKind::PreVote | RaftMessageKind::Vote => self.receive_vote_request(message, context),
+            RaftMessageKind::TimeoutNow if !self.may_campaign() || !context.accepts_leadership() => {}
+            RaftMessageKind::TimeoutNow | RaftMessageKind::PreVoteReply | RaftMessageKind::VoteReply => {
+                self.step_raft(message, context);
+            }
+        }
+    }
+
+    pub fn step_raft(&mut self, message: RaftMessage, context: &mut Context) {
+        // The only error is a reply from a replica that is no longer a member.
+        let _ = self.raw.step(message.into_raft());
+        self.synchronize_role(context);
+    }
+
+    /// Brings `leadership` and `election` in line with `raw`. Call it after anything that can change the role.
+    pub fn synchronize_role(&mut self, context: &mut Context) {
+        let (term, is_leader) = (self.get_term(), self.raw.raft.state == StateRole::Leader);
+        if let Some(leadership) = self.leadership.take_if(|leadership| !is_leader || leadership.term != term) {
+            leadership.fail_requests(self.shard, context);
+        }
+        if is_leader && self.leadership.is_none() {
+            self.begin_leadership(context);
+        }
+        if context.leaders.get(&self.shard).is_some_and(|leader| leader.term < term) {
+            context.set_leader(self.shard, None);
+        }
+        self.update_election_deadline(context);
+    }
+
+    pub fn step_down(&mut self, term: u64, context: &mut Context) {
+        self.raw.raft.become_follower(term, raft::INVALID_ID);
+        self.synchronize_role(context);
+    }
+
+    pub fn mark_damaged(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_damaged, true) {
+            tracing::error!(shard = self.shard, "the replica is damaged and will be rebuilt from its peers");
+            self.step_down(self.get_term(), context);
+        }
+    }
+
+    pub fn complete_write(&mut self, context: &Context) {
+        while let Some((_, number)) = self.unpersisted.pop_front_if(|(write, _)| *write <= context.wal.durable_sequence)
+        {
+            self.raw.on_persist_ready(number);
+        }
+    }
+
+    /// Turns what `raw` has ready into WAL operations, messages and applied entries.
+    pub fn process_ready(&mut self, context: &mut Context) {
+        if self.raw.store().has_read_error.get() {
+            self.mark_damaged(context);
+        }
+        if self.is_damaged || self.is_frozen {
+            return;
+        }
+        self.recovery.release_log_floor(self.get_last_position());
+        loop {
+            self.submit_requests(context);
+            if !self.raw.has_ready() && !self.needs_write {
+                break;
+            }
+            let mut ready = self.raw.ready();
+            let entries: Vec<_> = ready.take_entries().into_iter().map(LogEntry::from_raft).collect();
+            if std::mem::take(&mut self.needs_write) || ready.must_sync() {
+                self.write_update(entries, context);
+            }
+            for message in ready.take_messages() {
+                self.send_raft_message(message, self.vote_write_sequence, context);
+            }
+            for message in ready.take_persisted_messages() {
+                self.send_raft_message(message, self.last_write_sequence, context);
+            }
+            let committed_entries = ready.take_committed_entries();
+            self.unpersisted.pop_back_if(|(write, _)| *write == self.last_write_sequence);
+            self.unpersisted.push_back((self.last_write_sequence, ready.number()));
+            self.raw.advance_append_async(ready);
+            self.complete_write(context);
+            self.apply_entries(committed_entries, context);
+            if self.membership.has_retired(self.id) {
+                return;
+            }
+            self.complete_requests(context);
+        }
+        self.complete_requests(context);
+        let needed_index = self.get_lowest_live_index();
+        self.raw.mut_store().evict_payloads(self.applied_index.min(needed_index));
+        self.publish_followed_leader(context);
+    }
+
+    fn write_update(&mut self, entries: Vec<LogEntry>, context: &mut Context) {
+        let hard_state = self.raw.raft.hard_state();
+        let log = self.raw.mut_store();
+        log.append_entries(&entries);
+        let record = ReplicaRecord {
+            replica: self.id,
+            term: hard_state.term,
+            vote: hard_state.vote,
+            commit_index: hard_state.commit,
+            truncated: log.truncated,
+            membership: self.membership.clone(),
+        };
+        let operation = WalOperation::Update { shard: self.shard, is_reset: false, record, entries };
+        self.last_write_sequence = context.wal.push_operation(operation);
+        let stored = std::mem::replace(&mut log.initial_state.hard_state, hard_state.clone());
+        if (stored.term, stored.vote) != (hard_state.term, hard_state.vote) {
+            self.vote_write_sequence = self.last_write_sequence;
+        }
+    }
+
+    fn send_raft_message(&self, message: eraftpb::Message, write_sequence: u64, context: &mut Context) {
+        let Some(message) = RaftMessage::from_raft(self.shard, message) else { return };
+        let node = message.to.get_node();
+        let is_background = message.get_payload_bytes() > SMALL_APPEND_BYTES && self.is_catching_up(message.to);
+        if is_background && write_sequence <= context.wal.durable_sequence {
+            context.send_on_lane(node, Lane::Background, Message::Raft(message));
+        } else {
+            context.send_after_write(write_sequence, node, Message::Raft(message));
+        }
+    }
+
+    fn apply_entries(&mut self, committed_entries: Vec<Entry>, context: &mut Context) {
+        let mut entries = Vec::with_capacity(committed_entries.len());
+        for Entry { index, entry_type, mut data, .. } in committed_entries {
+            self.applied_index = index;
+            if entry_type != EntryType::EntryNormal {
+                let membership = postcard::from_bytes(&std::mem::take(&mut data)).expect("validated on receipt");
+                self.apply_membership(membership, context);
+            }
+            if self.shard == METADATA_SHARD {
+                self.applied_map = Some(data).filter(|data| !data.is_empty()).or(self.applied_map.take());
+            } else if index > self.skip_index {
+                context.applied_bytes += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+                entries.push(CommittedEntry { index, data });
+            }
+        }
+        self.raw.advance_apply_to(self.applied_index);
+        if !entries.is_empty() {
+            context.last_apply_ms = context.get_now_ms();
+            context.outputs.push(Output::Apply { shard: self.shard, entries });
+        }
+    }
+
+    fn apply_membership(&mut self, membership: Membership, context: &mut Context) {
+        if membership.version <= self.membership.version || self.membership.has_retired(self.id) {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.membership, membership);
+        context.has_membership_change = true;
+        if self.membership.has_retired(self.id) {
+            return;
+        }
+        if let Some(change) = previous.build_conf_change(&self.membership) {
+            self.raw.apply_conf_change(&change).expect("a membership entry changes one member");
+        }
+        self.synchronize_followers(context);
+    }
+
+    /// A follower names its leader once an entry of the leader's term is committed.
+    fn publish_followed_leader(&self, context: &mut Context) {
+        let raft = &self.raw.raft;
+        if raft.state == StateRole::Follower && raft.leader_id != raft::INVALID_ID && raft.commit_to_current_term() {
+            let leader = Leader { node: ReplicaId(raft.leader_id).get_node(), term: raft.term };
+            if context.leaders.get(&self.shard).is_none_or(|known| known.term < leader.term) {
+                context.set_leader(self.shard, Some(leader));
+            }
+        }
+    }
+
+    /// Returns whether the replica needs further ticks.
+    pub fn tick(&mut self, context: &mut Context) -> bool {
+        if self.is_frozen {
+            true
+        } else if self.leadership.is_some() {
+            self.tick_leader(context)
+        } else {
+            self.tick_recovery(context) | self.tick_election(context)
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Who leads each shard.
+//!
+//! Every node sends its peers the list of groups that it leads, at each change and periodically. The list keeps
+//! followers of idle groups informed, and gives other nodes their hints. A node with no hint asks the shard's
+//! targets, and widens the search along the placement ranking, where the shard's former holders are.
+
+use std::collections::BTreeSet;
+
+use super::{LedShard, Membership, Message, Node, Reply, RequestId};
+use crate::{Error, Leader, NodeId, ReplicaId, ShardId, placement};
+
+const LOOKUP_TIMEOUT_MS: u64 = 5_000;
+
+#[derive(Default)]
+pub(super) struct Lookup {
+    /// Each request with its deadline.
+    requests: Vec<(RequestId, u64)>,
+    /// The members named by the newest membership heard, with its version.
+    members: Option<(u32, Vec<NodeId>)>,
+    attempt_count: u32,
+    next_attempt_ms: u64,
+}
+
+impl Node {
+    pub(super) fn broadcast_leader_list(&mut self) {
+        let led = self.replicas.values().filter(|replica| replica.leadership.is_some());
+        let list: Vec<_> = led
+            .map(|replica| LedShard {
+                shard: replica.shard,
+                term: replica.get_term(),
+                is_ready: replica.is_ready_leader(),
+            })
+            .collect();
+        let monitored = self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored());
+        for node in monitored.map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.context.send(node, Message::LeaderList(list.clone()));
+        }
+    }
+
+    /// `list` is sorted by shard.
+    pub(super) fn receive_leader_list(&mut self, from: NodeId, list: &[LedShard]) {
+        let is_listed = |shard: ShardId| list.binary_search_by_key(&shard, |led| led.shard).is_ok();
+        self.forget_hints(from, is_listed);
+        let followed = self.replicas.values().filter(|replica| replica.get_followed_node() == Some(from));
+        for shard in followed.map(|replica| replica.shard).filter(|shard| !is_listed(*shard)).collect::<Vec<_>>() {
+            self.update_replica(shard, |replica, context| replica.forget_leader(from, context));
+        }
+        for &LedShard { shard, term, is_ready } in list {
+            if self.get_local_term(shard) > term {
+                self.send_state(from, shard, 0);
+                continue;
+            }
+            if self.replicas.get(&shard).is_some_and(|local| local.leadership.is_some() && local.get_term() < term) {
+                self.update_replica(shard, |replica, context| replica.step_down(term, context));
+            }
+            if is_ready {
+                self.confirm_leader(shard, Leader { node: from, term });
+            }
+        }
+    }
+
+    pub(super) fn forget_hints(&mut self, node: NodeId, is_kept: impl Fn(ShardId) -> bool) {
+        let hints = self.context.leaders.iter().filter(|(shard, leader)| leader.node == node && !is_kept(**shard));
+        for shard in hints.map(|(shard, _)| *shard).collect::<Vec<_>>() {
+            self.context.set_leader(shard, None);
+        }
+    }
+
+    /// `leader` has itself said that it leads `shard`.
+    pub(super) fn confirm_leader(&mut self, shard: ShardId, leader: Leader) {
+        let known_term = self.context.leaders.get(&shard).map_or(0, |known| known.term);
+        if leader.term < known_term.max(self.get_local_term(shard)) || !self.context.peers.is_reachable(leader.node) {
+            return;
+        }
+        let is_local_leader = self.replicas.get(&shard).is_some_and(|replica| replica.leadership.is_some());
+        if leader.node != self.context.node && !is_local_leader {
+            self.context.set_leader(shard, Some(leader));
+        }
+        for (request_id, _) in self.lookups.remove(&shard).map(|lookup| lookup.requests).unwrap_or_default() {
+            self.context.reply(request_id, Ok(Reply::Leader(leader)));
+        }
+    }
+
+    /// With no `request_id`, the lookup only refreshes the hint.
+    pub(super) fn start_lookup(&mut self, shard: ShardId, request_id: Option<RequestId>) {
+        let deadline_ms = self.context.get_now_ms() + LOOKUP_TIMEOUT_MS;
+        self.lookups.entry(shard).or_default().requests.extend(request_id.map(|id| (id, deadline_ms)));
+        self.advance_lookup(shard);
+    }
+
+    pub(super) fn add_lookup_candidates(&mut self, shard: ShardId, membership: &Membership) {
+        if let Some(lookup) = self.lookups.get_mut(&shard)
+            && lookup.members.as_ref().is_none_or(|(version, _)| *version < membership.version)
+        {
+            lookup.members = Some((membership.version, membership.iter_members().map(ReplicaId::get_node).collect()));
+        }
+    }
+
+    pub(super) fn tick_lookups(&mut self) {
+        let (context, needs_metadata) = (&mut self.context, self.metadata.has_pending_changes());
+        let now_ms = context.get_now_ms();
+        self.lookups.retain(|shard, lookup| {
+            for (request_id, _) in lookup.requests.extract_if(.., |(_, deadline_ms)| now_ms >= *deadline_ms) {
+                context.reply(request_id, Err(Error::Timeout(format!("a leader of shard {shard}"))));
+            }
+            !lookup.requests.is_empty() || *shard == crate::METADATA_SHARD && needs_metadata
+        });
+        for shard in self.lookups.keys().copied().collect::<Vec<_>>() {
+            self.advance_lookup(shard);
+        }
+    }
+
+    fn advance_lookup(&mut self, shard: ShardId) {
+        let (context, lookup) = (&mut self.context, self.lookups.get_mut(&shard).expect("checked by the caller"));
+        if context.get_now_ms() < lookup.next_attempt_ms {
+            return;
+        }
+        let mut nodes: BTreeSet<_> = context.get_targets(shard).into_iter().collect();
+        nodes.extend(context.leaders.get(&shard).map(|leader| leader.node));
+        nodes.extend(lookup.members.iter().flat_map(|(_, members)| members));
+        if self.replicas.contains_key(&shard) {
+            nodes.insert(context.node);
+        } else if lookup.members.is_none() && lookup.attempt_count > 0 {
+            let count = usize::from(context.map.replication_factor) << lookup.attempt_count.min(10);
+            nodes.extend(placement::rank_nodes(&context.map, shard).into_iter().take(count));
+        }
+        for node in nodes {
+            context.send(node, Message::Query { shard, nonce: 1 });
+        }
+        lookup.attempt_count += 1;
+        let interval_ms = context.options.tick_interval_ms * u64::from(lookup.attempt_count.div_ceil(10).min(20));
+        lookup.next_attempt_ms = context.get_now_ms() + interval_ms;
+    }
+}

@@ -1,0 +1,87 @@
+//! The driver, with real threads, TLS sockets and WAL files.
+
+mod support;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use homestate_consensus::{ClusterChange, Error, FaultInjection, Priority};
+use support::{Cluster, SHARD_COUNT};
+
+#[tokio::test]
+async fn entries_survive_a_stopped_leader_and_a_restart_of_all_nodes() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(1_000).await;
+    cluster.stop_node(1).await;
+    cluster.append_to_all_shards(300_000).await;
+    cluster.start_node(1);
+    cluster.wait_until_converged().await;
+    for node in 1..=3 {
+        cluster.stop_node(node).await;
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    cluster.append_to_all_shards(10).await;
+    let status = cluster.wait_until_converged().await;
+    assert!(status.nodes.iter().all(|node| node.replica_count == SHARD_COUNT as usize && node.safe_to_stop));
+}
+
+#[tokio::test]
+async fn empty_disk_is_rebuilt_from_snapshots() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(3_000_000).await;
+    cluster.wait_until_converged().await;
+    cluster.stop_node(2).await;
+    cluster.erase_disk(2);
+    cluster.start_node(2);
+    cluster.append_to_all_shards(10).await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn added_node_takes_over_from_a_drained_node() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(1_000).await;
+    let info = cluster.add_node();
+    cluster.get_handle(2).change_cluster(ClusterChange::AddNode(info)).await.unwrap();
+    cluster.get_handle(3).change_cluster(ClusterChange::DrainNode(1)).await.unwrap();
+    let error = cluster.get_handle(1).change_cluster(ClusterChange::DrainNode(2)).await.unwrap_err();
+    assert!(matches!(error, Error::InvalidChange(_)), "{error}");
+    cluster.append_to_all_shards(1_000).await;
+    cluster.wait_for_status(|status| status.healthy && status.nodes[0].replica_count == 0).await;
+    assert_ne!(cluster.get_handle(1).find_leader(0).await.unwrap().node, 1);
+    cluster.get_handle(1).change_cluster(ClusterChange::RemoveNode(1)).await.unwrap();
+    cluster.stop_node(1).await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn isolated_leader_neither_commits_nor_confirms() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_until_converged().await;
+    let leader = cluster.get_handle(1).find_leader(0).await.unwrap();
+    let handle = cluster.get_handle(leader.node).clone();
+    assert!(handle.get_median_time_ms(0).is_some());
+    handle.set_faults(FaultInjection { is_isolated: true, ..Default::default() });
+    let proposal = handle.propose(0, leader.term, Bytes::from("uncommitted"), Priority::Interactive);
+    let (proposal, barrier) = tokio::join!(proposal, handle.read_barrier(0, leader.term));
+    assert!(matches!(proposal, Err(Error::OutcomeUnknown { .. } | Error::NotLeader { .. })), "{proposal:?}");
+    assert_eq!(barrier, Err(Error::NotLeader { shard: 0 }));
+    cluster.append_to_all_shards(10).await;
+    handle.set_faults(FaultInjection { send_delay: Duration::from_millis(2), ..Default::default() });
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn single_node_serves_and_rejects_invalid_requests() {
+    let mut cluster = Cluster::start(1);
+    cluster.append_to_all_shards(10).await;
+    let handle = cluster.get_handle(1);
+    let term = handle.find_leader(0).await.unwrap().term;
+    assert_eq!(handle.read_barrier(0, term).await, Ok(()));
+    let propose = |shard, term, data| handle.propose(shard, term, Bytes::from_static(data), Priority::Bulk);
+    assert_eq!(propose(0, term + 1, b"x").await, Err(Error::NotLeader { shard: 0 }));
+    assert_eq!(propose(SHARD_COUNT, term, b"x").await, Err(Error::UnknownShard { shard: SHARD_COUNT }));
+    assert!(matches!(propose(0, term, b"").await, Err(Error::InvalidEntryLength { length: 0, .. })));
+    handle.shut_down().await;
+    assert_eq!(handle.read_barrier(0, term).await, Err(Error::Stopped));
+}

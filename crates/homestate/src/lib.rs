@@ -1,1 +1,53 @@
-//! The `homestate` crate.
+//! The device library of homestate: a household's state, replicated to this device.
+//!
+//! [`Store`] is the local replica. Its calls are synchronous and never touch the network. [`Device`]
+//! is a store with its connections, which run on the caller's tokio runtime. [`Exchange`] is one
+//! connection's logic without I/O, for simulators and custom transports.
+//!
+//! ```no_run
+//! # async fn run(invite: &str) -> homestate::Result<()> {
+//! use homestate::{Device, Options, Write};
+//!
+//! let device = Device::join("laptop-state", "laptop", invite, Options::default()).await?;
+//! device.start_background_sync();
+//! let read = device.get("rule/travel/red-eye")?;
+//! device.save_write(Write::put("rule/travel/red-eye", "never").with_replaces(read.token))?;
+//! device.sync().await?;
+//! # Ok(())
+//! # }
+//! ```
+
+pub mod action;
+mod device;
+mod environment;
+mod error;
+pub mod exchange;
+mod network;
+mod options;
+mod store;
+mod subscription;
+
+pub use homestate_core::{
+    self as core, DeviceId, HouseholdId, Principal, Role, Version,
+    item::{Item, LiveVersion},
+    membership::DeviceRecord,
+    token::ReadToken,
+    wire::CloseReason,
+};
+
+pub use self::{
+    device::Device,
+    environment::{BootTime, Clock, RandomSource, SeededRandom, SystemClock, SystemRandom},
+    error::{Error, Result},
+    exchange::Exchange,
+    network::{
+        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, PeerListener, SyncReport, SyncState, TaskGuard,
+        TcpDialer,
+    },
+    options::Options,
+    store::{
+        Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, StoreTransaction,
+        SystemChanges, VersionSummary, Write,
+    },
+    subscription::Subscription,
+};

@@ -1,0 +1,91 @@
+//! The clock and the randomness of a device, which tests and simulators replace.
+
+use std::{
+    fmt::Debug,
+    sync::OnceLock,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// A reading of a monotonic clock that counts suspend. It is comparable only within one boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BootTime {
+    pub boot_id: u128,
+    pub uptime_ms: u64,
+}
+
+impl BootTime {
+    /// Returns the time since `earlier`, or `None` if a reboot lies between them.
+    pub fn get_elapsed_ms(self, earlier: Self) -> Option<u64> {
+        self.uptime_ms.checked_sub(earlier.uptime_ms).filter(|_| self.boot_id == earlier.boot_id)
+    }
+}
+
+pub trait Clock: Debug + Send + Sync {
+    /// Returns the wall clock in milliseconds since 1970. No safety property depends on it.
+    fn get_wall_time_ms(&self) -> i64;
+
+    fn get_boot_time(&self) -> BootTime;
+}
+
+pub trait RandomSource: Debug + Send + Sync {
+    /// Actor ids come from here, so two stores must never draw the same values.
+    fn generate_u64(&self) -> u64;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn get_wall_time_ms(&self) -> i64 {
+        match SystemTime::now().duration_since(UNIX_EPOCH) {
+            Ok(elapsed) => elapsed.as_millis() as i64,
+            Err(error) => -(error.duration().as_millis() as i64),
+        }
+    }
+
+    fn get_boot_time(&self) -> BootTime {
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let clock_id = rustix::time::ClockId::Boottime;
+        // On Apple platforms CLOCK_MONOTONIC counts suspend.
+        #[cfg(not(any(target_os = "linux", target_os = "android")))]
+        let clock_id = rustix::time::ClockId::Monotonic;
+        let uptime = rustix::time::clock_gettime(clock_id);
+        BootTime { boot_id: get_boot_id(), uptime_ms: uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000 }
+    }
+}
+
+/// Without a kernel boot id, each process counts as a new boot, which only holds more actions.
+fn get_boot_id() -> u128 {
+    static BOOT_ID: OnceLock<u128> = OnceLock::new();
+    *BOOT_ID.get_or_init(|| {
+        let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or_else(|_| rand::random())
+    })
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemRandom;
+
+impl RandomSource for SystemRandom {
+    fn generate_u64(&self) -> u64 {
+        rand::random()
+    }
+}
+
+/// A reproducible sequence, for simulations.
+#[derive(Debug)]
+pub struct SeededRandom(parking_lot::Mutex<rand::rngs::StdRng>);
+
+impl SeededRandom {
+    pub fn new(seed: u64) -> Self {
+        Self(parking_lot::Mutex::new(rand::SeedableRng::seed_from_u64(seed)))
+    }
+}
+
+impl RandomSource for SeededRandom {
+    fn generate_u64(&self) -> u64 {
+        rand::RngCore::next_u64(&mut *self.0.lock())
+    }
+}

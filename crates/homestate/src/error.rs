@@ -1,0 +1,73 @@
+//! The error type of the device library. Refusals of actions are typed outcomes, not errors.
+
+use std::{io, path::PathBuf};
+
+use homestate_core::wire::CloseReason;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Invalid input, a denied permission, malformed data or a protocol violation.
+    #[error(transparent)]
+    Core(#[from] homestate_core::Error),
+    #[error("{} holds no device; join a household first", .directory.display())]
+    NotJoined { directory: PathBuf },
+    #[error("{} already holds a device", .directory.display())]
+    AlreadyJoined { directory: PathBuf },
+    #[error("the store in {} is locked: another process or handle has it open", .directory.display())]
+    Locked { directory: PathBuf },
+    #[error("the store has format version {found}, but this release reads version {supported}; it was not changed")]
+    UnsupportedFormat { found: u32, supported: u32 },
+    #[error("the disk is full; nothing was saved")]
+    DiskFull,
+    #[error("store failure: {0}")]
+    Database(#[source] rusqlite::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The connection could not be made, or it broke.
+    #[error("connection to {address} failed: {cause}")]
+    Connection { address: String, cause: String },
+    /// The other side failed authentication, or refused this device's credentials or protocol version.
+    #[error("{address} refused the connection or is not trusted: {cause}")]
+    Untrusted { address: String, cause: String },
+    /// The other side ended the session.
+    #[error(transparent)]
+    Closed(#[from] CloseReason),
+    #[error("{operation} timed out after {timeout_ms} ms: {cause}")]
+    Timeout { operation: &'static str, timeout_ms: u64, cause: String },
+}
+
+impl Error {
+    pub(crate) fn from_invalid_input(cause: impl Into<String>) -> Self {
+        homestate_core::Error::InvalidInput(cause.into()).into()
+    }
+
+    pub(crate) fn from_corruption(cause: impl std::fmt::Display) -> Self {
+        homestate_core::Error::Storage(format!("the store is corrupt: {cause}")).into()
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::DiskFull) => Self::DiskFull,
+            _ => Self::Database(error),
+        }
+    }
+}
+
+impl From<postcard::Error> for Error {
+    fn from(error: postcard::Error) -> Self {
+        Self::Core(error.into())
+    }
+}
+
+impl From<Error> for homestate_core::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Core(error) => error,
+            other => Self::Storage(other.to_string()),
+        }
+    }
+}

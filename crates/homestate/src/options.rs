@@ -1,0 +1,38 @@
+//! The settings of a store and its connections.
+
+use std::{sync::Arc, time::Duration};
+
+use crate::{Clock, Dialer, RandomSource, SystemClock, SystemRandom, TcpDialer};
+
+#[derive(Clone)]
+pub struct Options {
+    pub clock: Arc<dyn Clock>,
+    pub random: Arc<dyn RandomSource>,
+    /// Opens the byte streams to nodes and peers. TLS runs on top of them.
+    pub dialer: Arc<dyn Dialer>,
+    /// With `false`, a power loss can corrupt the store. Only for generating test data.
+    pub sync_to_disk: bool,
+    /// The limit of SQLite's page cache.
+    pub cache_kib: u32,
+    /// Bounds `join`, `sync` and each online request, retries included.
+    pub request_timeout: Duration,
+    /// How long an idle connection may be silent before it is probed.
+    pub keepalive_interval: Duration,
+    /// The longest delay between connection attempts.
+    pub max_backoff: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            clock: Arc::new(SystemClock),
+            random: Arc::new(SystemRandom),
+            dialer: Arc::new(TcpDialer),
+            sync_to_disk: true,
+            cache_kib: 4096,
+            request_timeout: Duration::from_secs(30),
+            keepalive_interval: Duration::from_secs(60),
+            max_backoff: Duration::from_secs(15),
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Stores a [`LogChunk`], visibly or staged: its records as they are, and its assignments as records
+//! built from the pending writes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use homestate_core::{
+    self as core, ActorId, Position, Version,
+    batch::WriteHeader,
+    log::ActorEntry,
+    record::{Assignment, Positions, Record},
+    system::PURGE_HORIZON_KEY,
+    wire::LogChunk,
+};
+
+use super::{
+    StoreTransaction, history,
+    index::Placement,
+    pending,
+    records::{self, MAX_RECORD_BYTES, RecordBuilder, TARGET_RECORD_BYTES},
+};
+use crate::Result;
+
+/// What merging one small record into a larger one saves, besides compression.
+const RECORD_OVERHEAD_BYTES: usize = 96;
+
+#[derive(Clone, Copy)]
+enum Part<'a> {
+    Record(&'a Record),
+    Assignment(&'a Assignment),
+}
+
+impl<'a> Part<'a> {
+    fn get_positions(self) -> &'a Positions {
+        match self {
+            Self::Record(record) => &record.positions,
+            Self::Assignment(assignment) => &assignment.positions,
+        }
+    }
+}
+
+/// The source of one write of overlapping parts.
+enum Source<'a> {
+    Record(WriteHeader<'a>, Bytes),
+    Pending(Version),
+}
+
+/// What storing a chunk leaves for its caller to finish.
+#[derive(Debug, Default)]
+pub(super) struct ChunkSummary {
+    /// The last write of each actor in the chunk.
+    pub actors: BTreeMap<ActorId, ActorEntry>,
+    pub has_purge_horizon: bool,
+}
+
+pub(super) struct ChunkWriter<'a, 'b> {
+    transaction: &'a mut StoreTransaction<'b>,
+    /// Writes at or before this position are stored already.
+    start: Position,
+    is_staged: bool,
+    builder: RecordBuilder,
+    summary: ChunkSummary,
+}
+
+impl<'a, 'b> ChunkWriter<'a, 'b> {
+    /// Stores the writes of `chunk` after `start`. They are staged if the head is below the chunk's end.
+    pub fn store_chunk(transaction: &'a mut StoreTransaction<'b>, chunk: &LogChunk, start: Position) -> Result<ChunkSummary> {
+        let is_staged = transaction.state.head.position < chunk.through.position;
+        history::insert_epochs(transaction.connection, &chunk.epochs)?;
+        let mut parts: Vec<Part<'_>> =
+            chunk.records.iter().map(Part::Record).chain(chunk.assignments.iter().map(Part::Assignment)).collect();
+        if let Some(part) = parts.iter().find(|part| part.get_positions().get_last() > chunk.through.position) {
+            let (last, through) = (part.get_positions().get_last(), chunk.through.position);
+            return Err(core::Error::Protocol(format!("position {last} is beyond its chunk's end {through}")).into());
+        }
+        parts.retain(|part| part.get_positions().get_last() > start);
+        parts.sort_by_key(|part| part.get_positions().get_first());
+
+        let mut writer = Self { transaction, start, is_staged, builder: Default::default(), summary: Default::default() };
+        let mut remaining = &parts[..];
+        while !remaining.is_empty() {
+            let overlapping;
+            (overlapping, remaining) = remaining.split_at(count_overlapping(remaining));
+            match overlapping {
+                [Part::Record(record)] if writer.is_storable_unchanged(record) => writer.store_record(record)?,
+                _ => writer.store_merged(overlapping)?,
+            }
+        }
+        let unmerged_bytes = writer.builder.get_raw_bytes();
+        if (1..TARGET_RECORD_BYTES / 4).contains(&unmerged_bytes) {
+            writer.transaction.state.reclaimable_bytes += (RECORD_OVERHEAD_BYTES + unmerged_bytes / 2) as u64;
+        }
+        writer.builder.flush(writer.transaction.connection)?;
+        Ok(writer.summary)
+    }
+
+    fn is_storable_unchanged(&self, record: &Record) -> bool {
+        record.positions.get_first() > self.start
+            && (TARGET_RECORD_BYTES / 4..=MAX_RECORD_BYTES).contains(&records::get_raw_bytes(record))
+    }
+
+    fn store_record(&mut self, record: &Record) -> Result<()> {
+        self.builder.flush(self.transaction.connection)?;
+        record.visit_writes(|position, entry, value| self.index_write(position, &entry.header, value.len()))?;
+        records::insert_record(self.transaction.connection, record, true)
+    }
+
+    fn store_merged(&mut self, parts: &[Part<'_>]) -> Result<()> {
+        let mut sources: Vec<(Position, Source<'_>)> = Vec::new();
+        for part in parts {
+            match part {
+                Part::Record(record) => {
+                    record.visit_writes(|_, _, _| Ok::<_, core::Error>(()))?;
+                    let values = record.batch.values.decompress()?;
+                    sources.extend(record.iter_entries().map(|(position, entry)| {
+                        (position, Source::Record(entry.header, values.slice(entry.value_range)))
+                    }));
+                }
+                Part::Assignment(Assignment { positions, versions }) => {
+                    versions.validate()?;
+                    positions.validate(versions.get_write_count())?;
+                    for (position, (version, device)) in positions.iter().zip(versions.iter()) {
+                        self.record_actor(position, version, device);
+                        sources.push((position, Source::Pending(version)));
+                    }
+                }
+            }
+        }
+        sources.retain(|(position, _)| *position > self.start);
+        sources.sort_by_key(|(position, _)| *position);
+        for (position, source) in sources {
+            match source {
+                Source::Record(header, value) => self.store_write(position, &header, &value)?,
+                Source::Pending(version) => self.store_assigned(position, version)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn store_assigned(&mut self, position: Position, version: Version) -> Result<()> {
+        let copy = pending::read_write(self.transaction.connection, version, |header, value| {
+            (header.key.to_owned(), WriteHeader { key: "", ..header }, value.to_vec())
+        })?;
+        match copy {
+            Some((key, header, value)) => self.store_write(position, &WriteHeader { key: &key, ..header }, &value),
+            // This store dropped the write as superseded, before a restored cloud received it again.
+            None => {
+                let state = &mut self.transaction.state;
+                state.compaction_horizon = state.compaction_horizon.max(position);
+                Ok(())
+            }
+        }
+    }
+
+    fn store_write(&mut self, position: Position, header: &WriteHeader<'_>, value: &[u8]) -> Result<()> {
+        self.builder.store_write(self.transaction.connection, position, header, value)?;
+        self.index_write(position, header, value.len())
+    }
+
+    fn index_write(&mut self, position: Position, header: &WriteHeader<'_>, value_bytes: usize) -> Result<()> {
+        let placement = if self.is_staged {
+            Placement::Staged { position }
+        } else {
+            self.record_actor(position, header.version, header.device);
+            self.summary.has_purge_horizon |= header.key == PURGE_HORIZON_KEY;
+            self.transaction.system_changes.record_key(header.key);
+            let was_pending = self.transaction.state.unpositioned.contains(header.version)
+                && pending::delete_write(self.transaction.connection, header.version)?;
+            Placement::Log { position, was_pending }
+        };
+        self.transaction.updates.push(header, value_bytes, placement);
+        self.transaction.limit_update_buffer()
+    }
+
+    fn record_actor(&mut self, position: Position, Version { actor, sequence }: Version, device: core::DeviceId) {
+        let entry = self.summary.actors.entry(actor).or_insert(ActorEntry { actor, device, sequence, position });
+        (entry.sequence, entry.position) = (entry.sequence.max(sequence), entry.position.max(position));
+    }
+}
+
+/// Returns the length of the first run of `parts` whose ranges of positions overlap.
+fn count_overlapping(parts: &[Part<'_>]) -> usize {
+    let mut end = parts[0].get_positions().get_last();
+    let overlapping = parts.iter().map(|part| part.get_positions()).take_while(|positions| {
+        let is_overlapping = positions.get_first() <= end;
+        end = end.max(positions.get_last());
+        is_overlapping
+    });
+    overlapping.count().max(1)
+}

@@ -1,0 +1,110 @@
+//! Drops superseded writes and merges small records, a bounded step at a time.
+//!
+//! A pass takes one snapshot of the live positions, which stays valid because a superseded write
+//! never becomes live, and then walks the log once. It reads the key column of every record, and
+//! rewrites only those that are small or hold enough superseded bytes.
+
+use std::ops::ControlFlow;
+
+use homestate_core::{Cursor, Position, log::LogSource, view::ItemView};
+use roaring::RoaringTreemap;
+
+use super::{
+    StoreTransaction, database,
+    records::{self, RecordBuilder, RecordHeader, TARGET_RECORD_BYTES},
+};
+use crate::{Error, Result};
+
+/// No pass starts for fewer reclaimable bytes.
+const MIN_RECLAIMABLE_BYTES: u64 = 256 << 10;
+/// One step reads this many bytes of key columns and rewritten values.
+const STEP_BYTES: usize = 1 << 20;
+/// An automatic pass rewrites a record if one part in this many of its bytes is superseded.
+const SUPERSEDED_SHARE_DIVISOR: usize = 16;
+
+#[derive(Debug)]
+pub(super) struct CompactionPass {
+    live_positions: RoaringTreemap,
+    /// The head when `live_positions` was read.
+    end: Cursor,
+    /// The records through this position are done.
+    position: Position,
+    /// Drops every superseded write, whatever the cost.
+    is_exhaustive: bool,
+}
+
+impl CompactionPass {
+    fn needs_rewrite(&self, record: &RecordHeader, value_bytes: usize) -> bool {
+        let raw_bytes = record.keys.get_encoded_bytes() + value_bytes;
+        let live_count = self.live_positions.range_cardinality(record.positions.get_first()..=record.positions.get_last());
+        if raw_bytes < TARGET_RECORD_BYTES / 4 {
+            return true;
+        }
+        if live_count == record.keys.get_row_count() as u64 {
+            return false;
+        }
+        let superseded = record.iter_entries().filter(|(position, _)| !self.live_positions.contains(*position));
+        let superseded_bytes: usize = superseded.map(|(_, entry)| entry.header.key.len() + entry.value_range.len()).sum();
+        self.is_exhaustive || superseded_bytes * SUPERSEDED_SHARE_DIVISOR >= raw_bytes
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// A pass is due when half the live size is reclaimable, or an eighth if values compress so
+    /// poorly that the file is already larger than the live keys and values.
+    pub(super) fn is_compaction_due(&self) -> Result<bool> {
+        let (reclaimable_bytes, live_bytes) = (self.state.reclaimable_bytes, self.state.live_bytes);
+        if reclaimable_bytes < MIN_RECLAIMABLE_BYTES.max(live_bytes / 8) || self.state.staged.is_some() {
+            return Ok(false);
+        }
+        let file_bytes = database::query_count(self.connection, "PRAGMA page_count")?
+            * database::query_count(self.connection, "PRAGMA page_size")?;
+        Ok(reclaimable_bytes > live_bytes / 2 || file_bytes > live_bytes + live_bytes / 8)
+    }
+
+    pub(super) fn start_compaction(&mut self, is_exhaustive: bool) -> Result<CompactionPass> {
+        let live_positions = self.get_live_positions()?;
+        self.state.reclaimable_bytes = 0;
+        Ok(CompactionPass { live_positions, end: self.state.head, position: 0, is_exhaustive })
+    }
+
+    /// Runs one step of `pass`, and returns whether the pass is complete.
+    pub(super) fn continue_compaction(&mut self, pass: &mut CompactionPass) -> Result<bool> {
+        // A rewind has given the snapshot's positions to other writes.
+        if !self.contains_cursor(pass.end)? {
+            return Ok(true);
+        }
+        let (mut plan, mut step_bytes) = (Vec::new(), 0);
+        records::scan_headers(self.connection, pass.position, pass.end.position, |record, value_bytes| {
+            let needs_rewrite = pass.needs_rewrite(&record, value_bytes);
+            plan.push((record.positions.get_last(), needs_rewrite));
+            step_bytes += record.keys.get_encoded_bytes() + if needs_rewrite { value_bytes } else { 0 };
+            if step_bytes < STEP_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        let mut builder = RecordBuilder::default();
+        for (last_position, needs_rewrite) in plan {
+            pass.position = last_position;
+            if needs_rewrite {
+                self.rewrite_record(last_position, &pass.live_positions, &mut builder)?;
+            } else {
+                builder.flush(self.connection)?;
+            }
+        }
+        builder.flush(self.connection)?;
+        Ok(step_bytes < STEP_BYTES)
+    }
+
+    fn rewrite_record(&mut self, last_position: Position, live_positions: &RoaringTreemap, builder: &mut RecordBuilder) -> Result<()> {
+        let stored = records::read_next_record(self.connection, last_position - 1)?
+            .ok_or_else(|| Error::from_corruption(format!("the record that ends at {last_position} is missing")))?;
+        records::delete_record(self.connection, last_position)?;
+        stored.visit_writes(|position, header, value| {
+            if live_positions.contains(position) {
+                return builder.store_write(self.connection, position, header, value);
+            }
+            builder.skip_write(header);
+            self.state.compaction_horizon = self.state.compaction_horizon.max(position);
+            Ok(())
+        })
+    }
+}

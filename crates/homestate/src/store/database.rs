@@ -1,0 +1,145 @@
+//! The SQLite file: its schema, format version, lock and connection settings.
+
+use std::{
+    fs::{self, File, TryLockError},
+    path::Path,
+    time::Duration,
+};
+
+use rusqlite::{Connection, OpenFlags, OptionalExtension};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Error, Result};
+
+/// Stored as SQLite's `user_version`. Any change to a table or a stored document changes it.
+pub const FORMAT_VERSION: u32 = 1;
+pub(super) const DATABASE_FILE: &str = "store.sqlite";
+pub(super) const WAL_FILE: &str = "store.sqlite-wal";
+const LOCK_FILE: &str = "store.lock";
+/// The WAL is checkpointed after this many pages, and truncated if it has twice as many.
+const CHECKPOINT_PAGE_COUNT: u64 = 96;
+/// How long a checkpoint waits for the read connection.
+const BUSY_TIMEOUT: Duration = Duration::from_millis(20);
+
+const SCHEMA: &str = "
+    CREATE TABLE documents (name TEXT PRIMARY KEY, document BLOB NOT NULL);
+    CREATE TABLE state (id INTEGER PRIMARY KEY, document BLOB NOT NULL);
+    CREATE TABLE epochs (first_position INTEGER PRIMARY KEY, id INTEGER NOT NULL);
+    CREATE TABLE actors (
+        actor INTEGER PRIMARY KEY, device INTEGER NOT NULL, sequence INTEGER NOT NULL, position INTEGER NOT NULL);
+    CREATE TABLE records (
+        last_position INTEGER PRIMARY KEY, ends_transaction INTEGER NOT NULL, value_bytes INTEGER NOT NULL,
+        header BLOB NOT NULL, value_column BLOB NOT NULL);
+    CREATE TABLE pending (
+        id INTEGER PRIMARY KEY, actor INTEGER NOT NULL, sequence INTEGER NOT NULL,
+        ends_transaction INTEGER NOT NULL, header BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (actor, sequence));
+    CREATE TABLE items (key BLOB PRIMARY KEY, is_conflict INTEGER NOT NULL, entries BLOB NOT NULL) WITHOUT ROWID;
+    CREATE INDEX conflicts ON items (key) WHERE is_conflict;
+";
+
+/// Takes the store's advisory lock. The kernel releases it when the file closes or the process dies.
+pub(super) fn lock_directory(directory: &Path) -> Result<File> {
+    let file = File::options().create(true).append(true).open(directory.join(LOCK_FILE))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked { directory: directory.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+/// Creates `directory` and an empty database file that only the user can read, as it will hold a private key.
+pub(super) fn create_files(directory: &Path) -> Result<()> {
+    use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let path = directory.join(DATABASE_FILE);
+    // Closing a descriptor of an open database would release SQLite's POSIX locks on it.
+    if !path.exists() {
+        File::options().create(true).append(true).mode(0o600).open(path)?;
+    }
+    Ok(())
+}
+
+/// Opens a connection without changing the file. The `unix-excl` VFS keeps the WAL index on the
+/// heap, which saves a descriptor and a file.
+pub(super) fn open_connection(directory: &Path, cache_kib: u32) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags_and_vfs(directory.join(DATABASE_FILE), flags, "unix-excl")?;
+    configure_connection(&connection, cache_kib)?;
+    Ok(connection)
+}
+
+pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> Result<()> {
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_prepared_statement_cache_capacity(64);
+    Ok(connection.execute_batch(&format!(
+        "PRAGMA cache_size = -{cache_kib}; PRAGMA secure_delete = ON; PRAGMA wal_autocheckpoint = 0;
+         PRAGMA temp_store = MEMORY; PRAGMA synchronous = FULL;"
+    ))?)
+}
+
+/// Returns 0 for a database without a schema.
+pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
+    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        version @ (0 | FORMAT_VERSION) => Ok(version),
+        found => Err(Error::UnsupportedFormat { found, supported: FORMAT_VERSION }),
+    }
+}
+
+/// Creates the schema and calls `initialize` in one transaction.
+pub(super) fn create_schema(connection: &Connection, initialize: impl FnOnce() -> Result<()>) -> Result<()> {
+    connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;")?;
+    let transaction = connection.unchecked_transaction()?;
+    connection.execute_batch(SCHEMA)?;
+    connection.execute_batch(crate::action::SCHEMA)?;
+    connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    initialize()?;
+    Ok(transaction.commit()?)
+}
+
+pub(super) fn read_document<T: DeserializeOwned>(connection: &Connection, name: &str) -> Result<Option<T>> {
+    let mut statement = connection.prepare_cached("SELECT document FROM documents WHERE name = ?")?;
+    let bytes: Option<Vec<u8>> = statement.query_row([name], |row| row.get(0)).optional()?;
+    Ok(bytes.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
+}
+
+pub(super) fn write_document<T: Serialize>(connection: &Connection, name: &str, document: &T) -> Result<()> {
+    let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO documents VALUES (?, ?)")?;
+    statement.execute((name, postcard::to_stdvec(document)?))?;
+    Ok(())
+}
+
+/// Runs a statement without parameters to completion, discarding its rows.
+pub(super) fn run_statement(connection: &Connection, sql: &str) -> Result<()> {
+    let mut statement = connection.prepare_cached(sql)?;
+    let mut rows = statement.raw_query();
+    while rows.next()?.is_some() {}
+    Ok(())
+}
+
+pub(super) fn query_count(connection: &Connection, sql: &str) -> Result<u64> {
+    Ok(connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
+}
+
+/// Borrows a blob column.
+pub(super) fn get_blob<'a>(row: &'a rusqlite::Row<'_>, column_index: usize) -> Result<&'a [u8]> {
+    row.get_ref(column_index)?.as_blob().map_err(Error::from_corruption)
+}
+
+/// Checkpoints the WAL if it is long. A short file is reused, because a write that does not extend
+/// a file syncs faster; a long one is truncated, together with the database's free pages.
+pub(super) fn limit_wal(connection: &Connection) -> Result<()> {
+    let mut statement = connection.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?;
+    let page_count: i64 = statement.query_row([], |row| row.get(1))?;
+    match page_count.max(0) as u64 / CHECKPOINT_PAGE_COUNT {
+        0 => Ok(()),
+        1 => run_statement(connection, "PRAGMA wal_checkpoint(RESTART)"),
+        _ => release_disk_space(connection),
+    }
+}
+
+/// Removes the free pages and the WAL's contents from the files, and frees the page cache.
+pub(super) fn release_disk_space(connection: &Connection) -> Result<()> {
+    run_statement(connection, "PRAGMA incremental_vacuum")?;
+    run_statement(connection, "PRAGMA wal_checkpoint(TRUNCATE)")?;
+    Ok(connection.release_memory()?)
+}

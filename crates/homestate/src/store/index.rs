@@ -1,0 +1,343 @@
+//! The key index: one row per key, listing where its live versions are stored.
+//!
+//! A row overlays the pending writes on the positioned log. A positioned write that only a pending
+//! write supersedes stays in the row as *shadowed*, because the log must remain self-contained for
+//! peers. An entry whose position is above the head is staged, so moving the head reveals a whole
+//! catch-up at once. Updates are buffered and applied in key order, which visits each page once.
+
+use std::ops::{ControlFlow, Range};
+
+use homestate_core::{
+    Position, Version,
+    batch::{Operation, WriteHeader},
+    limits::WRITE_OVERHEAD_BYTES,
+};
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{database::get_blob, state::State};
+use crate::{Error, Result};
+
+/// Bounds the memory of buffered updates to about 3 MB.
+const MAX_BUFFERED_UPDATES: usize = 16_384;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Location {
+    Log { position: Position, is_shadowed: bool },
+    Pending { read_position: Position },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IndexEntry {
+    pub version: Version,
+    pub location: Location,
+    /// `None` for a delete.
+    pub value_bytes: Option<u32>,
+}
+
+impl IndexEntry {
+    pub fn get_position(&self) -> Option<Position> {
+        match self.location {
+            Location::Log { position, .. } => Some(position),
+            Location::Pending { .. } => None,
+        }
+    }
+
+    fn get_raw_bytes(&self, key: &str) -> u64 {
+        key.len() as u64 + u64::from(self.value_bytes.unwrap_or(0))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IndexRow {
+    pub entries: SmallVec<[IndexEntry; 2]>,
+}
+
+impl IndexRow {
+    pub fn iter_visible(&self, head: Position) -> impl Iterator<Item = &IndexEntry> {
+        self.entries.iter().filter(move |entry| match entry.location {
+            Location::Log { position, is_shadowed } => position <= head && !is_shadowed,
+            Location::Pending { .. } => true,
+        })
+    }
+
+    pub fn is_absent(&self, state: &State) -> bool {
+        self.iter_visible(state.head.position).all(|entry| entry.value_bytes.is_none())
+    }
+
+    /// Reports whether a pending put from below the purge horizon supersedes no live put, so that
+    /// the authority will flag it with a delete marker.
+    pub fn needs_delete_marker(&self, state: &State) -> bool {
+        let mut puts = self.entries.iter().filter(|entry| entry.value_bytes.is_some()).map(|entry| entry.location);
+        puts.clone().any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon))
+            && !puts.any(|put| matches!(put, Location::Log { position, is_shadowed: true } if position <= state.head.position))
+    }
+
+    pub fn is_conflict(&self, state: &State) -> bool {
+        (self.iter_visible(state.head.position).count() > 1 && !self.is_absent(state)) || self.needs_delete_marker(state)
+    }
+
+    fn apply_update(&mut self, update: &Update, head: Position) {
+        let is_superseded = |entry: &IndexEntry| update.supersedes.contains(&entry.version);
+        let location = match update.placement {
+            Placement::Pending { .. } | Placement::Reapplied => {
+                self.entries.retain(|entry| match (is_superseded(entry), &mut entry.location) {
+                    (false, _) => true,
+                    (true, Location::Pending { .. }) => false,
+                    (true, Location::Log { is_shadowed, .. }) => {
+                        *is_shadowed = true;
+                        true
+                    }
+                });
+                let Placement::Pending { read_position } = update.placement else { return };
+                Location::Pending { read_position }
+            }
+            Placement::Log { position, was_pending } => {
+                // A pending write without an entry was superseded by another pending write.
+                let is_shadowed = was_pending && self.entries.iter().all(|entry| entry.version != update.version);
+                self.entries.retain(|entry| !is_superseded(entry) && entry.version != update.version);
+                Location::Log { position, is_shadowed }
+            }
+            Placement::Staged { position } => {
+                self.entries.retain(|entry| !is_superseded(entry) || entry.get_position() <= Some(head));
+                Location::Log { position, is_shadowed: false }
+            }
+            Placement::Unstaged { position } => {
+                return self.entries.retain(|entry| entry.get_position() != Some(position));
+            }
+        };
+        if update.operation != Operation::Retire {
+            let value_bytes = (update.operation == Operation::Put).then_some(update.value_bytes);
+            self.entries.push(IndexEntry { version: update.version, location, value_bytes });
+        }
+    }
+}
+
+/// What happened to a write.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Placement {
+    Pending { read_position: Position },
+    /// The write is still pending, and supersedes again what it names.
+    Reapplied,
+    Log { position: Position, was_pending: bool },
+    Staged { position: Position },
+    Unstaged { position: Position },
+}
+
+#[derive(Debug)]
+struct Update {
+    key_range: Range<usize>,
+    version: Version,
+    operation: Operation,
+    value_bytes: u32,
+    supersedes: SmallVec<[Version; 1]>,
+    placement: Placement,
+}
+
+/// Index updates that are not in the table yet.
+#[derive(Debug, Default)]
+pub(super) struct UpdateBuffer {
+    keys: String,
+    updates: Vec<Update>,
+}
+
+impl UpdateBuffer {
+    pub fn push(&mut self, header: &WriteHeader<'_>, value_bytes: usize, placement: Placement) {
+        let key_start = self.keys.len();
+        self.keys.push_str(header.key);
+        self.updates.push(Update {
+            key_range: key_start..self.keys.len(),
+            version: header.version,
+            operation: header.operation,
+            value_bytes: value_bytes as u32,
+            supersedes: SmallVec::from_slice(&header.supersedes),
+            placement,
+        });
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.updates.len() >= MAX_BUFFERED_UPDATES
+    }
+
+    /// Applies the updates, those of one key in their order. `state.head` covers every `Placement::Log`.
+    pub fn flush(&mut self, connection: &Connection, state: &mut State) -> Result<()> {
+        if self.updates.is_empty() {
+            return Ok(());
+        }
+        let mut order: Vec<(&str, usize)> =
+            self.updates.iter().enumerate().map(|(index, update)| (&self.keys[update.key_range.clone()], index)).collect();
+        order.sort_unstable();
+        let mut writer = RowWriter::new(connection)?;
+        let head = state.head.position;
+        for group in order.chunk_by(|left, right| left.0 == right.0) {
+            let (key, first_index) = group[0];
+            let apply_updates = |row: &mut IndexRow| {
+                group.iter().for_each(|&(_, index)| row.apply_update(&self.updates[index], head));
+            };
+            let first = &self.updates[first_index];
+            let is_probably_new = first.supersedes.is_empty()
+                && matches!(
+                    first.placement,
+                    Placement::Pending { .. } | Placement::Staged { .. } | Placement::Log { was_pending: false, .. }
+                );
+            if !(is_probably_new && writer.try_insert_row(key, state, apply_updates)?) {
+                writer.update_row(key, state, apply_updates)?;
+            }
+            for &(_, index) in group {
+                let update = &self.updates[index];
+                if matches!(update.placement, Placement::Log { .. } | Placement::Staged { .. }) {
+                    state.reclaimable_bytes += (key.len() + WRITE_OVERHEAD_BYTES) as u64 + u64::from(update.value_bytes);
+                }
+            }
+        }
+        writer.finish(state);
+        self.keys.clear();
+        self.updates.clear();
+        Ok(())
+    }
+}
+
+/// Changes rows and keeps the byte counts of the [`State`] in step.
+pub(super) struct RowWriter<'a> {
+    connection: &'a Connection,
+    select: rusqlite::CachedStatement<'a>,
+    insert: rusqlite::CachedStatement<'a>,
+    update: rusqlite::CachedStatement<'a>,
+    buffer: Vec<u8>,
+    /// The change in the size of the log's live writes.
+    live_log_bytes_delta: i64,
+}
+
+impl<'a> RowWriter<'a> {
+    pub fn new(connection: &'a Connection) -> Result<Self> {
+        Ok(Self {
+            connection,
+            select: connection.prepare_cached(SELECT_ROW)?,
+            insert: connection.prepare_cached("INSERT OR IGNORE INTO items VALUES (?1, ?2, ?3)")?,
+            update: connection.prepare_cached("UPDATE OR FAIL items SET is_conflict = ?2, entries = ?3 WHERE key = ?1")?,
+            buffer: Vec::new(),
+            live_log_bytes_delta: 0,
+        })
+    }
+
+    /// Inserts the row that `change` makes of an empty one. Returns `false` if `key` has a row.
+    fn try_insert_row(&mut self, key: &str, state: &mut State, change: impl FnOnce(&mut IndexRow)) -> Result<bool> {
+        let mut row = IndexRow::default();
+        change(&mut row);
+        if row.entries.is_empty() {
+            return Ok(false);
+        }
+        self.encode_row(&row)?;
+        let is_inserted = self.insert.execute((key.as_bytes(), row.is_conflict(state), &self.buffer))? == 1;
+        if is_inserted {
+            self.count_row(key, &row, 1, state);
+        }
+        Ok(is_inserted)
+    }
+
+    pub fn update_row(&mut self, key: &str, state: &mut State, change: impl FnOnce(&mut IndexRow)) -> Result<()> {
+        let mut row = query_row(&mut self.select, key)?;
+        let has_row = !row.entries.is_empty();
+        self.count_row(key, &row, -1, state);
+        change(&mut row);
+        self.count_row(key, &row, 1, state);
+        if row.entries.is_empty() {
+            self.connection.prepare_cached("DELETE FROM items WHERE key = ?")?.execute([key.as_bytes()])?;
+            return Ok(());
+        }
+        self.encode_row(&row)?;
+        let statement = if has_row { &mut self.update } else { &mut self.insert };
+        statement.execute((key.as_bytes(), row.is_conflict(state), &self.buffer))?;
+        Ok(())
+    }
+
+    /// What the log gained and its live writes did not is reclaimable.
+    pub fn finish(self, state: &mut State) {
+        state.reclaimable_bytes = state.reclaimable_bytes.saturating_add_signed(-self.live_log_bytes_delta);
+    }
+
+    fn encode_row(&mut self, row: &IndexRow) -> Result<()> {
+        self.buffer.clear();
+        self.buffer = postcard::to_extend(row, std::mem::take(&mut self.buffer))?;
+        Ok(())
+    }
+
+    fn count_row(&mut self, key: &str, row: &IndexRow, sign: i64, state: &mut State) {
+        for entry in &row.entries {
+            let raw_bytes = entry.get_raw_bytes(key) as i64;
+            state.live_bytes = state.live_bytes.saturating_add_signed(sign * raw_bytes);
+            if entry.get_position().is_some() {
+                self.live_log_bytes_delta += sign * (raw_bytes + WRITE_OVERHEAD_BYTES as i64);
+            }
+        }
+    }
+}
+
+const SELECT_ROW: &str = "SELECT entries FROM items WHERE key = ?";
+
+fn query_row(select: &mut rusqlite::Statement<'_>, key: &str) -> Result<IndexRow> {
+    match select.query([key.as_bytes()])?.next()? {
+        Some(row) => Ok(postcard::from_bytes(get_blob(row, 0)?)?),
+        None => Ok(IndexRow::default()),
+    }
+}
+
+pub(super) fn read_row(connection: &Connection, key: &str) -> Result<IndexRow> {
+    query_row(&mut *connection.prepare_cached(SELECT_ROW)?, key)
+}
+
+/// A half-open range of keys.
+pub(super) struct KeyRange(Vec<u8>, Vec<u8>);
+
+impl KeyRange {
+    /// The byte 0xff occurs in no UTF-8 text.
+    pub fn for_all_keys() -> Self {
+        Self(Vec::new(), vec![0xff])
+    }
+
+    /// The keys under `prefix` that are greater than `after_key`. The empty prefix excludes system keys.
+    pub fn for_prefix(prefix: &str, after_key: Option<&str>) -> Self {
+        let start = if prefix.is_empty() { vec![1] } else { prefix.as_bytes().to_vec() };
+        let after = after_key.map(|key| [key.as_bytes(), &[0]].concat()).unwrap_or_default();
+        Self(start.max(after), [prefix.as_bytes(), &[0xff]].concat())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RowFilter {
+    All,
+    Conflicts,
+}
+
+/// Calls `visit` with each key, its row and its stored conflict flag, in key order.
+pub(super) fn scan_rows(
+    connection: &Connection,
+    range: &KeyRange,
+    filter: RowFilter,
+    mut visit: impl FnMut(&str, IndexRow, bool) -> ControlFlow<()>,
+) -> Result<()> {
+    let mut statement = connection.prepare_cached(match filter {
+        RowFilter::All => "SELECT key, entries, is_conflict FROM items WHERE key >= ? AND key < ? ORDER BY key",
+        RowFilter::Conflicts => {
+            "SELECT key, entries, is_conflict FROM items INDEXED BY conflicts
+             WHERE is_conflict AND key >= ? AND key < ? ORDER BY key"
+        }
+    })?;
+    let mut rows = statement.query((&range.0, &range.1))?;
+    while let Some(row) = rows.next()? {
+        let key = std::str::from_utf8(get_blob(row, 0)?).map_err(Error::from_corruption)?;
+        if visit(key, postcard::from_bytes(get_blob(row, 1)?)?, row.get(2)?).is_break() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Counts the conflicts in `range`, up to `limit`.
+pub(super) fn count_conflicts(connection: &Connection, range: &KeyRange, limit: u32) -> Result<u64> {
+    let mut statement = connection.prepare_cached(
+        "SELECT count(*) FROM (SELECT 1 FROM items INDEXED BY conflicts WHERE is_conflict AND key >= ? AND key < ? LIMIT ? + 0)",
+    )?;
+    Ok(statement.query_row((&range.0, &range.1, limit), |row| row.get(0))?)
+}

@@ -1,0 +1,220 @@
+//! Reading and writing items.
+
+use bytes::Bytes;
+use homestate_core::{
+    Version, contract,
+    item::{Basis, Item, LiveVersion, PreparedWrite},
+    limits,
+    token::{self, ReadToken, Selector},
+    view::ItemView,
+};
+
+use super::{
+    Store, StoreTransaction,
+    index::{self, KeyRange, RowFilter},
+};
+use crate::{Error, Result};
+
+/// One put or delete.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    pub key: String,
+    /// `None` for a delete.
+    pub value: Option<Bytes>,
+    /// The write supersedes exactly what this read saw. Without it, the write supersedes the item's
+    /// only version or, in a conflict, only this device's own.
+    pub replaces: Option<ReadToken>,
+}
+
+impl Write {
+    pub fn put(key: impl Into<String>, value: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), value: Some(value.into()), replaces: None }
+    }
+
+    pub fn delete(key: impl Into<String>) -> Self {
+        Self { key: key.into(), value: None, replaces: None }
+    }
+
+    /// `token` is from a `get` of the same key, or from a `list` of a prefix of it.
+    pub fn with_replaces(self, token: impl Into<Option<ReadToken>>) -> Self {
+        Self { replaces: token.into(), ..self }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ItemRead {
+    /// Has no versions if the item is absent.
+    pub item: Item,
+    pub token: ReadToken,
+}
+
+/// Selects a part of a listing. The default is the whole listing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageRequest {
+    pub after_key: Option<String>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ItemPage {
+    /// In key order, without absent items.
+    pub items: Vec<Item>,
+    /// Declares the whole prefix. Of several pages, the first one's token covers them all.
+    pub token: ReadToken,
+    /// The `after_key` of the next page, or `None` on the last.
+    pub next_after_key: Option<String>,
+}
+
+impl ItemPage {
+    /// Returns the token that a `get` of `item`, one of [`Self::items`], would have returned.
+    pub fn get_item_token(&self, item: &Item) -> ReadToken {
+        ReadToken::for_item(item, self.token.knowledge.clone())
+    }
+}
+
+impl Store {
+    pub fn get(&self, key: &str) -> Result<ItemRead> {
+        self.read(|transaction| transaction.get(key))
+    }
+
+    /// Returns all items under `prefix`.
+    pub fn list(&self, prefix: &str) -> Result<ItemPage> {
+        self.list_page(prefix, &PageRequest::default())
+    }
+
+    pub fn list_page(&self, prefix: &str, page: &PageRequest) -> Result<ItemPage> {
+        self.read(|transaction| transaction.read_page(prefix, page, RowFilter::All))
+    }
+
+    /// Returns the items under `prefix` that have more than one live version.
+    pub fn list_conflicts(&self, prefix: &str, page: &PageRequest) -> Result<ItemPage> {
+        self.read(|transaction| transaction.read_page(prefix, page, RowFilter::Conflicts))
+    }
+
+    pub fn put(&self, key: &str, value: impl AsRef<[u8]>) -> Result<Version> {
+        self.save_write(Write::put(key, Bytes::copy_from_slice(value.as_ref())))
+    }
+
+    pub fn delete(&self, key: &str) -> Result<Version> {
+        self.save_write(Write::delete(key))
+    }
+
+    pub fn save_write(&self, write: Write) -> Result<Version> {
+        Ok(self.save_transaction(&[write])?[0])
+    }
+
+    /// Saves `writes`, which become visible together on every replica, and returns their versions.
+    pub fn save_transaction(&self, writes: &[Write]) -> Result<Vec<Version>> {
+        self.write(|transaction| transaction.save_transaction(writes))
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// As [`Store::get`].
+    pub fn get(&mut self, key: &str) -> Result<ItemRead> {
+        limits::validate_key(key)?;
+        let mut item = self.get_item(key)?;
+        let token = ReadToken::for_item(&item, self.state.get_knowledge());
+        if item.is_absent() {
+            item.versions.clear();
+        }
+        Ok(ItemRead { item, token })
+    }
+
+    /// As [`Store::save_transaction`]. Each call replicates separately, so one disk sync can cover
+    /// many transactions. If it fails, the store transaction cannot commit.
+    pub fn save_transaction(&mut self, writes: &[Write]) -> Result<Vec<Version>> {
+        limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+        self.run_mutation(|this| {
+            let versions = writes.iter().map(|write| {
+                let prepared = this.prepare_write(write)?;
+                this.add_permitted_write(prepared)
+            });
+            let versions = versions.collect::<Result<_>>()?;
+            this.end_local_transaction()?;
+            Ok(versions)
+        })
+    }
+
+    pub(super) fn add_permitted_write(&mut self, write: PreparedWrite) -> Result<Version> {
+        contract::check_write_permission(self, self.store.get_principal(), std::slice::from_ref(&write))?;
+        self.add_local_write(&write)
+    }
+
+    /// Determines what `write` supersedes, without saving it.
+    pub fn prepare_write(&mut self, write: &Write) -> Result<PreparedWrite> {
+        let basis = match &write.replaces {
+            Some(token) => self.get_read_basis(&write.key, token)?,
+            None => self.get_item_versions(&write.key)?.get_blind_basis(self.store.get_principal().device, self.state.head.position),
+        };
+        Ok(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis })
+    }
+
+    fn get_read_basis(&mut self, key: &str, token: &ReadToken) -> Result<Basis> {
+        let ReadToken { read, knowledge } = token;
+        let (read_position, head) = (knowledge.cursor.position, self.state.head.position);
+        let item = self.get_item_versions(key)?;
+        match &read.selector {
+            Selector::Key { key: read_key, versions, .. } if read_key == key => {
+                for version in versions {
+                    if self.get_highest_sequence(version.actor)? < version.sequence {
+                        return Err(Error::from_invalid_input(format!(
+                            "the token names version {version} of {key:?}, which this device has not received"
+                        )));
+                    }
+                }
+                Ok(item.get_read_basis(versions, read_position.min(head), head))
+            }
+            Selector::Prefix(prefix) if token::is_under_prefix(key.as_bytes(), prefix) => {
+                if !token::has_seen(self, knowledge)? {
+                    return Err(Error::from_invalid_input(format!(
+                        "the token of prefix {prefix:?} names writes that this device has not received"
+                    )));
+                }
+                let is_seen = |live: &&LiveVersion| {
+                    knowledge.unpositioned.contains(live.version) || live.position.is_some_and(|position| position <= read_position)
+                };
+                let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
+                // With no version left, the reader may have seen one that was deleted and purged since.
+                Ok(item.get_read_basis(&versions, read_position, if versions.is_empty() { read_position } else { head }))
+            }
+            _ => Err(Error::from_invalid_input(format!("the token is of {:?} and does not cover key {key:?}", read.get_name()))),
+        }
+    }
+
+    /// Returns an item from which to compute a [`Basis`]. Unless it is in conflict, only the versions'
+    /// ids, positions and kinds matter, and the index alone has them.
+    fn get_item_versions(&mut self, key: &str) -> Result<Item> {
+        let row = self.read_index_row(key)?;
+        if row.is_conflict(&self.state) {
+            return Ok(self.get_item(key)?);
+        }
+        let versions = row.iter_visible(self.state.head.position).map(|entry| LiveVersion {
+            version: entry.version,
+            position: entry.get_position(),
+            value: entry.value_bytes.map(|_| Bytes::new()),
+            device: Default::default(),
+            read_position: 0,
+            timestamp_ms: 0,
+        });
+        Ok(Item::new(key, versions.collect()))
+    }
+
+    fn read_page(&mut self, prefix: &str, page: &PageRequest, filter: RowFilter) -> Result<ItemPage> {
+        limits::validate_prefix(prefix)?;
+        let limit = page.limit.unwrap_or(usize::MAX);
+        if limit == 0 {
+            return Err(Error::from_invalid_input("limit is 0; a page has at least one item"));
+        }
+        let mut items = self.find_items(prefix, page.after_key.as_deref(), limit.saturating_add(1), filter)?;
+        let next_after_key = (items.len() > limit).then(|| items[limit - 1].key.clone());
+        items.truncate(limit);
+        Ok(ItemPage { items, token: self.get_prefix_token(prefix)?, next_after_key })
+    }
+
+    pub(super) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {
+        self.flush_index()?;
+        let is_flagged = index::count_conflicts(self.connection, &KeyRange::for_prefix(prefix, None), 1)? > 0;
+        Ok(ReadToken::for_prefix(prefix, is_flagged, self.state.get_knowledge()))
+    }
+}

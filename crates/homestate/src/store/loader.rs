@@ -1,0 +1,111 @@
+//! Turns index rows into items, by reading their writes from the log and the pending table.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use homestate_core::{
+    ActorId, DeviceId, Position, Version,
+    batch::{Operation, WriteHeader},
+    item::{Item, LiveVersion},
+    system::is_system_key,
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    StoreTransaction,
+    index::{self, IndexRow, KeyRange, RowFilter},
+    pending, records,
+};
+use crate::{Error, Result};
+
+/// Stands for the delete marker that the authority will place before a put from below the purge horizon.
+const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
+    version: Version { actor: ActorId(0), sequence: 0 },
+    device: DeviceId::CLOUD,
+    value: None,
+    position: None,
+    read_position: 0,
+    timestamp_ms: 0,
+};
+const MAX_CACHED_BYTES: usize = 32 << 10;
+
+/// Recently read system items, such as the policy, which every write consults. A version's content
+/// never changes, so nothing is invalidated.
+#[derive(Debug, Default)]
+pub(super) struct SystemItemCache {
+    versions: FxHashMap<Version, LiveVersion>,
+    byte_count: usize,
+}
+
+impl SystemItemCache {
+    fn insert(&mut self, live: &LiveVersion) {
+        if self.byte_count > MAX_CACHED_BYTES {
+            *self = Self::default();
+        }
+        self.byte_count += size_of::<LiveVersion>() + live.value.as_ref().map_or(0, Bytes::len);
+        self.versions.insert(live.version, live.clone());
+    }
+}
+
+fn build_live_version(header: &WriteHeader<'_>, value: &[u8], position: Option<Position>) -> LiveVersion {
+    LiveVersion {
+        version: header.version,
+        device: header.device,
+        value: (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(value)),
+        position,
+        read_position: header.read_position,
+        timestamp_ms: header.timestamp_ms,
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Returns the first `limit` items under `prefix` and after `after_key` that are not absent.
+    pub(super) fn find_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize, filter: RowFilter) -> Result<Vec<Item>> {
+        self.flush_index()?;
+        let mut rows = Vec::new();
+        index::scan_rows(self.connection, &KeyRange::for_prefix(prefix, after_key), filter, |key, row, _| {
+            if rows.len() >= limit {
+                return ControlFlow::Break(());
+            }
+            if !row.is_absent(&self.state) {
+                rows.push((key.to_owned(), row));
+            }
+            ControlFlow::Continue(())
+        })?;
+        self.load_items(rows)
+    }
+
+    /// Returns one item for each row.
+    pub(super) fn load_items(&mut self, rows: Vec<(String, IndexRow)>) -> Result<Vec<Item>> {
+        let mut items = Vec::with_capacity(rows.len());
+        let mut log_reads: Vec<(Position, usize)> = Vec::new();
+        for (key, row) in rows {
+            let mut versions = Vec::with_capacity(row.entries.len());
+            versions.extend(row.needs_delete_marker(&self.state).then_some(LOCAL_DELETE_MARKER));
+            for entry in row.iter_visible(self.state.head.position) {
+                match (entry.get_position(), self.system_cache.versions.get(&entry.version)) {
+                    (position @ Some(_), Some(cached)) => versions.push(LiveVersion { position, ..cached.clone() }),
+                    (Some(position), None) => log_reads.push((position, items.len())),
+                    (None, _) => versions.push(self.load_pending_version(entry.version)?),
+                }
+            }
+            items.push(Item { key, versions });
+        }
+        log_reads.sort_unstable();
+        let positions: Vec<Position> = log_reads.iter().map(|&(position, _)| position).collect();
+        records::read_writes(self.connection, &positions, |index, header, value| {
+            let (position, item_index) = log_reads[index];
+            let live = build_live_version(header, value, Some(position));
+            if is_system_key(header.key) {
+                self.system_cache.insert(&live);
+            }
+            items[item_index].versions.push(live);
+        })?;
+        Ok(items.into_iter().map(|item| Item::new(item.key, item.versions)).collect())
+    }
+
+    fn load_pending_version(&self, version: Version) -> Result<LiveVersion> {
+        pending::read_write(self.connection, version, |header, value| build_live_version(&header, value, None))?
+            .ok_or_else(|| Error::from_corruption(format!("the pending write {version} is missing")))
+    }
+}

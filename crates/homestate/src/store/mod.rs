@@ -1,0 +1,335 @@
+//! The device's replica, on SQLite. It needs no network and no async runtime.
+//!
+//! | Table | Holds | Module |
+//! |---|---|---|
+//! | `records` | the positioned log, in compressed batches | [`records`] |
+//! | `pending` | the writes that have no position yet | [`pending`] |
+//! | `items` | for each key, where its live versions are | [`index`] |
+//! | `actors`, `epochs` | what duplicate and divergence checks need | [`history`] |
+//!
+//! One connection writes. A read that finds it busy uses a second connection and sees the last
+//! commit, so sync never delays a read.
+
+mod changes;
+mod chunk;
+mod compaction;
+mod database;
+mod history;
+mod index;
+mod items;
+mod loader;
+mod pending;
+mod records;
+mod replica;
+mod rewind;
+mod state;
+mod status;
+mod transaction;
+mod transfer;
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use homestate_core::{Principal, Version};
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::Connection;
+use tokio::sync::watch;
+
+pub use self::{
+    changes::{Change, ChangePage},
+    database::FORMAT_VERSION,
+    items::{ItemPage, ItemRead, PageRequest, Write},
+    status::{Status, VersionSummary},
+    transaction::{StoreTransaction, SystemChanges},
+};
+use self::{compaction::CompactionPass, loader::SystemItemCache, state::State};
+use crate::{Clock, Error, Options, RandomSource, Result, action::ActionState};
+
+const PRINCIPAL_DOCUMENT: &str = "principal";
+const READ_CACHE_KIB: u32 = 512;
+
+struct Writer {
+    connection: Connection,
+    system_cache: SystemItemCache,
+    /// The committed state, or `None` if a failed commit left it unknown.
+    state: Option<State>,
+    last_local_version: Option<Version>,
+}
+
+struct Reader {
+    connection: Connection,
+    system_cache: SystemItemCache,
+}
+
+/// A device's durable replica of its household.
+///
+/// Every method is synchronous and local. A write is on disk when its method returns.
+pub struct Store {
+    /// Opened by the first read that finds the writer busy.
+    reader: Mutex<Option<Reader>>,
+    writer: Mutex<Writer>,
+    compaction: Mutex<Option<CompactionPass>>,
+    commit_count: watch::Sender<u64>,
+    principal: Principal,
+    clock: Arc<dyn Clock>,
+    random: Arc<dyn RandomSource>,
+    /// `None` for a store in memory.
+    directory: Option<PathBuf>,
+    pub(crate) actions: ActionState,
+    /// Declared last, so that it is released after the connections close.
+    _lock: Option<File>,
+}
+
+impl Store {
+    /// Creates the store of the device `principal` in `directory`.
+    pub fn create(directory: impl AsRef<Path>, principal: Principal, options: &Options) -> Result<Self> {
+        Self::create_with(directory.as_ref(), options, |_| Ok(principal))
+    }
+
+    /// As [`Self::create`]. `initialize` runs in the transaction that creates the schema.
+    pub(crate) fn create_with(
+        directory: &Path,
+        options: &Options,
+        initialize: impl FnOnce(&Connection) -> Result<Principal>,
+    ) -> Result<Self> {
+        database::create_files(directory)?;
+        let lock = database::lock_directory(directory)?;
+        let connection = database::open_connection(directory, options.cache_kib)?;
+        if database::read_format_version(&connection)? != 0 {
+            return Err(Error::AlreadyJoined { directory: directory.to_owned() });
+        }
+        Self::initialize_database(&connection, options, initialize)?;
+        Self::from_connection(connection, Some((directory, lock)), options)
+    }
+
+    /// Creates a store that lives only in memory, for tests and simulations.
+    pub fn create_in_memory(principal: Principal, options: &Options) -> Result<Self> {
+        let connection = Connection::open_in_memory()?;
+        database::configure_connection(&connection, options.cache_kib)?;
+        Self::initialize_database(&connection, options, |_| Ok(principal))?;
+        Self::from_connection(connection, None, options)
+    }
+
+    /// Opens the store in `directory`. Fails with [`Error::Locked`] while it is open elsewhere.
+    pub fn open(directory: impl AsRef<Path>, options: &Options) -> Result<Self> {
+        let directory = directory.as_ref();
+        let build_error = || Error::NotJoined { directory: directory.to_owned() };
+        if !directory.join(database::DATABASE_FILE).exists() {
+            return Err(build_error());
+        }
+        let lock = database::lock_directory(directory)?;
+        let connection = database::open_connection(directory, options.cache_kib)?;
+        if database::read_format_version(&connection)? == 0 {
+            return Err(build_error());
+        }
+        if !options.sync_to_disk {
+            connection.pragma_update(None, "synchronous", "OFF")?;
+        }
+        Self::from_connection(connection, Some((directory, lock)), options)
+    }
+
+    /// Opens an in-memory copy of the committed data. To a simulation this is a restart, a backup or
+    /// a copied directory, depending on what it does with the original.
+    pub fn copy_to_memory(&self, options: &Options) -> Result<Self> {
+        let mut connection = Connection::open_in_memory()?;
+        database::configure_connection(&connection, options.cache_kib)?;
+        rusqlite::backup::Backup::new(&self.writer.lock().connection, &mut connection)?.step(-1)?;
+        Self::from_connection(connection, None, options)
+    }
+
+    fn initialize_database(
+        connection: &Connection,
+        options: &Options,
+        initialize: impl FnOnce(&Connection) -> Result<Principal>,
+    ) -> Result<()> {
+        if !options.sync_to_disk {
+            connection.pragma_update(None, "synchronous", "OFF")?;
+        }
+        database::create_schema(connection, || {
+            State::default().save(connection)?;
+            database::write_document(connection, PRINCIPAL_DOCUMENT, &initialize(connection)?)
+        })
+    }
+
+    fn from_connection(connection: Connection, directory: Option<(&Path, File)>, options: &Options) -> Result<Self> {
+        let principal = database::read_document(&connection, PRINCIPAL_DOCUMENT)?
+            .ok_or_else(|| Error::from_corruption("it names no device"))?;
+        let (directory, lock) = directory.unzip();
+        let writer = Writer { connection, system_cache: Default::default(), state: None, last_local_version: None };
+        let store = Self {
+            reader: Mutex::new(None),
+            writer: Mutex::new(writer),
+            compaction: Mutex::new(None),
+            commit_count: watch::Sender::new(0),
+            actions: ActionState::new(&principal, directory, options)?,
+            principal,
+            clock: options.clock.clone(),
+            random: options.random.clone(),
+            directory: directory.map(std::path::absolute).transpose()?,
+            _lock: lock,
+        };
+        crate::action::handle_open(&store)?;
+        Ok(store)
+    }
+
+    pub fn get_principal(&self) -> &Principal {
+        &self.principal
+    }
+
+    pub fn get_clock(&self) -> &dyn Clock {
+        &*self.clock
+    }
+
+    pub fn get_random(&self) -> &dyn RandomSource {
+        &*self.random
+    }
+
+    /// Returns `None` for a store in memory.
+    pub fn get_directory(&self) -> Option<&Path> {
+        self.directory.as_deref()
+    }
+
+    /// Returns a receiver that is notified after each commit that changed something.
+    pub fn watch_commits(&self) -> watch::Receiver<u64> {
+        self.commit_count.subscribe()
+    }
+
+    /// Changes [`Options::sync_to_disk`]. Enabling it syncs what was committed before.
+    pub fn set_sync_to_disk(&self, is_enabled: bool) -> Result<()> {
+        let connection = &self.writer.lock().connection;
+        connection.pragma_update(None, "synchronous", if is_enabled { "FULL" } else { "OFF" })?;
+        if is_enabled {
+            // The checkpoint of any changed page syncs the whole database file.
+            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+            database::release_disk_space(connection)?;
+        }
+        Ok(())
+    }
+
+    /// Runs `read` on a snapshot of the last commit. It must not write, or call the store's methods.
+    pub fn read<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let mut writer = match (self.writer.try_lock(), &self.directory) {
+            (Some(writer), _) => writer,
+            (None, None) => self.writer.lock(),
+            (None, Some(directory)) => return self.read_concurrently(directory, read),
+        };
+        let Writer { connection, system_cache, state, .. } = &mut *writer;
+        let _scope = TransactionScope::begin(connection)?;
+        let state = get_or_load_state(state, connection)?.clone();
+        read(&mut StoreTransaction::new(self, connection, system_cache, state, None))
+    }
+
+    fn read_concurrently<T>(&self, directory: &Path, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let mut reader = self.reader.lock();
+        let Reader { connection, system_cache } = match &mut *reader {
+            Some(reader) => reader,
+            unopened => {
+                let connection = database::open_connection(directory, READ_CACHE_KIB)?;
+                connection.pragma_update(None, "query_only", true)?;
+                unopened.insert(Reader { connection, system_cache: Default::default() })
+            }
+        };
+        let _scope = TransactionScope::begin(connection)?;
+        read(&mut StoreTransaction::new(self, connection, system_cache, State::load(connection)?, None))
+    }
+
+    /// Runs `write` and commits durably if it succeeds. Its item writes replicate as one transaction.
+    /// It must not call the store's methods.
+    pub fn write<T>(&self, write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let result = self.write_without_maintenance(write)?;
+        self.run_maintenance_step();
+        Ok(result)
+    }
+
+    /// As [`Self::write`], for a caller that calls [`Self::run_maintenance_step`] at a better time.
+    pub(crate) fn write_without_maintenance<T>(&self, write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let mut writer = self.writer.lock();
+        let Writer { connection, system_cache, state, last_local_version } = &mut *writer;
+        let initial_change_count = connection.total_changes();
+        let scope = TransactionScope::begin(connection)?;
+        let initial_state = get_or_load_state(state, connection)?;
+        let mut transaction = StoreTransaction::new(self, connection, system_cache, initial_state.clone(), *last_local_version);
+        let result = write(&mut transaction)?;
+        transaction.prepare_commit(initial_state)?;
+        // A failed commit may still be on disk, so its versions must not be used again.
+        (*state, *last_local_version) = (None, None);
+        scope.commit()?;
+        (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
+        let has_changed = connection.total_changes() != initial_change_count;
+        MutexGuard::unlock_fair(writer);
+        if has_changed {
+            self.commit_count.send_modify(|count| *count += 1);
+        }
+        Ok(result)
+    }
+
+    /// Does a bounded amount of compaction and checkpointing, and returns whether more is due.
+    /// Writes and sync call it, so an application need not.
+    pub fn run_maintenance_step(&self) -> bool {
+        let Some(mut pass) = self.compaction.try_lock() else { return false };
+        let result = self.continue_compaction(&mut pass).and_then(|()| database::limit_wal(&self.writer.lock().connection));
+        if let Err(error) = result {
+            tracing::warn!(%error, "store maintenance failed and will be retried");
+        }
+        pass.is_some()
+    }
+
+    fn continue_compaction(&self, current_pass: &mut Option<CompactionPass>) -> Result<()> {
+        let pass = current_pass.take();
+        *current_pass = self.write_without_maintenance(|transaction| {
+            let mut pass = match pass {
+                Some(pass) => pass,
+                None if transaction.is_compaction_due()? => transaction.start_compaction(false)?,
+                None => return Ok(None),
+            };
+            Ok((!transaction.continue_compaction(&mut pass)?).then_some(pass))
+        })?;
+        Ok(())
+    }
+
+    /// Drops every superseded write that the cloud has confirmed, and removes it from the files.
+    pub fn compact(&self) -> Result<()> {
+        let mut pass = self.compaction.lock();
+        *pass = Some(self.write_without_maintenance(|transaction| transaction.start_compaction(true))?);
+        while pass.is_some() {
+            self.continue_compaction(&mut pass)?;
+            database::limit_wal(&self.writer.lock().connection)?;
+        }
+        let writer = self.writer.lock();
+        let _excluded_reader = self.reader.lock();
+        database::release_disk_space(&writer.connection)
+    }
+}
+
+fn get_or_load_state<'a>(state: &'a mut Option<State>, connection: &Connection) -> Result<&'a State> {
+    Ok(match state {
+        Some(state) => state,
+        unknown => unknown.insert(State::load(connection)?),
+    })
+}
+
+/// An open SQLite transaction that rolls back when dropped. Unlike rusqlite's, it uses cached statements.
+struct TransactionScope<'a>(&'a Connection);
+
+impl<'a> TransactionScope<'a> {
+    fn begin(connection: &'a Connection) -> Result<Self> {
+        database::run_statement(connection, "BEGIN").map(|()| Self(connection))
+    }
+
+    fn commit(self) -> Result<()> {
+        database::run_statement(self.0, "COMMIT")
+    }
+}
+
+impl Drop for TransactionScope<'_> {
+    fn drop(&mut self) {
+        if !self.0.is_autocommit()
+            && let Err(error) = database::run_statement(self.0, "ROLLBACK")
+        {
+            tracing::error!(%error, "rollback failed");
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Pending writes: those without a position, one row each, in the order of their arrival.
+
+use std::ops::ControlFlow;
+
+use homestate_core::{
+    ActorId, DeviceId, Position, Version,
+    batch::{Operation, WriteHeader},
+    knowledge::VersionVector,
+};
+use rusqlite::{Connection, OptionalExtension, Row};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::database::get_blob;
+use crate::Result;
+
+#[derive(Serialize, Deserialize)]
+struct StoredHeader<'a> {
+    key: &'a str,
+    device: DeviceId,
+    operation: Operation,
+    supersedes: SmallVec<[Version; 2]>,
+    read_position: Position,
+    timestamp_ms: i64,
+}
+
+/// Adds a write after all others, or with `id` if it is given.
+pub(super) fn insert_write(connection: &Connection, id: Option<i64>, header: &WriteHeader<'_>, value: &[u8]) -> Result<i64> {
+    let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, ends_transaction, .. } = header;
+    let supersedes = header.supersedes.clone();
+    let stored = postcard::to_stdvec(&StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms })?;
+    let mut statement = connection.prepare_cached("INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?)")?;
+    statement.execute((id, version.actor.0 as i64, version.sequence, ends_transaction, stored, value))?;
+    Ok(connection.last_insert_rowid())
+}
+
+pub(super) fn end_transaction(connection: &Connection, id: i64) -> Result<()> {
+    connection.prepare_cached("UPDATE pending SET ends_transaction = 1 WHERE id = ?")?.execute([id])?;
+    Ok(())
+}
+
+fn decode_header<'a>(row: &'a Row<'_>) -> Result<WriteHeader<'a>> {
+    let version = Version { actor: ActorId(row.get::<_, i64>(0)? as u64), sequence: row.get(1)? };
+    let StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms } =
+        postcard::from_bytes(get_blob(row, 3)?)?;
+    let ends_transaction = row.get(2)?;
+    Ok(WriteHeader { version, device, operation, key, supersedes, read_position, timestamp_ms, ends_transaction })
+}
+
+/// Calls `read` with the write and its value if it is pending.
+pub(super) fn read_write<T>(
+    connection: &Connection,
+    version: Version,
+    read: impl FnOnce(WriteHeader<'_>, &[u8]) -> T,
+) -> Result<Option<T>> {
+    let mut statement = connection.prepare_cached(
+        "SELECT actor, sequence, ends_transaction, header, value FROM pending WHERE actor = ? AND sequence = ?",
+    )?;
+    let mut rows = statement.query((version.actor.0 as i64, version.sequence))?;
+    rows.next()?.map(|row| Ok(read(decode_header(row)?, get_blob(row, 4)?))).transpose()
+}
+
+/// Calls `visit` in arrival order with the writes that `excluded` does not cover. `unpositioned`
+/// covers all pending writes. The cost follows the writes after the first one visited.
+pub(super) fn scan_writes(
+    connection: &Connection,
+    unpositioned: &VersionVector,
+    excluded: &VersionVector,
+    mut visit: impl FnMut(WriteHeader<'_>, &[u8]) -> Result<ControlFlow<()>>,
+) -> Result<()> {
+    let mut first_id = i64::MAX;
+    for Version { actor, .. } in unpositioned.iter().filter(|version| !excluded.contains(*version)) {
+        let mut statement = connection
+            .prepare_cached("SELECT id FROM pending WHERE actor = ? AND sequence > ? ORDER BY sequence LIMIT 1")?;
+        let id = statement.query_row((actor.0 as i64, excluded.get_sequence(actor)), |row| row.get(0)).optional()?;
+        first_id = first_id.min(id.unwrap_or(i64::MAX));
+    }
+    if first_id == i64::MAX {
+        return Ok(());
+    }
+    let mut statement = connection
+        .prepare_cached("SELECT actor, sequence, ends_transaction, header, value FROM pending WHERE id >= ? ORDER BY id")?;
+    let mut rows = statement.query([first_id])?;
+    while let Some(row) = rows.next()? {
+        let header = decode_header(row)?;
+        if !excluded.contains(header.version) && visit(header, get_blob(row, 4)?)?.is_break() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the write was pending.
+pub(super) fn delete_write(connection: &Connection, version: Version) -> Result<bool> {
+    let mut statement = connection.prepare_cached("DELETE FROM pending WHERE actor = ? AND sequence = ?")?;
+    Ok(statement.execute((version.actor.0 as i64, version.sequence))? > 0)
+}
+
+/// Deletes the actor's writes through `version`, and returns their number.
+pub(super) fn delete_writes_through(connection: &Connection, version: Version) -> Result<usize> {
+    let mut statement = connection.prepare_cached("DELETE FROM pending WHERE actor = ? AND sequence <= ?")?;
+    Ok(statement.execute((version.actor.0 as i64, version.sequence))?)
+}
+
+/// Counts the actor's writes after `version`.
+pub(super) fn count_writes_after(connection: &Connection, version: Version) -> Result<u64> {
+    let mut statement = connection.prepare_cached("SELECT count(*) FROM pending WHERE actor = ? AND sequence > ?")?;
+    Ok(statement.query_row((version.actor.0 as i64, version.sequence), |row| row.get(0))?)
+}
+
+pub(super) fn get_first_id(connection: &Connection) -> Result<i64> {
+    Ok(connection.query_row("SELECT coalesce(min(id), 0) FROM pending", [], |row| row.get(0))?)
+}

@@ -1,0 +1,237 @@
+//! The store as the core's [`LogSource`] and [`Replica`], which a sync session drives.
+
+use std::ops::ControlFlow;
+
+use homestate_core::{
+    self as core, Cursor, Position, Version,
+    batch::{Batch, BatchBuilder},
+    knowledge::{EpochHistory, VersionVector},
+    log::{ActorEntry, LogSource, Replica},
+    record::Record,
+    system,
+    view::ItemView,
+    wire::{CatchUpEnd, LogChunk, StagedCatchUp},
+};
+use roaring::RoaringTreemap;
+
+use super::{
+    StoreTransaction,
+    chunk::ChunkWriter,
+    history,
+    index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
+    pending,
+    records::{self, RecordBuilder},
+};
+use crate::Result;
+
+impl LogSource for StoreTransaction<'_> {
+    fn get_head(&mut self) -> core::Result<Cursor> {
+        Ok(self.state.head)
+    }
+
+    fn get_epochs(&mut self) -> core::Result<EpochHistory> {
+        Ok(history::read_epochs(self.connection, self.state.head.position)?)
+    }
+
+    fn get_compaction_horizon(&mut self) -> core::Result<Position> {
+        Ok(self.state.compaction_horizon.min(self.state.head.position))
+    }
+
+    fn read_records(&mut self, after: Position, max_bytes: usize) -> core::Result<Vec<Record>> {
+        Ok(records::read_transactions(self.connection, after, self.state.head.position, max_bytes)?)
+    }
+
+    fn get_live_positions(&mut self) -> core::Result<RoaringTreemap> {
+        self.flush_index()?;
+        let mut positions = RoaringTreemap::new();
+        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
+            positions.extend(row.entries.iter().filter_map(|entry| entry.get_position()));
+            ControlFlow::Continue(())
+        })?;
+        positions.remove_range(self.state.head.position + 1..);
+        Ok(positions)
+    }
+
+    fn get_actor_changes(&mut self, after: Position) -> core::Result<Vec<ActorEntry>> {
+        Ok(history::read_actors(self.connection, after)?)
+    }
+}
+
+impl Replica for StoreTransaction<'_> {
+    fn read_unpositioned(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> core::Result<Option<Batch>> {
+        self.end_local_transaction()?;
+        let mut builder = BatchBuilder::default();
+        pending::scan_writes(self.connection, &self.state.unpositioned, excluded, |header, value| {
+            builder.push(&header, value);
+            let is_full = header.ends_transaction && builder.get_raw_bytes() >= max_raw_bytes;
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok((!builder.is_empty()).then(|| builder.finish()))
+    }
+
+    fn apply_unpositioned(&mut self, batch: &Batch) -> core::Result<()> {
+        Ok(self.run_mutation(|this| {
+            this.end_local_transaction()?;
+            let mut seen = VersionVector::default();
+            for range in batch.versions.get_actors() {
+                seen.insert(Version { actor: range.actor, sequence: this.get_highest_sequence(range.actor)? });
+            }
+            batch.visit_writes(|entry, value| {
+                if !seen.contains(entry.header.version) {
+                    this.system_changes.record_key(entry.header.key);
+                    this.add_pending_write(&entry.header, value)?;
+                }
+                Ok(())
+            })
+        })?)
+    }
+
+    fn apply_chunk(&mut self, chunk: &LogChunk) -> core::Result<()> {
+        Ok(self.run_mutation(|this| {
+            this.end_local_transaction()?;
+            match this.state.staged {
+                Some(staged) if staged.through.position > chunk.through.position => {
+                    this.unstage_records(chunk.through.position)?
+                }
+                Some(_) => this.discard_staged()?,
+                None => {}
+            }
+            let start = std::mem::replace(&mut this.state.head, chunk.through).position;
+            let summary = ChunkWriter::store_chunk(this, chunk, start)?;
+            if this.record_positioned_actors(summary.actors.values())? {
+                this.rebuild_overlay(None)
+            } else if summary.has_purge_horizon {
+                this.reapply_pending_writes()
+            } else {
+                Ok(())
+            }
+        })?)
+    }
+
+    fn get_staged(&mut self) -> core::Result<Option<StagedCatchUp>> {
+        Ok(self.state.staged)
+    }
+
+    fn stage_chunk(&mut self, chunk: &LogChunk, staged: StagedCatchUp) -> core::Result<()> {
+        Ok(self.run_mutation(|this| {
+            this.end_local_transaction()?;
+            let start = this.state.staged.map_or(this.state.head, |staged| staged.through).position;
+            if chunk.through.position > start {
+                ChunkWriter::store_chunk(this, chunk, start)?;
+            }
+            this.state.staged = Some(staged);
+            Ok(())
+        })?)
+    }
+
+    fn discard_staged(&mut self) -> core::Result<()> {
+        Ok(self.run_mutation(|this| {
+            if this.state.staged.take().is_some() {
+                this.unstage_records(Position::MAX)?;
+                history::delete_epochs_after(this.connection, this.state.head.position)?;
+            }
+            Ok(())
+        })?)
+    }
+
+    fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> core::Result<()> {
+        Ok(self.run_mutation(|this| {
+            this.flush_index()?;
+            (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
+            this.system_changes.is_unbounded = true;
+            this.record_positioned_actors(&end.actors)?;
+            this.rebuild_overlay(Some(live_positions))
+        })?)
+    }
+
+    fn rewind(&mut self, fork: Position) -> core::Result<()> {
+        self.discard_staged()?;
+        Ok(self.run_mutation(|this| this.unposition_writes(fork))?)
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Updates the actor table. Returns whether that dropped pending writes, which happens if the log
+    /// has a later write of the same actor, but not them.
+    fn record_positioned_actors<'e>(&mut self, entries: impl IntoIterator<Item = &'e ActorEntry>) -> Result<bool> {
+        let (mut positioned, mut dropped_count) = (VersionVector::default(), 0);
+        for entry in entries {
+            history::raise_actor(self.connection, entry)?;
+            if self.state.unpositioned.get_sequence(entry.actor) > 0 {
+                let version = Version { actor: entry.actor, sequence: entry.sequence };
+                dropped_count += pending::delete_writes_through(self.connection, version)?;
+                positioned.insert(version);
+            }
+        }
+        self.state.unpositioned.retain(|version| !positioned.contains(version));
+        self.state.acknowledged.retain(|version| self.state.unpositioned.get_sequence(version.actor) > 0);
+        Ok(dropped_count > 0)
+    }
+
+    /// Deletes the staged writes through `through`.
+    fn unstage_records(&mut self, through: Position) -> Result<()> {
+        while let Some(stored) = records::read_next_record(self.connection, self.state.head.position)?
+            && stored.record.positions.get_first() <= through
+        {
+            records::delete_record(self.connection, stored.record.positions.get_last())?;
+            let mut remainder = RecordBuilder::default();
+            stored.visit_writes(|position, header, value| {
+                if position > through {
+                    return remainder.store_write(self.connection, position, header, value);
+                }
+                self.updates.push(header, value.len(), Placement::Unstaged { position });
+                self.limit_update_buffer()
+            })?;
+            remainder.flush(self.connection)?;
+        }
+        self.flush_index()
+    }
+
+    /// Removes the index entries of dropped pending writes and of positions outside
+    /// `live_positions`, and recomputes what the remaining pending writes supersede.
+    fn rebuild_overlay(&mut self, live_positions: Option<&RoaringTreemap>) -> Result<()> {
+        let mut positioned = VersionVector::default();
+        for Version { actor, .. } in self.state.unpositioned.iter() {
+            positioned.insert(Version { actor, sequence: history::read_sequence(self.connection, actor)? });
+        }
+        let unpositioned = self.state.unpositioned.clone();
+        self.rewrite_index(|row| {
+            row.entries.retain(|entry| match &mut entry.location {
+                Location::Pending { .. } => unpositioned.contains(entry.version) && !positioned.contains(entry.version),
+                Location::Log { position, is_shadowed } => {
+                    *is_shadowed = false;
+                    live_positions.is_none_or(|live| live.contains(*position))
+                }
+            });
+        })?;
+        self.reapply_pending_writes()
+    }
+
+    /// Scans the index, and stores the rows that `change` modifies or whose conflict flag is out of date.
+    pub(super) fn rewrite_index(&mut self, change: impl Fn(&mut IndexRow)) -> Result<()> {
+        self.flush_index()?;
+        let mut changed_keys = Vec::new();
+        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, is_conflict| {
+            let mut changed_row = IndexRow { entries: smallvec::SmallVec::from_slice(&row.entries) };
+            change(&mut changed_row);
+            if changed_row != row || changed_row.is_conflict(&self.state) != is_conflict {
+                changed_keys.push(Box::<str>::from(key));
+            }
+            ControlFlow::Continue(())
+        })?;
+        let mut writer = RowWriter::new(self.connection)?;
+        changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut self.state, &change))?;
+        writer.finish(&mut self.state);
+        Ok(())
+    }
+
+    /// Reloads the purge horizon, and updates the row of each pending write.
+    pub(super) fn reapply_pending_writes(&mut self) -> Result<()> {
+        self.state.purge_horizon = system::get_purge_horizon(self)?;
+        let unpositioned = self.state.unpositioned.clone();
+        pending::scan_writes(self.connection, &unpositioned, &VersionVector::default(), |header, _| {
+            self.updates.push(&header, 0, Placement::Reapplied);
+            self.limit_update_buffer().map(ControlFlow::Continue)
+        })
+    }
+}

@@ -1,0 +1,100 @@
+//! Takes the positions from the writes that a restored cloud has lost, so that they upload again.
+
+use std::ops::ControlFlow;
+
+use homestate_core::{Cursor, Position, Version, batch::Operation, log::LogSource};
+use roaring::RoaringTreemap;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    StoreTransaction, history,
+    index::Location,
+    pending,
+    records::{self, RecordBuilder},
+};
+use crate::Result;
+
+impl StoreTransaction<'_> {
+    /// Moves the head back to `fork`, and the writes after it to the front of the pending table.
+    pub(super) fn unposition_writes(&mut self, fork: Position) -> Result<()> {
+        let head = self.state.head.position;
+        self.state.acknowledged = Default::default();
+        if fork >= head {
+            return Ok(());
+        }
+        self.end_local_transaction()?;
+        let retained_positions = self.find_retained_positions(fork)?;
+        let id_offset = pending::get_first_id(self.connection)? - head as i64 - 1;
+        let (mut first_sequences, mut read_positions) = (FxHashMap::default(), FxHashMap::default());
+        let mut unterminated_id = None;
+        let mut prefix = RecordBuilder::default();
+        let mut after = fork;
+        while let Some(stored) = records::read_next_record(self.connection, after)? {
+            after = stored.record.positions.get_last();
+            records::delete_record(self.connection, after)?;
+            stored.visit_writes(|position, header, value| {
+                if position <= fork {
+                    return prefix.store_write(self.connection, position, header, value);
+                }
+                if retained_positions.contains(position) {
+                    let id = pending::insert_write(self.connection, Some(id_offset + position as i64), header, value)?;
+                    unterminated_id = (!header.ends_transaction).then_some(id);
+                    first_sequences.entry(header.version.actor).or_insert(header.version.sequence);
+                    read_positions.insert(position, header.read_position);
+                    self.state.unpositioned.insert(header.version);
+                } else if let Some(id) = unterminated_id.take_if(|_| header.ends_transaction) {
+                    pending::end_transaction(self.connection, id)?;
+                }
+                Ok(())
+            })?;
+        }
+        prefix.flush(self.connection)?;
+        unterminated_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
+
+        for mut entry in history::read_actors(self.connection, fork)? {
+            if let Some(first_sequence) = first_sequences.get(&entry.actor) {
+                self.state.unpositioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
+                entry.sequence = first_sequence - 1;
+            }
+            entry.position = fork;
+            history::replace_actor(self.connection, &entry)?;
+        }
+        history::delete_epochs_after(self.connection, fork)?;
+        self.state.head = Cursor { epoch: history::find_epoch(self.connection, fork)?, position: fork };
+        self.state.compaction_horizon = self.state.compaction_horizon.min(fork);
+        self.system_changes.is_unbounded = true;
+
+        self.rewrite_index(|row| {
+            for entry in &mut row.entries {
+                if let Some(&read_position) = entry.get_position().and_then(|position| read_positions.get(&position)) {
+                    entry.location = Location::Pending { read_position };
+                }
+            }
+        })?;
+        self.reapply_pending_writes()
+    }
+
+    /// Returns the positions after `fork` of the writes to upload again. A superseded write whose
+    /// superseding write was compacted is left out, because it would become live.
+    fn find_retained_positions(&mut self, fork: Position) -> Result<RoaringTreemap> {
+        let mut retained_positions = self.get_live_positions()?;
+        let mut headers = Vec::new();
+        records::scan_headers(self.connection, fork, self.state.head.position, |header, _| {
+            headers.push(header);
+            ControlFlow::Continue(())
+        })?;
+        let mut superseded_versions = FxHashSet::default();
+        for header in headers.iter().rev() {
+            for (position, entry) in header.iter_entries().collect::<Vec<_>>().into_iter().rev() {
+                if retained_positions.contains(position)
+                    || entry.header.operation == Operation::Retire
+                    || superseded_versions.remove(&entry.header.version)
+                {
+                    retained_positions.insert(position);
+                    superseded_versions.extend(entry.header.supersedes);
+                }
+            }
+        }
+        Ok(retained_positions)
+    }
+}

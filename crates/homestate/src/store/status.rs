@@ -1,0 +1,81 @@
+//! What the store holds and how much of it the cloud has.
+
+use homestate_core::{Position, Version, knowledge::VersionVector};
+
+use super::{
+    Store, database, history,
+    index::{self, KeyRange},
+    pending,
+};
+use crate::Result;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Status {
+    /// The writes, relayed ones included, that the cloud has not confirmed.
+    pub unsynced_writes: u64,
+    pub held_actions: u64,
+    pub conflict_count: u64,
+    /// The size of the database file and its WAL.
+    pub stored_bytes: u64,
+    /// The keys and values of the live versions, system items included.
+    pub live_bytes: u64,
+    /// The end of the visible part of the household log.
+    pub position: Position,
+    /// The end of a catch-up that is not visible yet.
+    pub staged_position: Option<Position>,
+}
+
+/// The highest sequence of every actor. Its size follows the number of opens that wrote.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VersionSummary {
+    pub visible: VersionVector,
+    /// The visible writes that the cloud durably has.
+    pub confirmed: VersionVector,
+}
+
+impl Store {
+    pub fn get_status(&self) -> Result<Status> {
+        self.read(|transaction| {
+            let held_actions = crate::action::count_held_actions(transaction)?;
+            let (connection, state) = (transaction.connection, &transaction.state);
+            let unsynced_counts = state.unpositioned.iter().map(|Version { actor, .. }| {
+                pending::count_writes_after(connection, Version { actor, sequence: state.acknowledged.get_sequence(actor) })
+            });
+            Ok(Status {
+                unsynced_writes: unsynced_counts.sum::<Result<u64>>()?,
+                held_actions,
+                conflict_count: index::count_conflicts(connection, &KeyRange::for_prefix("", None), u32::MAX)?,
+                stored_bytes: self.get_stored_bytes(),
+                live_bytes: state.live_bytes,
+                position: state.head.position,
+                staged_position: state.staged.map(|staged| staged.through.position),
+            })
+        })
+    }
+
+    /// Returns the size of the database file and its WAL, or 0 for a store in memory.
+    pub fn get_stored_bytes(&self) -> u64 {
+        let get_file_bytes = |name| Some(self.directory.as_ref()?.join(name).metadata().ok()?.len());
+        [database::DATABASE_FILE, database::WAL_FILE].into_iter().filter_map(get_file_bytes).sum()
+    }
+
+    /// Reports whether the write `version` has reached the cloud, and is not only saved.
+    pub fn is_confirmed(&self, version: Version) -> Result<bool> {
+        self.read(|transaction| transaction.is_confirmed(version))
+    }
+
+    pub fn get_version_summary(&self) -> Result<VersionSummary> {
+        self.read(|transaction| {
+            let entries = history::read_actors(transaction.connection, 0)?;
+            let mut visible: VersionVector =
+                entries.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect();
+            let mut confirmed = visible.clone();
+            visible.extend(transaction.state.unpositioned.iter());
+            confirmed.extend(transaction.state.acknowledged.iter().map(|Version { actor, sequence }| Version {
+                actor,
+                sequence: sequence.min(visible.get_sequence(actor)),
+            }));
+            Ok(VersionSummary { visible, confirmed })
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! One SQLite transaction on the store, as the core's [`ItemView`] and [`Transaction`].
+
+use std::ops::ControlFlow;
+
+use homestate_core::{
+    self as core, ActorId, Cursor, Knowledge, Position, Version,
+    batch::{self, Operation, WriteHeader},
+    item::{Item, PreparedWrite},
+    knowledge::VersionVector,
+    system,
+    token::SelectorSet,
+    view::{ItemView, Transaction},
+};
+use rusqlite::Connection;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{
+    Store, database, history,
+    index::{self, Placement, RowFilter, UpdateBuffer},
+    loader::SystemItemCache,
+    pending, records,
+    state::State,
+};
+use crate::Result;
+
+/// Bounds [`StoreTransaction::take_system_changes`].
+const MAX_REPORTED_SYSTEM_KEYS: usize = 1024;
+
+/// The system items that sync changed in one transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SystemChanges {
+    /// Possibly with repetitions.
+    pub keys: Vec<String>,
+    /// Any system item may have changed, as after a staged catch-up or a rewind.
+    pub is_unbounded: bool,
+}
+
+impl SystemChanges {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && !self.is_unbounded
+    }
+
+    /// Reports whether an item under `prefix` may have changed.
+    pub fn may_include(&self, prefix: &str) -> bool {
+        self.is_unbounded || self.keys.iter().any(|key| key.starts_with(prefix))
+    }
+
+    pub(super) fn record_key(&mut self, key: &str) {
+        if system::is_system_key(key) && !self.is_unbounded {
+            self.keys.push(key.to_owned());
+            self.is_unbounded = self.keys.len() >= MAX_REPORTED_SYSTEM_KEYS;
+        }
+    }
+}
+
+/// A consistent view of the store. See [`Store::read`] and [`Store::write`].
+pub struct StoreTransaction<'a> {
+    pub(super) store: &'a Store,
+    pub(super) connection: &'a Connection,
+    pub(super) system_cache: &'a mut SystemItemCache,
+    pub(super) state: State,
+    pub(super) updates: UpdateBuffer,
+    pub(super) system_changes: SystemChanges,
+    /// The version of this store's last write since it was opened.
+    pub(super) last_local_version: Option<Version>,
+    /// The row of the last local write, until it is marked as the end of its transaction.
+    unterminated_id: Option<i64>,
+    /// A mutation failed halfway, so the transaction must not commit.
+    failure: Option<core::Error>,
+}
+
+impl<'a> StoreTransaction<'a> {
+    pub(super) fn new(
+        store: &'a Store,
+        connection: &'a Connection,
+        system_cache: &'a mut SystemItemCache,
+        state: State,
+        last_local_version: Option<Version>,
+    ) -> Self {
+        let (updates, system_changes) = Default::default();
+        Self { store, connection, system_cache, state, updates, system_changes, last_local_version, unterminated_id: None, failure: None }
+    }
+
+    pub fn get_store(&self) -> &'a Store {
+        self.store
+    }
+
+    /// Returns the connection, for tables that change atomically with the items.
+    pub fn get_connection(&self) -> &'a Connection {
+        self.connection
+    }
+
+    /// Reads a named local document, which is never replicated.
+    pub fn read_document<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        database::read_document(self.connection, name)
+    }
+
+    pub fn write_document<T: Serialize>(&mut self, name: &str, document: &T) -> Result<()> {
+        database::write_document(self.connection, name, document)
+    }
+
+    /// Returns and resets the system items that sync has changed in this transaction.
+    pub fn take_system_changes(&mut self) -> SystemChanges {
+        std::mem::take(&mut self.system_changes)
+    }
+
+    /// Records that the cloud durably has the writes that `seen` covers.
+    pub fn record_acknowledgement(&mut self, seen: &VersionVector) {
+        let State { unpositioned, acknowledged, .. } = &mut self.state;
+        acknowledged.extend(seen.iter().filter(|version| unpositioned.get_sequence(version.actor) > 0));
+    }
+
+    /// Reports whether the cloud durably has the write `version`.
+    pub fn is_confirmed(&self, version: Version) -> Result<bool> {
+        Ok(self.state.acknowledged.contains(version)
+            || history::read_sequence(self.connection, version.actor)? >= version.sequence)
+    }
+
+    /// Ends the replicated transaction of the local writes so far. Later writes form another.
+    pub(super) fn end_local_transaction(&mut self) -> Result<()> {
+        self.unterminated_id.take().map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
+    }
+
+    /// Runs `mutate`, and prevents the commit if it fails.
+    pub(super) fn run_mutation<T>(&mut self, mutate: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.check_failure()?;
+        mutate(self).inspect_err(|error| self.failure = Some(core::Error::Storage(error.to_string())))
+    }
+
+    pub(super) fn flush_index(&mut self) -> Result<()> {
+        self.run_mutation(|this| this.updates.flush(this.connection, &mut this.state))
+    }
+
+    pub(super) fn limit_update_buffer(&mut self) -> Result<()> {
+        if self.updates.is_full() { self.flush_index() } else { Ok(()) }
+    }
+
+    /// Writes everything that is buffered, before the commit.
+    pub(super) fn prepare_commit(&mut self, initial_state: &State) -> Result<()> {
+        self.flush_index()?;
+        self.end_local_transaction()?;
+        if self.state == *initial_state { Ok(()) } else { self.state.save(self.connection) }
+    }
+
+    fn check_failure(&self) -> Result<()> {
+        match &self.failure {
+            Some(error) => Err(error.clone().into()),
+            // SQLite rolls back by itself after some errors, and would commit each later statement alone.
+            None if self.connection.is_autocommit() => Err(core::Error::Storage("the transaction was rolled back".into()).into()),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn add_pending_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<i64> {
+        let id = pending::insert_write(self.connection, None, header, value)?;
+        self.state.unpositioned.insert(header.version);
+        self.updates.push(header, value.len(), Placement::Pending { read_position: header.read_position });
+        self.limit_update_buffer()?;
+        Ok(id)
+    }
+
+    pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
+        self.run_mutation(|this| {
+            let Version { actor, sequence } = this.last_local_version.unwrap_or_else(|| Version {
+                actor: ActorId(this.store.get_random().generate_u64().max(1)),
+                sequence: 0,
+            });
+            let header = WriteHeader {
+                version: Version { actor, sequence: sequence + 1 },
+                device: this.store.get_principal().device,
+                operation: if write.value.is_some() { Operation::Put } else { Operation::Delete },
+                key: &write.key,
+                supersedes: write.basis.supersedes.iter().copied().filter(|version| version.sequence > 0).collect(),
+                read_position: write.basis.read_position,
+                timestamp_ms: this.store.get_clock().get_wall_time_ms(),
+                ends_transaction: false,
+            };
+            this.unterminated_id = Some(this.add_pending_write(&header, write.value.as_deref().unwrap_or_default())?);
+            this.last_local_version = Some(header.version);
+            Ok(header.version)
+        })
+    }
+
+    pub(super) fn read_index_row(&mut self, key: &str) -> Result<index::IndexRow> {
+        self.flush_index()?;
+        index::read_row(self.connection, key)
+    }
+}
+
+impl ItemView for StoreTransaction<'_> {
+    fn get_knowledge(&mut self) -> core::Result<Knowledge> {
+        Ok(self.state.get_knowledge())
+    }
+
+    fn contains_cursor(&mut self, cursor: Cursor) -> core::Result<bool> {
+        Ok(cursor == self.state.head
+            || (cursor.position < self.state.head.position
+                && history::find_epoch(self.connection, cursor.position)? == cursor.epoch))
+    }
+
+    fn get_highest_sequence(&mut self, actor: ActorId) -> core::Result<u64> {
+        match self.state.unpositioned.get_sequence(actor) {
+            0 => Ok(history::read_sequence(self.connection, actor)?),
+            sequence => Ok(sequence),
+        }
+    }
+
+    fn get_item(&mut self, key: &str) -> core::Result<Item> {
+        let row = self.read_index_row(key)?;
+        Ok(self.load_items(vec![(key.to_owned(), row)])?.swap_remove(0))
+    }
+
+    fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<Vec<Item>> {
+        Ok(self.find_items(prefix, after_key, limit, RowFilter::All)?)
+    }
+
+    fn scan_changes(
+        &mut self,
+        after: Position,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version),
+    ) -> core::Result<()> {
+        let mut visit_header = |header: &WriteHeader<'_>| {
+            if header.operation != Operation::Retire {
+                visit(header.key, header.version);
+            }
+        };
+        records::scan_headers(self.connection, after, self.state.head.position, |record, _| {
+            let is_wholly_after = record.positions.get_first() > after;
+            batch::find_entries(&record.versions, &record.keys, |key| selectors.matches(key))
+                .filter(|entry| is_wholly_after || record.positions.get_position(entry.index) > Some(after))
+                .for_each(|entry| visit_header(&entry.header));
+            ControlFlow::Continue(())
+        })?;
+        Ok(pending::scan_writes(self.connection, &self.state.unpositioned, &VersionVector::default(), |header, _| {
+            if selectors.matches(header.key.as_bytes()) {
+                visit_header(&header);
+            }
+            Ok(ControlFlow::Continue(()))
+        })?)
+    }
+}
+
+impl Transaction for StoreTransaction<'_> {
+    fn write(&mut self, write: PreparedWrite) -> core::Result<Version> {
+        Ok(self.add_local_write(&write)?)
+    }
+}

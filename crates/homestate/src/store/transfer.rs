@@ -1,0 +1,126 @@
+//! Import and export as JSON Lines.
+//!
+//! A line is `{"key", "value"}`. A value that is not UTF-8 is `"value_base64"`. An item in conflict
+//! has one line per version, each with `"conflict": true`, its `"version"` and `"device"`, and
+//! `"deleted": true` for a delete. Importing those lines recreates the conflict.
+
+use std::io::{self, BufRead, Read};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use bytes::Bytes;
+use homestate_core::{
+    DeviceId, Version,
+    item::{Item, LiveVersion},
+    limits,
+    view::ItemView,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{Store, StoreTransaction, Write};
+use crate::{Error, Result};
+
+/// Bounds the memory of an export. A larger page decompresses each record fewer times.
+const EXPORT_PAGE_ITEMS: usize = 4096;
+/// JSON escapes a control character in six bytes.
+const MAX_LINE_BYTES: u64 = 7 * limits::MAX_VALUE_BYTES as u64;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Line {
+    key: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    value: Option<Value>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    value_base64: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    deleted: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    conflict: bool,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    version: Option<Version>,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    device: Option<DeviceId>,
+}
+
+impl Line {
+    fn from_version(item: &Item, live: &LiveVersion) -> Self {
+        let mut line = Self { key: item.key.clone(), ..Self::default() };
+        match live.value.as_deref().map(|value| std::str::from_utf8(value).map_err(|_| value)) {
+            Some(Ok(text)) => line.value = Some(text.into()),
+            Some(Err(binary)) => line.value_base64 = Some(STANDARD.encode(binary)),
+            None => line.deleted = true,
+        }
+        if item.is_conflict() {
+            (line.conflict, line.version, line.device) = (true, Some(live.version), Some(live.device));
+        }
+        line
+    }
+
+    fn into_write(self) -> Result<Write, String> {
+        let value: Option<Bytes> = match (self.value, self.value_base64, self.deleted) {
+            (Some(Value::String(text)), None, false) => Some(text.into()),
+            (Some(document), None, false) => Some(document.to_string().into()),
+            (None, Some(encoded), false) => Some(STANDARD.decode(encoded).map_err(|error| format!("value_base64: {error}"))?.into()),
+            (None, None, true) => None,
+            _ => return Err("expected exactly one of value, value_base64 and deleted".to_owned()),
+        };
+        limits::validate_transaction([(self.key.as_str(), value.as_deref())]).map_err(|error| error.to_string())?;
+        Ok(Write { key: self.key, value, replaces: None })
+    }
+}
+
+impl Store {
+    /// Saves every line of `input`, or none if one is invalid, and returns their number. Each line
+    /// replicates as a transaction of its own.
+    pub fn import(&self, mut input: impl BufRead) -> Result<u64> {
+        self.write(|transaction| {
+            let (mut text, mut conflict_key, mut write_count) = (Vec::new(), None, 0);
+            for line_number in 1u64.. {
+                text.clear();
+                if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut text)? == 0 {
+                    break;
+                }
+                if text.trim_ascii().is_empty() {
+                    continue;
+                }
+                let build_error = |cause| Error::from_invalid_input(format!("line {line_number}: {cause}"));
+                let line: Line = serde_json::from_slice(&text).map_err(|error| build_error(error.to_string()))?;
+                let is_concurrent = line.conflict && conflict_key.as_ref() == Some(&line.key);
+                conflict_key = line.conflict.then(|| line.key.clone());
+                transaction.import_write(&line.into_write().map_err(build_error)?, is_concurrent)?;
+                write_count += 1;
+            }
+            Ok(write_count)
+        })
+    }
+
+    /// Writes one snapshot of all items to `output`, and returns the number of lines.
+    pub fn export(&self, mut output: impl io::Write) -> Result<u64> {
+        self.read(|transaction| {
+            let (mut after_key, mut line_count) = (None, 0);
+            loop {
+                let mut items = transaction.list_items("", after_key.as_deref(), EXPORT_PAGE_ITEMS)?;
+                for (item, live) in items.iter().flat_map(|item| item.versions.iter().map(move |live| (item, live))) {
+                    serde_json::to_writer(&mut output, &Line::from_version(item, live)).map_err(io::Error::from)?;
+                    output.write_all(b"\n")?;
+                    line_count += 1;
+                }
+                match items.pop() {
+                    Some(last) => after_key = Some(last.key),
+                    None => return Ok(output.flush().map(|()| line_count)?),
+                }
+            }
+        })
+    }
+}
+
+impl StoreTransaction<'_> {
+    fn import_write(&mut self, write: &Write, is_concurrent: bool) -> Result<()> {
+        let mut prepared = self.prepare_write(write)?;
+        if is_concurrent {
+            prepared.basis.supersedes.clear();
+        }
+        self.add_permitted_write(prepared)?;
+        self.end_local_transaction()
+    }
+}

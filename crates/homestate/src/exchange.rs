@@ -1,37 +1,47 @@
 //! One connection's logic without I/O: the core's sync session, the store and the held actions.
 //!
 //! A driver calls [`Exchange::run_step`] with the messages that have arrived, and again after each
-//! commit to the store. A step is one store transaction, so any number of messages costs one disk
-//! sync, and nothing that it returns is visible to the other side before it is durable.
+//! commit to the store and when [`Store::watch_actions`] fires. A step applies its messages in one
+//! store transaction, so any number of them costs one disk sync, and nothing that it returns is
+//! visible to the other side before it is durable.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
-    self as core, DeviceId, Position,
-    membership,
+    self as core, DeviceId, Position, membership,
     request::{Request, Response},
     sync::{self, Session, SessionKind, Statistics},
     wire::{CloseReason, Message},
 };
 
-use crate::{
-    BootTime, Error, Result, Store, StoreTransaction,
-    action::{self, CloudHooks},
-};
+use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession};
+
+/// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
+/// ends even while the application keeps submitting.
+const MAX_SYNC_PINGS: u32 = 16;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// The other side accepted the session. Its log ends at `head`.
-    Welcomed { head: Position },
+    Welcomed {
+        head: Position,
+    },
     /// Each side has what the other held at the start.
     Synchronized,
     /// Every earlier [`Exchange::request_sync`] is complete.
     SyncCompleted,
     /// Answers [`Exchange::send_request`].
-    Response { id: u64, result: core::Result<Response> },
+    Response {
+        id: u64,
+        result: core::Result<Response>,
+    },
     /// The cloud was restored, and the writes after `fork` upload again.
-    Rewound { fork: Position },
-    LeaderHint { address: String },
+    Rewound {
+        fork: Position,
+    },
+    LeaderHint {
+        address: String,
+    },
 }
 
 /// The result of one step.
@@ -52,7 +62,7 @@ pub struct Step {
 enum Counterpart {
     /// A hedged connection that has not replaced the active one. Only that one carries actions.
     StandbyCloud,
-    Cloud(Option<CloudHooks>),
+    Cloud(Option<Box<ActionSession>>),
     Peer(DeviceId),
 }
 
@@ -62,6 +72,7 @@ pub struct Exchange {
     counterpart: Counterpart,
     /// When `Hello` was built.
     started_at: Option<BootTime>,
+    is_welcomed: bool,
     is_synchronized: bool,
     caller_request_ids: BTreeSet<u64>,
     /// When each unanswered ping was queued.
@@ -71,6 +82,10 @@ pub struct Exchange {
     sync_ping_id: Option<u64>,
     needs_sync_ping: bool,
     needs_probe: bool,
+    sync_ping_count: u32,
+    /// The actions' revision after the last step, and when the requested sync began.
+    action_revision: Option<u64>,
+    sync_revision: Option<u64>,
 }
 
 impl Exchange {
@@ -94,6 +109,7 @@ impl Exchange {
             session: Session::new(kind),
             counterpart,
             started_at: None,
+            is_welcomed: false,
             is_synchronized: false,
             caller_request_ids: BTreeSet::new(),
             ping_times: BTreeMap::new(),
@@ -101,6 +117,9 @@ impl Exchange {
             sync_ping_id: None,
             needs_sync_ping: false,
             needs_probe: false,
+            sync_ping_count: 0,
+            action_revision: None,
+            sync_revision: None,
         }
     }
 
@@ -119,9 +138,9 @@ impl Exchange {
     }
 
     /// Asks for [`Event::SyncCompleted`] once each side has what the other holds now, and every held
-    /// action has had its answer.
+    /// action has had its answer. It also waits for the effects that start meanwhile.
     pub fn request_sync(&mut self) {
-        self.is_sync_requested = true;
+        (self.is_sync_requested, self.sync_ping_count) = (true, 0);
         self.needs_sync_ping |= self.started_at.is_some() || !self.caller_request_ids.is_empty();
     }
 
@@ -140,59 +159,89 @@ impl Exchange {
     }
 
     /// Returns the uptime at which a step is due even without input.
-    pub fn get_deadline_ms(&self, store: &Store) -> Option<u64> {
-        self.get_hooks()?.get_deadline_ms(store)
+    pub fn get_deadline_ms(&self, _store: &Store) -> Option<u64> {
+        self.get_actions()?.get_deadline_ms()
     }
 
     /// Applies `incoming` durably, and returns what to send, up to about `max_output_bytes`.
     /// The caller runs [`Store::run_maintenance_step`] when it is idle.
-    pub fn run_step(&mut self, store: &Store, incoming: Vec<Message>, max_output_bytes: usize) -> Step {
+    pub fn run_step(&mut self, store: &Store, mut incoming: Vec<Message>, max_output_bytes: usize) -> Step {
         let mut step = Step::default();
+        let now = store.get_clock().get_boot_time();
+        self.started_at.get_or_insert(now);
+        if let Counterpart::Cloud(actions @ None) = &mut self.counterpart {
+            *actions = Some(Box::new(ActionSession::new(store, self.is_welcomed)));
+        }
+        if self.is_sync_requested {
+            self.sync_revision.get_or_insert_with(|| store.get_action_revision());
+        }
+        // A decision is stored and reported before the log that follows it is applied.
+        let is_response = |message: &Message| matches!(message, Message::Response { .. });
+        let rest = incoming.split_off(incoming.iter().rposition(is_response).map_or(incoming.len(), |index| index + 1));
+        let mut result = self.apply_messages(store, incoming, &mut step);
+        if result.is_ok() && !rest.is_empty() {
+            result = self.apply_messages(store, rest, &mut step);
+        }
+        step.error = result
+            .and_then(|()| {
+                self.advance_sync(store, now, &mut step);
+                store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))
+            })
+            .err();
+        store.wait_for_guard();
+        step
+    }
+
+    /// Applies `incoming` in one transaction, and then lets the actions react.
+    fn apply_messages(&mut self, store: &Store, incoming: Vec<Message>, step: &mut Step) -> Result<()> {
+        let (has_input, mut events, mut result) = (!incoming.is_empty(), Vec::new(), Ok(()));
         let committed = store.write_without_maintenance(|transaction| {
             // The messages before a bad one are kept. The store refuses to commit half of one.
-            step.error = self.process_step(transaction, incoming, max_output_bytes, &mut step).err();
-            Ok(())
+            result = self.receive_messages(transaction, incoming, step, &mut events);
+            Ok(transaction.get_received_position())
         });
-        match committed {
-            Ok(()) => step,
-            Err(error) => Step { error: step.error.or(Some(error)), ..Step::default() },
+        step.position = match committed {
+            Ok(position) => position,
+            Err(error) => return result.and(Err(error)),
+        };
+        let result = events.into_iter().try_for_each(|event| self.handle_event(store, event, step)).and(result);
+        match &mut self.counterpart {
+            Counterpart::Cloud(Some(actions)) => {
+                let polled = actions.poll(store, result.is_ok().then_some(&mut self.session));
+                result.and(polled)
+            }
+            _ if has_input => {
+                store.advance_actions();
+                result
+            }
+            _ => result,
         }
     }
 
-    fn process_step(
+    fn receive_messages(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
         incoming: Vec<Message>,
+        step: &mut Step,
+        events: &mut Vec<sync::Event>,
+    ) -> Result<()> {
+        self.check_peer(transaction, step)?;
+        if !incoming.is_empty() {
+            incoming.into_iter().try_for_each(|message| self.receive_message(transaction, message))?;
+            self.check_peer(transaction, step)?;
+        }
+        while let Some(event) = self.session.poll_event(transaction)? {
+            events.push(event);
+        }
+        Ok(())
+    }
+
+    fn collect_messages(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
         max_output_bytes: usize,
         step: &mut Step,
     ) -> Result<()> {
-        let now = transaction.get_store().get_clock().get_boot_time();
-        let initial_version = transaction.get_last_local_version();
-        self.started_at.get_or_insert(now);
-        if let Counterpart::Cloud(hooks @ None) = &mut self.counterpart {
-            *hooks = Some(CloudHooks::new(transaction)?);
-        }
-        self.check_peer(transaction, step)?;
-        if !incoming.is_empty() {
-            let result = incoming.into_iter().try_for_each(|message| self.receive_message(transaction, message));
-            let changes = transaction.take_system_changes();
-            let hook_result = action::handle_received(transaction, &changes);
-            result.and(hook_result)?;
-            self.check_peer(transaction, step)?;
-        }
-        step.position = transaction.get_received_position();
-        while let Some(event) = self.session.poll_event(transaction)? {
-            self.handle_event(transaction, event, step)?;
-        }
-        if let Counterpart::Cloud(Some(hooks)) = &mut self.counterpart {
-            hooks.poll_requests(transaction, &mut |request| {
-                self.needs_sync_ping = true;
-                self.session.send_request(request)
-            })?;
-        }
-        self.needs_sync_ping |= transaction.get_last_local_version() != initial_version;
-        self.advance_sync(transaction.get_store(), now, step);
-
         let mut output_bytes = 0;
         while output_bytes < max_output_bytes {
             let Some(message) = self.session.poll_message(transaction)? else { return Ok(()) };
@@ -224,58 +273,72 @@ impl Exchange {
         Ok(())
     }
 
-    fn handle_event(&mut self, transaction: &mut StoreTransaction<'_>, event: sync::Event, step: &mut Step) -> Result<()> {
-        let hooks = match &mut self.counterpart {
-            Counterpart::Cloud(hooks) => hooks.as_mut(),
-            _ => None,
-        };
-        let mut confirmed_at = None;
+    fn handle_event(&mut self, store: &Store, event: sync::Event, step: &mut Step) -> Result<()> {
+        if let (Counterpart::Cloud(Some(actions)), Some(started_at)) = (&mut self.counterpart, self.started_at) {
+            actions.handle_event(store, &event);
+            match &event {
+                sync::Event::Synchronized => actions.record_confirmation(started_at),
+                sync::Event::Pong { id } => {
+                    self.ping_times.get(id).into_iter().for_each(|&time| actions.record_confirmation(time))
+                }
+                _ => {}
+            }
+        }
         match event {
-            sync::Event::Welcomed { head } => step.events.push(Event::Welcomed { head }),
+            sync::Event::Welcomed { head } => {
+                self.is_welcomed = true;
+                step.events.push(Event::Welcomed { head });
+            }
             sync::Event::Rewound { fork } => step.events.push(Event::Rewound { fork }),
             sync::Event::LeaderHint { address } => step.events.push(Event::LeaderHint { address }),
             sync::Event::Synchronized => {
-                (self.is_synchronized, confirmed_at) = (true, self.started_at);
+                self.is_synchronized = true;
                 step.events.push(Event::Synchronized);
             }
             sync::Event::Pong { id } => {
-                confirmed_at = self.ping_times.remove(&id);
+                self.ping_times.remove(&id);
                 self.sync_ping_id.take_if(|sync_ping_id| *sync_ping_id == id);
             }
             sync::Event::Response { id, result } if self.caller_request_ids.remove(&id) => {
                 step.events.push(Event::Response { id, result });
             }
-            sync::Event::Response { id, result } => {
-                return hooks.map_or(Ok(()), |hooks| hooks.handle_response(transaction, id, result));
-            }
-            sync::Event::Closed(reason) => {
-                if let (Some(hooks), CloseReason::DeviceRemoved) = (hooks, &reason) {
-                    hooks.handle_removal(transaction)?;
-                }
-                return Err(reason.into());
-            }
+            sync::Event::Response { .. } => {}
+            sync::Event::Closed(reason) => return Err(reason.into()),
         }
-        hooks.zip(confirmed_at).map_or(Ok(()), |(hooks, sent_at)| hooks.handle_confirmation(transaction, sent_at))
+        Ok(())
     }
 
     /// A requested sync ends with a ping behind the last request or write that the actions made.
     fn advance_sync(&mut self, store: &Store, now: BootTime, step: &mut Step) {
-        let needs_sync_ping = std::mem::take(&mut self.needs_sync_ping) && self.is_sync_requested;
+        let revision = store.get_action_revision();
+        let known_revision = self.action_revision.replace(revision).or(self.sync_revision);
+        let follows_actions = self.sync_ping_count < MAX_SYNC_PINGS;
+        self.needs_sync_ping |= follows_actions && known_revision != Some(revision);
+        // A ping that is in flight covers what happened before it. The next one waits for its answer.
+        let needs_sync_ping =
+            self.sync_ping_id.is_none() && std::mem::take(&mut self.needs_sync_ping) && self.is_sync_requested;
         if std::mem::take(&mut self.needs_probe) || needs_sync_ping {
             let id = self.session.send_ping();
             self.ping_times.insert(id, now);
             self.sync_ping_id = needs_sync_ping.then_some(id).or(self.sync_ping_id);
+            self.sync_ping_count += u32::from(needs_sync_ping);
         }
-        let is_idle = self.get_hooks().is_none_or(|hooks| hooks.is_idle(store));
-        if self.is_sync_requested && self.is_synchronized && self.sync_ping_id.is_none() && is_idle {
-            self.is_sync_requested = false;
+        let is_idle = self.get_actions().is_none_or(|actions| {
+            actions.is_idle() && !self.sync_revision.is_some_and(|revision| store.has_running_effect(revision))
+        });
+        if self.is_sync_requested
+            && self.is_synchronized
+            && self.sync_ping_id.is_none()
+            && (is_idle || !follows_actions)
+        {
+            (self.is_sync_requested, self.sync_revision) = (false, None);
             step.events.push(Event::SyncCompleted);
         }
     }
 
-    fn get_hooks(&self) -> Option<&CloudHooks> {
+    fn get_actions(&self) -> Option<&ActionSession> {
         match &self.counterpart {
-            Counterpart::Cloud(hooks) => hooks.as_ref(),
+            Counterpart::Cloud(actions) => actions.as_deref(),
             _ => None,
         }
     }

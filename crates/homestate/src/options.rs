@@ -2,14 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use crate::{Clock, Dialer, RandomSource, SystemClock, SystemRandom, TcpDialer};
+use crate::{
+    Clock, RandomSource, SystemClock, SystemRandom,
+    action::{FileGuard, RollbackGuard},
+};
 
 #[derive(Clone)]
 pub struct Options {
     pub clock: Arc<dyn Clock>,
     pub random: Arc<dyn RandomSource>,
-    /// Opens the byte streams to nodes and peers. TLS runs on top of them.
-    pub dialer: Arc<dyn Dialer>,
+    /// Detects a restored or copied store. It must be outside the store directory and its backups.
+    pub guard: Arc<dyn RollbackGuard>,
     /// With `false`, a power loss can corrupt the store. Only for generating test data.
     pub sync_to_disk: bool,
     /// The limit of SQLite's page cache.
@@ -27,7 +30,7 @@ impl Default for Options {
         Self {
             clock: Arc::new(SystemClock),
             random: Arc::new(SystemRandom),
-            dialer: Arc::new(TcpDialer),
+            guard: Arc::new(FileGuard::default()),
             sync_to_disk: true,
             cache_kib: 4096,
             request_timeout: Duration::from_secs(30),

@@ -49,8 +49,12 @@ impl Store {
             return Err(Error::from_invalid_input(format!("the token is of key {key:?}; changes need a prefix token")));
         };
         self.read(|transaction| {
-            let mut page =
-                ChangePage { changes: Vec::new(), token: transaction.get_prefix_token(prefix)?, has_more: false, is_reset: false };
+            let mut page = ChangePage {
+                changes: Vec::new(),
+                token: transaction.get_prefix_token(prefix)?,
+                has_more: false,
+                is_reset: false,
+            };
             let (mut seen, after) = (since.knowledge.clone(), since.knowledge.cursor.position);
             if after < transaction.state.purge_horizon || !transaction.contains_cursor(seen.cursor)? {
                 return Ok(ChangePage { is_reset: true, ..page });

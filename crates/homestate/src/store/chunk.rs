@@ -64,7 +64,11 @@ pub(super) struct ChunkWriter<'a, 'b> {
 
 impl<'a, 'b> ChunkWriter<'a, 'b> {
     /// Stores the writes of `chunk` after `start`. They are staged if the head is below the chunk's end.
-    pub fn store_chunk(transaction: &'a mut StoreTransaction<'b>, chunk: &LogChunk, start: Position) -> Result<ChunkSummary> {
+    pub fn store_chunk(
+        transaction: &'a mut StoreTransaction<'b>,
+        chunk: &LogChunk,
+        start: Position,
+    ) -> Result<ChunkSummary> {
         let is_staged = transaction.state.head.position < chunk.through.position;
         history::insert_epochs(transaction.connection, &chunk.epochs)?;
         let mut parts: Vec<Part<'_>> =
@@ -76,7 +80,8 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
         parts.retain(|part| part.get_positions().get_last() > start);
         parts.sort_by_key(|part| part.get_positions().get_first());
 
-        let mut writer = Self { transaction, start, is_staged, builder: Default::default(), summary: Default::default() };
+        let mut writer =
+            Self { transaction, start, is_staged, builder: Default::default(), summary: Default::default() };
         let mut remaining = &parts[..];
         while !remaining.is_empty() {
             let overlapping;

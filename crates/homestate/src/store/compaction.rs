@@ -36,7 +36,8 @@ pub(super) struct CompactionPass {
 impl CompactionPass {
     fn needs_rewrite(&self, record: &RecordHeader, value_bytes: usize) -> bool {
         let raw_bytes = record.keys.get_encoded_bytes() + value_bytes;
-        let live_count = self.live_positions.range_cardinality(record.positions.get_first()..=record.positions.get_last());
+        let live_count =
+            self.live_positions.range_cardinality(record.positions.get_first()..=record.positions.get_last());
         if raw_bytes < TARGET_RECORD_BYTES / 4 {
             return true;
         }
@@ -44,7 +45,8 @@ impl CompactionPass {
             return false;
         }
         let superseded = record.iter_entries().filter(|(position, _)| !self.live_positions.contains(*position));
-        let superseded_bytes: usize = superseded.map(|(_, entry)| entry.header.key.len() + entry.value_range.len()).sum();
+        let superseded_bytes: usize =
+            superseded.map(|(_, entry)| entry.header.key.len() + entry.value_range.len()).sum();
         self.is_exhaustive || superseded_bytes * SUPERSEDED_SHARE_DIVISOR >= raw_bytes
     }
 }
@@ -94,7 +96,12 @@ impl StoreTransaction<'_> {
         Ok(step_bytes < STEP_BYTES)
     }
 
-    fn rewrite_record(&mut self, last_position: Position, live_positions: &RoaringTreemap, builder: &mut RecordBuilder) -> Result<()> {
+    fn rewrite_record(
+        &mut self,
+        last_position: Position,
+        live_positions: &RoaringTreemap,
+        builder: &mut RecordBuilder,
+    ) -> Result<()> {
         let stored = records::read_next_record(self.connection, last_position - 1)?
             .ok_or_else(|| Error::from_corruption(format!("the record that ends at {last_position} is missing")))?;
         records::delete_record(self.connection, last_position)?;

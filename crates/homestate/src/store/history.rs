@@ -34,8 +34,8 @@ pub(super) fn read_epochs(connection: &Connection, through: Position) -> Result<
 
 /// Returns the epoch that contains `position`.
 pub(super) fn find_epoch(connection: &Connection, position: Position) -> Result<EpochId> {
-    let mut statement =
-        connection.prepare_cached("SELECT id FROM epochs WHERE first_position <= ? ORDER BY first_position DESC LIMIT 1")?;
+    let mut statement = connection
+        .prepare_cached("SELECT id FROM epochs WHERE first_position <= ? ORDER BY first_position DESC LIMIT 1")?;
     let id: Option<i64> = statement.query_row([position], |row| row.get(0)).optional()?;
     Ok(EpochId(id.unwrap_or(0) as u64))
 }
@@ -63,7 +63,8 @@ pub(super) fn replace_actor(connection: &Connection, entry: &ActorEntry) -> Resu
 
 /// Returns the entries whose position is greater than `after`.
 pub(super) fn read_actors(connection: &Connection, after: Position) -> Result<Vec<ActorEntry>> {
-    let mut statement = connection.prepare_cached("SELECT actor, device, sequence, position FROM actors WHERE position > ?")?;
+    let mut statement =
+        connection.prepare_cached("SELECT actor, device, sequence, position FROM actors WHERE position > ?")?;
     let entries = statement.query_map([after], |row| {
         Ok(ActorEntry {
             actor: ActorId(row.get::<_, i64>(0)? as u64),

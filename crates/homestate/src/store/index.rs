@@ -70,12 +70,16 @@ impl IndexRow {
     /// the authority will flag it with a delete marker.
     pub fn needs_delete_marker(&self, state: &State) -> bool {
         let mut puts = self.entries.iter().filter(|entry| entry.value_bytes.is_some()).map(|entry| entry.location);
-        puts.clone().any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon))
-            && !puts.any(|put| matches!(put, Location::Log { position, is_shadowed: true } if position <= state.head.position))
+        puts.clone()
+            .any(|put| matches!(put, Location::Pending { read_position } if read_position < state.purge_horizon))
+            && !puts.any(
+                |put| matches!(put, Location::Log { position, is_shadowed: true } if position <= state.head.position),
+            )
     }
 
     pub fn is_conflict(&self, state: &State) -> bool {
-        (self.iter_visible(state.head.position).count() > 1 && !self.is_absent(state)) || self.needs_delete_marker(state)
+        (self.iter_visible(state.head.position).count() > 1 && !self.is_absent(state))
+            || self.needs_delete_marker(state)
     }
 
     fn apply_update(&mut self, update: &Update, head: Position) {
@@ -117,12 +121,21 @@ impl IndexRow {
 /// What happened to a write.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Placement {
-    Pending { read_position: Position },
+    Pending {
+        read_position: Position,
+    },
     /// The write is still pending, and supersedes again what it names.
     Reapplied,
-    Log { position: Position, was_pending: bool },
-    Staged { position: Position },
-    Unstaged { position: Position },
+    Log {
+        position: Position,
+        was_pending: bool,
+    },
+    Staged {
+        position: Position,
+    },
+    Unstaged {
+        position: Position,
+    },
 }
 
 #[derive(Debug)]
@@ -165,8 +178,12 @@ impl UpdateBuffer {
         if self.updates.is_empty() {
             return Ok(());
         }
-        let mut order: Vec<(&str, usize)> =
-            self.updates.iter().enumerate().map(|(index, update)| (&self.keys[update.key_range.clone()], index)).collect();
+        let mut order: Vec<(&str, usize)> = self
+            .updates
+            .iter()
+            .enumerate()
+            .map(|(index, update)| (&self.keys[update.key_range.clone()], index))
+            .collect();
         order.sort_unstable();
         let mut writer = RowWriter::new(connection)?;
         let head = state.head.position;
@@ -187,7 +204,8 @@ impl UpdateBuffer {
             for &(_, index) in group {
                 let update = &self.updates[index];
                 if matches!(update.placement, Placement::Log { .. } | Placement::Staged { .. }) {
-                    state.reclaimable_bytes += (key.len() + WRITE_OVERHEAD_BYTES) as u64 + u64::from(update.value_bytes);
+                    state.reclaimable_bytes +=
+                        (key.len() + WRITE_OVERHEAD_BYTES) as u64 + u64::from(update.value_bytes);
                 }
             }
         }
@@ -215,7 +233,8 @@ impl<'a> RowWriter<'a> {
             connection,
             select: connection.prepare_cached(SELECT_ROW)?,
             insert: connection.prepare_cached("INSERT OR IGNORE INTO items VALUES (?1, ?2, ?3)")?,
-            update: connection.prepare_cached("UPDATE OR FAIL items SET is_conflict = ?2, entries = ?3 WHERE key = ?1")?,
+            update: connection
+                .prepare_cached("UPDATE OR FAIL items SET is_conflict = ?2, entries = ?3 WHERE key = ?1")?,
             buffer: Vec::new(),
             live_log_bytes_delta: 0,
         })

@@ -137,7 +137,8 @@ impl StoreTransaction<'_> {
     }
 
     pub(super) fn add_permitted_write(&mut self, write: PreparedWrite) -> Result<Version> {
-        contract::check_write_permission(self, self.store.get_principal(), std::slice::from_ref(&write))?;
+        let principal = self.store.get_principal();
+        contract::check_write_permission(self, principal, std::slice::from_ref(&write))?;
         self.add_local_write(&write)
     }
 
@@ -145,7 +146,9 @@ impl StoreTransaction<'_> {
     pub fn prepare_write(&mut self, write: &Write) -> Result<PreparedWrite> {
         let basis = match &write.replaces {
             Some(token) => self.get_read_basis(&write.key, token)?,
-            None => self.get_item_versions(&write.key)?.get_blind_basis(self.store.get_principal().device, self.state.head.position),
+            None => self
+                .get_item_versions(&write.key)?
+                .get_blind_basis(self.store.get_principal().device, self.state.head.position),
         };
         Ok(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis })
     }
@@ -172,13 +175,21 @@ impl StoreTransaction<'_> {
                     )));
                 }
                 let is_seen = |live: &&LiveVersion| {
-                    knowledge.unpositioned.contains(live.version) || live.position.is_some_and(|position| position <= read_position)
+                    knowledge.unpositioned.contains(live.version)
+                        || live.position.is_some_and(|position| position <= read_position)
                 };
                 let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
                 // With no version left, the reader may have seen one that was deleted and purged since.
-                Ok(item.get_read_basis(&versions, read_position, if versions.is_empty() { read_position } else { head }))
+                Ok(item.get_read_basis(
+                    &versions,
+                    read_position,
+                    if versions.is_empty() { read_position } else { head },
+                ))
             }
-            _ => Err(Error::from_invalid_input(format!("the token is of {:?} and does not cover key {key:?}", read.get_name()))),
+            _ => Err(Error::from_invalid_input(format!(
+                "the token is of {:?} and does not cover key {key:?}",
+                read.get_name()
+            ))),
         }
     }
 

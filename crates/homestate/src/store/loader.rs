@@ -60,7 +60,13 @@ fn build_live_version(header: &WriteHeader<'_>, value: &[u8], position: Option<P
 
 impl StoreTransaction<'_> {
     /// Returns the first `limit` items under `prefix` and after `after_key` that are not absent.
-    pub(super) fn find_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize, filter: RowFilter) -> Result<Vec<Item>> {
+    pub(super) fn find_items(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        limit: usize,
+        filter: RowFilter,
+    ) -> Result<Vec<Item>> {
         self.flush_index()?;
         let mut rows = Vec::new();
         index::scan_rows(self.connection, &KeyRange::for_prefix(prefix, after_key), filter, |key, row, _| {

@@ -46,7 +46,7 @@ pub use self::{
     transaction::{StoreTransaction, SystemChanges},
 };
 use self::{compaction::CompactionPass, loader::SystemItemCache, state::State};
-use crate::{Clock, Error, Options, RandomSource, Result, action::ActionState};
+use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
 
 const PRINCIPAL_DOCUMENT: &str = "principal";
 const READ_CACHE_KIB: u32 = 512;
@@ -78,7 +78,7 @@ pub struct Store {
     random: Arc<dyn RandomSource>,
     /// `None` for a store in memory.
     directory: Option<PathBuf>,
-    pub(crate) actions: ActionState,
+    pub(crate) actions: ActionRuntime,
     /// Declared last, so that it is released after the connections close.
     _lock: Option<File>,
 }
@@ -164,14 +164,14 @@ impl Store {
             writer: Mutex::new(writer),
             compaction: Mutex::new(None),
             commit_count: watch::Sender::new(0),
-            actions: ActionState::new(&principal, directory, options)?,
+            actions: ActionRuntime::new(options),
             principal,
             clock: options.clock.clone(),
             random: options.random.clone(),
             directory: directory.map(std::path::absolute).transpose()?,
             _lock: lock,
         };
-        crate::action::handle_open(&store)?;
+        crate::action::handle_open(&store);
         Ok(store)
     }
 
@@ -222,7 +222,11 @@ impl Store {
         read(&mut StoreTransaction::new(self, connection, system_cache, state, None))
     }
 
-    fn read_concurrently<T>(&self, directory: &Path, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+    fn read_concurrently<T>(
+        &self,
+        directory: &Path,
+        read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
+    ) -> Result<T> {
         let mut reader = self.reader.lock();
         let Reader { connection, system_cache } = match &mut *reader {
             Some(reader) => reader,
@@ -245,13 +249,17 @@ impl Store {
     }
 
     /// As [`Self::write`], for a caller that calls [`Self::run_maintenance_step`] at a better time.
-    pub(crate) fn write_without_maintenance<T>(&self, write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+    pub(crate) fn write_without_maintenance<T>(
+        &self,
+        write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
+    ) -> Result<T> {
         let mut writer = self.writer.lock();
         let Writer { connection, system_cache, state, last_local_version } = &mut *writer;
         let initial_change_count = connection.total_changes();
         let scope = TransactionScope::begin(connection)?;
         let initial_state = get_or_load_state(state, connection)?;
-        let mut transaction = StoreTransaction::new(self, connection, system_cache, initial_state.clone(), *last_local_version);
+        let mut transaction =
+            StoreTransaction::new(self, connection, system_cache, initial_state.clone(), *last_local_version);
         let result = write(&mut transaction)?;
         transaction.prepare_commit(initial_state)?;
         // A failed commit may still be on disk, so its versions must not be used again.
@@ -270,7 +278,8 @@ impl Store {
     /// Writes and sync call it, so an application need not.
     pub fn run_maintenance_step(&self) -> bool {
         let Some(mut pass) = self.compaction.try_lock() else { return false };
-        let result = self.continue_compaction(&mut pass).and_then(|()| database::limit_wal(&self.writer.lock().connection));
+        let result =
+            self.continue_compaction(&mut pass).and_then(|()| database::limit_wal(&self.writer.lock().connection));
         if let Err(error) = result {
             tracing::warn!(%error, "store maintenance failed and will be retried");
         }

@@ -25,10 +25,16 @@ struct StoredHeader<'a> {
 }
 
 /// Adds a write after all others, or with `id` if it is given.
-pub(super) fn insert_write(connection: &Connection, id: Option<i64>, header: &WriteHeader<'_>, value: &[u8]) -> Result<i64> {
+pub(super) fn insert_write(
+    connection: &Connection,
+    id: Option<i64>,
+    header: &WriteHeader<'_>,
+    value: &[u8],
+) -> Result<i64> {
     let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, ends_transaction, .. } = header;
     let supersedes = header.supersedes.clone();
-    let stored = postcard::to_stdvec(&StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms })?;
+    let stored =
+        postcard::to_stdvec(&StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms })?;
     let mut statement = connection.prepare_cached("INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?)")?;
     statement.execute((id, version.actor.0 as i64, version.sequence, ends_transaction, stored, value))?;
     Ok(connection.last_insert_rowid())
@@ -78,8 +84,9 @@ pub(super) fn scan_writes(
     if first_id == i64::MAX {
         return Ok(());
     }
-    let mut statement = connection
-        .prepare_cached("SELECT actor, sequence, ends_transaction, header, value FROM pending WHERE id >= ? ORDER BY id")?;
+    let mut statement = connection.prepare_cached(
+        "SELECT actor, sequence, ends_transaction, header, value FROM pending WHERE id >= ? ORDER BY id",
+    )?;
     let mut rows = statement.query([first_id])?;
     while let Some(row) = rows.next()? {
         let header = decode_header(row)?;

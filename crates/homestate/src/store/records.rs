@@ -74,7 +74,10 @@ pub(super) fn delete_record(connection: &Connection, last_position: Position) ->
 fn decode_record(row: &Row<'_>) -> Result<StoredRecord> {
     let RecordHeader { positions, versions, keys } = postcard::from_bytes(get_blob(row, 0)?)?;
     let values = ValueColumn::from_parts(row.get(1)?, Bytes::copy_from_slice(get_blob(row, 2)?));
-    Ok(StoredRecord { record: Record { positions, batch: Batch { versions, keys, values } }, ends_transaction: row.get(3)? })
+    Ok(StoredRecord {
+        record: Record { positions, batch: Batch { versions, keys, values } },
+        ends_transaction: row.get(3)?,
+    })
 }
 
 /// Returns the first record that has a position greater than `after`.
@@ -204,7 +207,13 @@ impl RecordBuilder {
     }
 
     /// Adds a write, first storing the collected ones if they fill a record.
-    pub fn store_write(&mut self, connection: &Connection, position: Position, header: &WriteHeader<'_>, value: &[u8]) -> Result<()> {
+    pub fn store_write(
+        &mut self,
+        connection: &Connection,
+        position: Position,
+        header: &WriteHeader<'_>,
+        value: &[u8],
+    ) -> Result<()> {
         if self.get_raw_bytes() >= TARGET_RECORD_BYTES {
             self.flush(connection)?;
         }

@@ -138,7 +138,7 @@ impl Replica for StoreTransaction<'_> {
         Ok(self.run_mutation(|this| {
             this.flush_index()?;
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
-            this.system_changes.is_unbounded = true;
+            (this.state.is_recovering, this.system_changes.is_unbounded) = (false, true);
             this.record_positioned_actors(&end.actors)?;
             this.rebuild_overlay(Some(live_positions))
         })?)
@@ -146,7 +146,12 @@ impl Replica for StoreTransaction<'_> {
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {
         self.discard_staged()?;
+        self.state.is_recovering = true;
         Ok(self.run_mutation(|this| this.unposition_writes(fork))?)
+    }
+
+    fn get_recovery(&mut self) -> core::Result<Option<Vec<core::wire::RecoveryActor>>> {
+        Ok(self.state.is_recovering.then(|| self.list_recovery_actors()).transpose()?)
     }
 }
 

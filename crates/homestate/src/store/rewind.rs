@@ -1,14 +1,19 @@
 //! Takes the positions from the writes that a restored cloud has lost, so that they upload again.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
-use homestate_core::{Cursor, Position, Version, batch::Operation, log::LogSource};
+use homestate_core::{
+    Cursor, Position, Version,
+    batch::Operation,
+    log::LogSource,
+    wire::{RecoveryActor, encode_positions},
+};
 use roaring::RoaringTreemap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     StoreTransaction, history,
-    index::Location,
+    index::{self, KeyRange, Location, RowFilter},
     pending,
     records::{self, RecordBuilder},
 };
@@ -72,6 +77,33 @@ impl StoreTransaction<'_> {
             }
         })?;
         self.reapply_pending_writes()
+    }
+
+    /// Returns every actor seen, with the sequences of its live writes.
+    pub(super) fn list_recovery_actors(&mut self) -> Result<Vec<RecoveryActor>> {
+        self.flush_index()?;
+        let mut actors = BTreeMap::new();
+        for entry in history::read_actors(self.connection, 0)? {
+            actors.insert(entry.actor, (entry.device, entry.sequence, RoaringTreemap::new()));
+        }
+        pending::scan_writes(self.connection, &self.state.unpositioned, &Default::default(), |header, _| {
+            let sequence = self.state.unpositioned.get_sequence(header.version.actor);
+            actors.insert(header.version.actor, (header.device, sequence, RoaringTreemap::new()));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
+            for Version { actor, sequence } in row.iter_visible(self.state.head.position).map(|entry| entry.version) {
+                actors.entry(actor).and_modify(|(_, _, live_sequences)| live_sequences.extend([sequence]));
+            }
+            ControlFlow::Continue(())
+        })?;
+        let build_actor = |(actor, (device, sequence, live_sequences))| RecoveryActor {
+            actor,
+            device,
+            sequence,
+            live_sequences: encode_positions(&live_sequences),
+        };
+        Ok(actors.into_iter().map(build_actor).collect())
     }
 
     /// Returns the positions after `fork` of the writes to upload again. A superseded write whose

@@ -15,6 +15,8 @@ pub(super) struct State {
     /// A copy of the system item of that name.
     pub purge_horizon: Position,
     pub staged: Option<StagedCatchUp>,
+    /// Set by a rewind, until the next finished catch-up.
+    pub is_recovering: bool,
     /// The highest sequence of exactly the actors that have a pending write.
     pub unpositioned: VersionVector,
     /// The pending writes that the cloud has acknowledged.

@@ -39,7 +39,10 @@ impl Store {
             let held_actions = crate::action::count_held_actions(transaction)?;
             let (connection, state) = (transaction.connection, &transaction.state);
             let unsynced_counts = state.unpositioned.iter().map(|Version { actor, .. }| {
-                pending::count_writes_after(connection, Version { actor, sequence: state.acknowledged.get_sequence(actor) })
+                pending::count_writes_after(
+                    connection,
+                    Version { actor, sequence: state.acknowledged.get_sequence(actor) },
+                )
             });
             Ok(Status {
                 unsynced_writes: unsynced_counts.sum::<Result<u64>>()?,

@@ -78,7 +78,17 @@ impl<'a> StoreTransaction<'a> {
         last_local_version: Option<Version>,
     ) -> Self {
         let (updates, system_changes) = Default::default();
-        Self { store, connection, system_cache, state, updates, system_changes, last_local_version, unterminated_id: None, failure: None }
+        Self {
+            store,
+            connection,
+            system_cache,
+            state,
+            updates,
+            system_changes,
+            last_local_version,
+            unterminated_id: None,
+            failure: None,
+        }
     }
 
     pub fn get_store(&self) -> &'a Store {
@@ -108,6 +118,17 @@ impl<'a> StoreTransaction<'a> {
     pub fn record_acknowledgement(&mut self, seen: &VersionVector) {
         let State { unpositioned, acknowledged, .. } = &mut self.state;
         acknowledged.extend(seen.iter().filter(|version| unpositioned.get_sequence(version.actor) > 0));
+    }
+
+    /// Replaces the acknowledgements with those of a new session.
+    pub fn reset_acknowledgements(&mut self, seen: &VersionVector) {
+        self.state.acknowledged = VersionVector::default();
+        self.record_acknowledgement(seen);
+    }
+
+    /// Returns the end of the visible or staged log.
+    pub fn get_received_position(&self) -> Position {
+        self.state.staged.map_or(self.state.head, |staged| staged.through).position
     }
 
     /// Reports whether the cloud durably has the write `version`.
@@ -146,7 +167,9 @@ impl<'a> StoreTransaction<'a> {
         match &self.failure {
             Some(error) => Err(error.clone().into()),
             // SQLite rolls back by itself after some errors, and would commit each later statement alone.
-            None if self.connection.is_autocommit() => Err(core::Error::Storage("the transaction was rolled back".into()).into()),
+            None if self.connection.is_autocommit() => {
+                Err(core::Error::Storage("the transaction was rolled back".into()).into())
+            }
             None => Ok(()),
         }
     }

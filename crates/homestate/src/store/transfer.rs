@@ -60,7 +60,9 @@ impl Line {
         let value: Option<Bytes> = match (self.value, self.value_base64, self.deleted) {
             (Some(Value::String(text)), None, false) => Some(text.into()),
             (Some(document), None, false) => Some(document.to_string().into()),
-            (None, Some(encoded), false) => Some(STANDARD.decode(encoded).map_err(|error| format!("value_base64: {error}"))?.into()),
+            (None, Some(encoded), false) => {
+                Some(STANDARD.decode(encoded).map_err(|error| format!("value_base64: {error}"))?.into())
+            }
             (None, None, true) => None,
             _ => return Err("expected exactly one of value, value_base64 and deleted".to_owned()),
         };

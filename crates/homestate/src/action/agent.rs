@@ -1,0 +1,256 @@
+//! The in-memory state of a store's actions, and the steps that change it.
+//!
+//! A step is one store transaction, then the guard write, then the release of its outputs. If any
+//! part fails, the outputs are dropped and the state is loaded from the store again.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Once},
+};
+
+use homestate_core::{
+    Principal,
+    contract::{ActionStatus, Effect, EffectResult, Executor, LocalContext, Outcome, Process, Submission},
+    membership,
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{broadcast, watch};
+
+use super::{
+    EffectHandler, RollbackGuard, StartedEffect,
+    contested::Watches,
+    entry::{Entry, LocalTime},
+    holder::Holder,
+};
+use crate::{Options, Result, Store, StoreTransaction};
+
+const STATUS_QUEUE_LENGTH: usize = 1024;
+
+/// The part of a [`Store`] that runs actions. Its lock is taken before the store's.
+pub(crate) struct ActionRuntime {
+    agent: Mutex<Agent>,
+    guard: Arc<dyn RollbackGuard>,
+    /// Each session that the cloud has welcomed holds a clone.
+    pub(super) connection_token: Arc<()>,
+    /// Notified when a session has something to send or an effect has started or ended.
+    pub(super) changes: watch::Sender<()>,
+    /// Spawns the task that runs started effects.
+    pub(super) effect_runner: Once,
+}
+
+pub(super) struct Agent {
+    nonce: u64,
+    /// `None` after a failed step.
+    state: Option<State>,
+    pub handler: Option<Arc<dyn EffectHandler>>,
+    pub started_effects: Vec<StartedEffect>,
+    /// The effects that have started and not ended, by request id, with the `revision` before their start.
+    pub running: BTreeMap<String, u64>,
+    /// By request id. They stay here until a step has stored them.
+    pub results: Vec<(String, EffectResult)>,
+    /// Counts the steps that changed anything, so that a sync can tell when it is complete.
+    pub revision: u64,
+    subscribers: Option<broadcast::Sender<Arc<ActionStatus>>>,
+}
+
+struct State {
+    holder: Holder,
+    entries: Vec<Entry>,
+    watches: Watches,
+}
+
+pub(super) struct Step<'a, 'b> {
+    pub transaction: &'a mut StoreTransaction<'b>,
+    pub holder: &'a mut Holder,
+    pub watches: &'a mut Watches,
+    pub principal: &'a Principal,
+    pub process: Process,
+    pub now: LocalTime,
+    pub is_connected: bool,
+    pub results: &'a [(String, EffectResult)],
+    handler: Option<&'a dyn EffectHandler>,
+    pub output: Output,
+}
+
+#[derive(Default)]
+pub(super) struct Output {
+    pub statuses: Vec<ActionStatus>,
+    pub effects: Vec<Effect>,
+    /// The step has stored every one of [`Step::results`].
+    pub has_stored_results: bool,
+    /// The step wrote items or left something for a session to send.
+    pub needs_session: bool,
+}
+
+impl ActionRuntime {
+    pub fn new(options: &Options) -> Self {
+        let agent = Agent {
+            nonce: options.random.generate_u64(),
+            state: None,
+            handler: None,
+            started_effects: Vec::new(),
+            running: BTreeMap::new(),
+            results: Vec::new(),
+            revision: 0,
+            subscribers: None,
+        };
+        let (guard, changes) = (options.guard.clone(), watch::Sender::new(()));
+        Self { agent: Mutex::new(agent), guard, connection_token: Arc::new(()), changes, effect_runner: Once::new() }
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, Agent> {
+        self.agent.lock()
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        Arc::strong_count(&self.connection_token) > 1
+    }
+}
+
+impl Agent {
+    pub fn subscribe(&mut self) -> broadcast::Receiver<Arc<ActionStatus>> {
+        self.subscribers.get_or_insert_with(|| broadcast::Sender::new(STATUS_QUEUE_LENGTH)).subscribe()
+    }
+
+    /// Reports whether the action's decision has arrived ahead of the log.
+    pub fn awaits_replication(&self, request_id: &str) -> bool {
+        let mut entries = self.state.iter().flat_map(|state| &state.entries);
+        entries.any(|entry| entry.submission.request_id == request_id && !entry.progress.is_replicated)
+    }
+
+    /// Compares the store with its guard, unless that was done since the last failure.
+    pub fn load_state(&mut self, store: &Store) -> Result<()> {
+        if self.state.is_some() {
+            return Ok(());
+        }
+        let guard = &*store.actions.guard;
+        let mut state = store.write_without_maintenance(|transaction| {
+            let (holder, is_other_instance) = Holder::load(transaction, guard)?;
+            let mut entries = Entry::load_all(transaction)?;
+            for entry in entries.iter_mut().filter(|_| is_other_instance) {
+                // The other instance may also have sent it.
+                entry.update(transaction, |progress| (progress.may_have_run, progress.is_sent) = (true, true))?;
+            }
+            Ok(State { holder, entries, watches: Watches::load(transaction)? })
+        })?;
+        state.holder.write_guard(store, guard)?;
+        self.state = Some(state);
+        Ok(())
+    }
+
+    /// Runs `run` on the unfinished actions, as one step.
+    pub fn run_step<T>(
+        &mut self,
+        store: &Store,
+        run: impl FnOnce(&mut Step<'_, '_>, &mut Vec<Entry>) -> Result<T>,
+    ) -> Result<T> {
+        self.load_state(store)?;
+        let mut state = self.state.take().expect("loaded above");
+        let (value, output) = store.write_without_maintenance(|transaction| {
+            let mut step = self.begin_step(store, transaction, &mut state.holder, &mut state.watches);
+            let value = run(&mut step, &mut state.entries)?;
+            Ok((value, step.output))
+        })?;
+        if output.has_stored_results {
+            self.results.clear();
+        }
+        if let Err(error) = state.holder.write_guard(store, &*store.actions.guard) {
+            self.results.extend(output.effects.into_iter().map(|effect| (effect.request_id, Outcome::NotRun.into())));
+            return Err(error);
+        }
+        self.state = Some(state);
+        self.release_output(store, output);
+        Ok(value)
+    }
+
+    /// As [`Self::run_step`], for `read` that changes nothing. It does not wait for a running sync.
+    pub fn run_query<T>(
+        &mut self,
+        store: &Store,
+        read: impl FnOnce(&mut Step<'_, '_>, &[Entry]) -> Result<T>,
+    ) -> Result<T> {
+        self.load_state(store)?;
+        let mut state = self.state.take().expect("loaded above");
+        let result = store.read(|transaction| {
+            read(&mut self.begin_step(store, transaction, &mut state.holder, &mut state.watches), &state.entries)
+        });
+        self.state = Some(state);
+        result
+    }
+
+    fn begin_step<'a, 'b>(
+        &'a self,
+        store: &'a Store,
+        transaction: &'a mut StoreTransaction<'b>,
+        holder: &'a mut Holder,
+        watches: &'a mut Watches,
+    ) -> Step<'a, 'b> {
+        Step {
+            transaction,
+            process: Process { holder: holder.document.id, nonce: self.nonce },
+            holder,
+            watches,
+            principal: store.get_principal(),
+            now: LocalTime::read(store.get_clock()),
+            is_connected: store.actions.is_connected(),
+            results: &self.results,
+            handler: self.handler.as_deref(),
+            output: Output::default(),
+        }
+    }
+
+    fn release_output(&mut self, store: &Store, output: Output) {
+        self.running.extend(output.effects.iter().map(|effect| (effect.request_id.clone(), self.revision)));
+        if output.needs_session || !output.statuses.is_empty() || !output.effects.is_empty() {
+            self.revision += 1;
+            store.actions.changes.send_replace(());
+        }
+        if let Some(handler) = &self.handler {
+            let started = output.effects.into_iter().map(|effect| StartedEffect { effect, handler: handler.clone() });
+            self.started_effects.extend(started);
+        }
+        for status in output.statuses {
+            if self.subscribers.as_ref().is_some_and(|subscribers| subscribers.send(Arc::new(status)).is_err()) {
+                self.subscribers = None;
+            }
+        }
+    }
+}
+
+impl<'a> Step<'a, '_> {
+    pub fn get_local_context(&self, submission: &Submission) -> LocalContext<'a> {
+        LocalContext {
+            principal: self.principal,
+            process: self.process,
+            is_restored: self.holder.is_restored,
+            is_connected: self.is_connected,
+            has_handler: self.can_execute(submission),
+            staleness_ms: self.holder.get_staleness_ms(self.now.boot_time),
+            latest_cloud_ms: self.holder.get_latest_cloud_ms(self.now.boot_time),
+        }
+    }
+
+    /// Reports whether the action needs no handler or this process has one for it.
+    pub fn can_execute(&self, submission: &Submission) -> bool {
+        submission.executor != Executor::Device
+            || self.handler.is_some_and(|handler| handler.can_handle(&submission.request_id, &submission.kind))
+    }
+
+    pub fn is_removed(&mut self) -> Result<bool> {
+        let record = membership::get_device(self.transaction, self.principal.device)?;
+        Ok(self.holder.document.is_removed || record.is_some_and(|record| record.is_removed()))
+    }
+
+    /// Writes the start record. The effect is released after the guard has counted it.
+    pub fn start_effect(&mut self, entry: &mut Entry) -> Result<()> {
+        entry.update(self.transaction, |progress| progress.started_by = Some(self.process.nonce))?;
+        self.output.effects.push(Effect::new(&entry.submission, self.principal.device));
+        self.holder.record_guarded_change(self.transaction)
+    }
+
+    pub fn publish_status(&mut self, entry: &Entry) -> Result<ActionStatus> {
+        let status = entry.get_status(self.transaction)?;
+        self.output.statuses.push(status.clone());
+        Ok(status)
+    }
+}

@@ -1,0 +1,152 @@
+//! Marks a recently committed action `contested` when a write arrives that was concurrent with it.
+//!
+//! Such a write is under one of the action's reads, was not seen by the reader or the gate, and was
+//! made by another device before that device had seen the commit.
+
+use std::collections::BTreeSet;
+
+use homestate_core::{
+    Knowledge, Position,
+    contract::{ActionId, ActionRecord, get_record_position},
+    item::{Item, LiveVersion},
+    token::{ReadSet, Selector, SelectorSet},
+    view::ItemView,
+};
+use serde::{Deserialize, Serialize};
+
+use super::entry::LocalTime;
+use crate::{Result, StoreTransaction};
+
+const MAX_WATCHED_ACTIONS: usize = 128;
+const WATCH_DURATION_MS: i64 = 7 * 24 * 3600 * 1000;
+
+#[derive(Serialize, Deserialize)]
+struct Watch {
+    request_id: String,
+    reads: ReadSet,
+    /// The log prefix against which the reads were checked.
+    position: Position,
+    is_gated: bool,
+    committed_at: LocalTime,
+}
+
+pub(super) struct Watches {
+    /// With their rows, oldest first.
+    watches: Vec<(i64, Watch)>,
+    /// Every write through this position has been compared with every watch.
+    checked_position: Position,
+}
+
+impl Watches {
+    pub fn load(transaction: &StoreTransaction<'_>) -> Result<Self> {
+        let mut statement =
+            transaction.get_connection().prepare("SELECT id, watch FROM watched_actions ORDER BY id")?;
+        let rows =
+            statement.query_and_then([], |row| Ok((row.get(0)?, postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?)))?;
+        let watches: Vec<(i64, Watch)> = rows.collect::<Result<_>>()?;
+        let checked_position = watches.iter().map(|(_, watch)| watch.position).min().unwrap_or(Position::MAX);
+        Ok(Self { watches, checked_position })
+    }
+
+    /// Starts watching the reads of a committed action, and stops watching the oldest actions.
+    pub fn add_action(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        request_id: &str,
+        reads: &ReadSet,
+        record: &ActionRecord,
+        now: LocalTime,
+    ) -> Result<()> {
+        if reads.groups.is_empty() || record.get_commit().is_none() {
+            return Ok(());
+        }
+        let excess_count = (self.watches.len() + 1).saturating_sub(MAX_WATCHED_ACTIONS);
+        self.remove_watches(transaction, |index, watch| index < excess_count || watch.is_expired(now))?;
+        let (position, is_gated) = (record.position, record.decided_at_ms.is_some());
+        let watch =
+            Watch { request_id: request_id.to_owned(), reads: reads.clone(), position, is_gated, committed_at: now };
+        let mut statement =
+            transaction.get_connection().prepare_cached("INSERT INTO watched_actions VALUES (NULL, ?)")?;
+        self.watches.push((statement.insert([postcard::to_stdvec(&watch)?])?, watch));
+        self.checked_position = self.checked_position.min(position);
+        Ok(())
+    }
+
+    /// Returns the request ids of the newly contested actions, and stops watching them.
+    pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
+        let active = || self.watches.iter().map(|(_, watch)| watch).filter(|watch| !watch.is_expired(now));
+        let mut selectors = SelectorSet::default();
+        for read in active().flat_map(|watch| watch.reads.iter()) {
+            match &read.selector {
+                Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),
+                Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
+            }
+        }
+        selectors.prefixes.sort_unstable();
+        selectors.prefixes.dedup();
+        let mut changed_keys = BTreeSet::new();
+        if active().next().is_some() {
+            transaction.scan_changes(self.checked_position, &selectors, &mut |key, _| {
+                if !changed_keys.contains(key) {
+                    changed_keys.insert(key.to_owned());
+                }
+            })?;
+        }
+        let mut contested = BTreeSet::new();
+        for key in changed_keys {
+            let item = transaction.get_item(&key)?;
+            for watch in active() {
+                if !contested.contains(&watch.request_id) && watch.is_contested_by(transaction, &item)? {
+                    contested.insert(watch.request_id.clone());
+                }
+            }
+        }
+        self.checked_position = transaction.get_knowledge()?.cursor.position;
+        self.remove_watches(transaction, |_, watch| contested.contains(&watch.request_id))?;
+        Ok(contested.into_iter().collect())
+    }
+
+    fn remove_watches(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        filter: impl Fn(usize, &Watch) -> bool,
+    ) -> Result<()> {
+        for index in (0..self.watches.len()).rev() {
+            if filter(index, &self.watches[index].1) {
+                let mut statement =
+                    transaction.get_connection().prepare_cached("DELETE FROM watched_actions WHERE id = ?")?;
+                statement.execute([self.watches.remove(index).0])?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Watch {
+    fn is_expired(&self, now: LocalTime) -> bool {
+        now.estimate_age_ms(self.committed_at) > WATCH_DURATION_MS
+    }
+
+    fn is_contested_by(&self, transaction: &mut StoreTransaction<'_>, item: &Item) -> Result<bool> {
+        let device = transaction.get_store().get_principal().device;
+        let is_unseen = |live: &LiveVersion, knowledge: &Knowledge| {
+            live.device != device
+                && live.position.is_none_or(|position| position > self.position)
+                && !knowledge.unpositioned.contains(live.version)
+        };
+        let covering_groups = self.reads.groups.iter().filter(|(_, reads)| {
+            reads.iter().any(|read| match &read.selector {
+                Selector::Key { key, is_absent, .. } => *key == item.key && !(*is_absent && item.is_absent()),
+                Selector::Prefix(prefix) => item.key.starts_with(prefix),
+            })
+        });
+        let unseen =
+            covering_groups.flat_map(|(knowledge, _)| item.versions.iter().filter(|live| is_unseen(live, knowledge)));
+        let Some(writer_position) = unseen.map(|live| live.read_position).min() else { return Ok(false) };
+        if self.is_gated {
+            return Ok(writer_position <= self.position);
+        }
+        let commit_position = get_record_position(transaction, &ActionId::new(&self.request_id, device))?;
+        Ok(commit_position.is_none_or(|position| writer_position < position))
+    }
+}

@@ -1,0 +1,42 @@
+//! The application's effect handler.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::BoxFuture;
+use homestate_core::contract::{Effect, EffectResult};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Runs the external effect of actions whose executor is `device`. Each action is passed at most once.
+///
+/// Return `failed` only if it is certain that nothing happened, and `unknown` for any other error.
+/// A panic, a timeout or the end of the process is `unknown` too. An async closure is a handler.
+pub trait EffectHandler: Send + Sync {
+    fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult>;
+
+    /// An action is held, unsent, while this returns false. It must not call the device.
+    fn can_handle(&self, _request_id: &str, _kind: &str) -> bool {
+        true
+    }
+
+    fn get_timeout(&self) -> Duration {
+        DEFAULT_TIMEOUT
+    }
+}
+
+impl<F, R> EffectHandler for F
+where
+    F: Fn(Effect) -> R + Send + Sync,
+    R: Future<Output = EffectResult> + Send + 'static,
+{
+    fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult> {
+        Box::pin(self(effect))
+    }
+}
+
+/// An effect whose start record is durable. Run it at once, and pass the result to
+/// [`crate::Store::finish_effect`].
+pub struct StartedEffect {
+    pub effect: Effect,
+    pub handler: Arc<dyn EffectHandler>,
+}

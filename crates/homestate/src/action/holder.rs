@@ -1,0 +1,136 @@
+//! This store's identity as an escrow holder, its standing with the rollback guard, and what it
+//! knows about the authority's clock.
+
+use homestate_core::escrow::{self, GuardState, HolderId};
+use serde::{Deserialize, Serialize};
+
+use super::RollbackGuard;
+use crate::{BootTime, Result, Store, StoreTransaction};
+
+const DOCUMENT_NAME: &str = "holder";
+/// The monotonic clock is assumed to lose at most one part in this many against the authority's.
+const MAX_DRIFT_DIVISOR: u64 = 1000;
+/// Covers the difference between the median clocks of two leaders.
+const CLOCK_MARGIN_MS: u64 = 1000;
+
+/// A reading of the authority's clock that was taken after the local time `requested_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ClockReading {
+    pub cloud_ms: i64,
+    pub requested_at: BootTime,
+}
+
+/// The stored part of [`Holder`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HolderDocument {
+    pub id: HolderId,
+    /// Equals the guard's sequence, unless a crash or a restore came between the two.
+    sequence: u64,
+    /// When the last exchange began that a quorum confirmed.
+    pub confirmed_at: Option<BootTime>,
+    pub clock_reading: Option<ClockReading>,
+    /// The cloud closed a session because this device was removed.
+    pub is_removed: bool,
+}
+
+pub(super) struct Holder {
+    pub document: HolderDocument,
+    /// The document as the store has it. The clock fields are saved only now and then.
+    saved: Option<HolderDocument>,
+    guarded: GuardState,
+    /// The guard is ahead of the store, until a sync merges its counters.
+    pub is_restored: bool,
+    /// The transaction in progress must be mirrored in the guard.
+    is_guard_due: bool,
+}
+
+impl Holder {
+    /// Compares the store with its guard. Also returns whether the store is a restore or a copy, so
+    /// that another instance of it may have started its pending effects.
+    pub fn load(transaction: &mut StoreTransaction<'_>, guard: &dyn RollbackGuard) -> Result<(Self, bool)> {
+        let store = transaction.get_store();
+        let saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
+        let guarded =
+            saved.as_ref().map(|document| guard.load_state(document.id, store.get_directory())).transpose()?;
+        let (Some(document), Some(Some(guarded))) = (saved.clone(), guarded) else {
+            let id = HolderId(store.get_random().generate_u64());
+            guard.store_state(id, store.get_directory(), &GuardState::default())?;
+            let is_removed = saved.as_ref().is_some_and(|document| document.is_removed);
+            let document = HolderDocument { id, sequence: 0, confirmed_at: None, clock_reading: None, is_removed };
+            let mut holder =
+                Self { document, saved, guarded: GuardState::default(), is_restored: false, is_guard_due: false };
+            holder.save(transaction)?;
+            return Ok((holder, true));
+        };
+        let stored = GuardState::read(transaction, document.id, document.sequence)?;
+        let is_restored = guarded.is_ahead_of(&stored);
+        let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
+        let guarded = if is_guard_due { stored } else { guarded };
+        Ok((Self { document, saved, guarded, is_restored, is_guard_due }, is_restored))
+    }
+
+    pub fn save(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        if self.saved.as_ref() != Some(&self.document) {
+            transaction.write_document(DOCUMENT_NAME, &self.document)?;
+            self.saved = Some(self.document.clone());
+        }
+        Ok(())
+    }
+
+    /// Saves the clock fields if the stored ones are more than `tolerance_ms` older.
+    pub fn save_clocks(&mut self, transaction: &mut StoreTransaction<'_>, tolerance_ms: u64) -> Result<()> {
+        let get_times = |document: &HolderDocument| {
+            [document.confirmed_at, document.clock_reading.map(|reading| reading.requested_at)]
+        };
+        let saved_times = self.saved.as_ref().map(get_times).unwrap_or_default();
+        let is_outdated = get_times(&self.document).into_iter().zip(saved_times).any(|(current, saved)| {
+            current.is_some_and(|current| {
+                saved.and_then(|saved| current.get_elapsed_ms(saved)).is_none_or(|age_ms| age_ms > tolerance_ms)
+            })
+        });
+        if is_outdated { self.save(transaction) } else { Ok(()) }
+    }
+
+    /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
+    pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        self.is_guard_due = true;
+        self.guarded.advance(GuardState::read(transaction, self.document.id, self.document.sequence)?);
+        // A restored store must stay behind its guard, so that the next open sees the restore too.
+        if !self.is_restored {
+            self.document.sequence = self.guarded.sequence;
+        }
+        self.save(transaction)
+    }
+
+    /// Mirrors the transaction that has just committed.
+    pub fn write_guard(&mut self, store: &Store, guard: &dyn RollbackGuard) -> Result<()> {
+        if std::mem::take(&mut self.is_guard_due) {
+            guard.store_state(self.document.id, store.get_directory(), &self.guarded)?;
+        }
+        Ok(())
+    }
+
+    /// Records that the copy was current at `time`, and ends a restore by merging the guard's counters.
+    pub fn record_confirmation(&mut self, transaction: &mut StoreTransaction<'_>, time: BootTime) -> Result<()> {
+        if self.document.confirmed_at.is_none_or(|known| known.get_elapsed_ms(time).is_none()) {
+            self.document.confirmed_at = Some(time);
+        }
+        if std::mem::take(&mut self.is_restored) {
+            escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
+            self.record_guarded_change(transaction)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the age of the copy, which is unknown after a reboot.
+    pub fn get_staleness_ms(&self, now: BootTime) -> Option<u64> {
+        now.get_elapsed_ms(self.document.confirmed_at?)
+    }
+
+    /// Returns an upper bound of the authority's clock, if the monotonic clock proves one.
+    pub fn get_latest_cloud_ms(&self, now: BootTime) -> Option<i64> {
+        let reading = self.document.clock_reading?;
+        let elapsed_ms = now.get_elapsed_ms(reading.requested_at)?;
+        reading.cloud_ms.checked_add_unsigned(elapsed_ms + elapsed_ms / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS)
+    }
+}

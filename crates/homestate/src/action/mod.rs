@@ -1,0 +1,71 @@
+//! Actions on the device: submission, holding, effects at most once, and this device's escrow share.
+//!
+//! The rules are in [`homestate_core::contract`] and [`homestate_core::escrow`]. This module adds
+//! what is local to one store: the held actions, the start records and the rollback guard. The
+//! operations are methods of [`Store`] if they need no network, and of [`crate::Device`] otherwise.
+//!
+//! ```no_run
+//! # async fn run(device: homestate::Device) -> homestate::Result<()> {
+//! use std::sync::Arc;
+//!
+//! use homestate::action::{Action, ActionState, Effect, EffectResult, Executor, Outcome, Spend};
+//!
+//! device.set_effect_handler(Arc::new(|effect: Effect| async move {
+//!     println!("booking {}", effect.request_id);
+//!     EffectResult::from(Outcome::Succeeded)
+//! }));
+//! device.start_background_sync();
+//!
+//! let mut plan = device.begin_plan();
+//! let _rules = plan.list("rule/travel/")?;
+//! let spend = Some(Spend { budget: "weekly".into(), amount: 42_000 });
+//! plan.submit(Action { spend, executor: Executor::Device, ..Action::new("trip-17", "book_flight") })?;
+//!
+//! let status = device.wait_for_decision("trip-17").await?;
+//! if status.state == ActionState::Refused {
+//!     println!("plan again: {:?} changed", status.changed_keys);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod agent;
+mod contested;
+mod entry;
+mod guard;
+mod handler;
+mod holder;
+mod operations;
+mod plan;
+mod progress;
+mod session;
+
+pub use homestate_core::{
+    contract::{
+        Action, ActionId, ActionState, ActionStatus, ActionWrite, Consistency, Effect, EffectResult, Executor,
+        JsonText, KindPolicy, OnUnavailable, Outcome, Policy, Reason, Report, Spend, Writers,
+    },
+    escrow::{BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
+};
+
+pub(crate) use self::{
+    agent::ActionRuntime,
+    entry::{SCHEMA, count_held_actions},
+    session::ActionSession,
+};
+pub use self::{
+    guard::{FileGuard, MemoryGuard, RollbackGuard},
+    handler::{EffectHandler, StartedEffect},
+    plan::Plan,
+    session::PERMIT_LIFETIME_MS,
+};
+use crate::Store;
+
+/// Compares a newly opened store with its guard, and ends the effects of earlier processes. Reads
+/// and writes work even if this fails; each operation on an action then tries again.
+pub(crate) fn handle_open(store: &Store) {
+    let mut agent = store.actions.lock();
+    if let Err(error) = agent.run_step(store, progress::advance_entries) {
+        tracing::warn!(%error, "actions are suspended");
+    }
+}

@@ -1,0 +1,177 @@
+//! The operations on actions and budgets that wait: for the gate, the authority or an effect.
+
+use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use homestate_core::{
+    self as core, DeviceId,
+    contract::{self, Action, ActionState, ActionStatus, Outcome, Policy, Reason},
+    escrow::BudgetDefinition,
+    request::{Request, Response},
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{EffectHandler, StartedEffect};
+use crate::{
+    Device, Result,
+    network::{Context, run_blocking},
+};
+
+/// How long [`Device::run_action`] tries to reach the gate before it accepts a local refusal.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long it waits for `fresh_from` devices, which answer at once if they are connected.
+const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Device {
+    /// Runs the effects of this process's actions with `handler`, on the current tokio runtime.
+    /// Call it again when the answers of [`EffectHandler::can_handle`] change.
+    ///
+    /// # Panics
+    ///
+    /// If the first call is made outside a tokio runtime.
+    pub fn set_effect_handler(&self, handler: Arc<dyn EffectHandler>) {
+        self.actions.effect_runner.call_once(|| drop(self.context.tasks.spawn(run_started_effects(self.context.clone()))));
+        self.replace_effect_handler(Some(handler));
+    }
+
+    /// Holds the actions that need a handler from now on. Running effects continue.
+    pub fn clear_effect_handler(&self) {
+        self.replace_effect_handler(None);
+    }
+
+    /// Returns when no effect is running.
+    pub async fn run_effects(&self) {
+        self.wait_for_effects(None).await;
+    }
+
+    async fn wait_for_effects(&self, request_id: Option<&str>) {
+        let mut changes = self.watch_actions();
+        let is_running = || self.actions.lock().running.keys().any(|id| request_id.is_none_or(|selected| selected == id));
+        while is_running() && changes.changed().await.is_ok() {}
+    }
+
+    /// Returns once the action is decided and this replica shows its writes. It does not connect.
+    /// [`crate::Store::subscribe_actions`] reports the decision without waiting for the download.
+    pub async fn wait_for_decision(&self, request_id: &str) -> Result<ActionStatus> {
+        let mut commits = self.watch_commits();
+        loop {
+            let status = self.get_action_status(request_id)?;
+            let is_visible = status.write_versions.is_empty() || !self.actions.lock().awaits_replication(request_id);
+            if (status.state != ActionState::Held && is_visible) || commits.changed().await.is_err() {
+                return Ok(status);
+            }
+        }
+    }
+
+    /// Submits `action`, connects if it needs the gate, and waits for its effect. It returns a held
+    /// status if the gate holds the action or does not answer within `time_limit`.
+    pub async fn run_action(&self, action: Action, time_limit: Duration) -> Result<ActionStatus> {
+        let started_at = Instant::now();
+        let get_remaining_time = || time_limit.saturating_sub(started_at.elapsed());
+        let preview = self.explain_action(&action)?;
+        // This copy of the policy or the grant may be outdated, so the gate should refuse, not the device.
+        let is_refusal_premature = preview.state == ActionState::Refused
+            && preview.decided_at_position.is_none()
+            && matches!(preview.reason, Some(Reason::Policy | Reason::MissingRead | Reason::NoGrant | Reason::Unavailable));
+        let mut connection = is_refusal_premature.then(|| self.hold_connection());
+        if is_refusal_premature {
+            let mut states = self.watch_sync_state();
+            let _ = timeout(time_limit.min(CONNECT_TIMEOUT), states.wait_for(|state| state.is_connected())).await;
+        }
+        let (device, submitted) = (self.clone(), action.clone());
+        let mut status = run_blocking(move || device.submit_action(submitted)).await?;
+        if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
+            connection.get_or_insert_with(|| self.hold_connection());
+            status = self.sync_action(&action, get_remaining_time()).await?;
+        }
+        if status.state == ActionState::Held && status.reason == Some(Reason::FreshFrom) {
+            let deadline = Instant::now() + get_remaining_time().min(FRESH_FROM_TIMEOUT);
+            if timeout_at(deadline, self.wait_for_decision(&action.request_id)).await.is_ok() {
+                self.sync_action(&action, get_remaining_time()).await?;
+            }
+        }
+        self.wait_for_effects(Some(&action.request_id)).await;
+        self.explain_action(&action)
+    }
+
+    /// A failed sync leaves the action held, which its status reports.
+    async fn sync_action(&self, action: &Action, time_limit: Duration) -> Result<ActionStatus> {
+        if let Err(error) = self.sync_with_timeout(time_limit).await {
+            tracing::warn!(%error, request_id = action.request_id, "the sync for an action did not finish");
+        }
+        self.explain_action(action)
+    }
+
+    /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a
+    /// `refund_id` changes nothing.
+    pub async fn refund_action(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
+        let request = contract::Request::Refund { request_id: request_id.to_owned(), refund_id: refund_id.to_owned(), amount };
+        match self.send_request(Request::Contract(request)).await? {
+            Response::Contract(contract::Response::Status(status)) => Ok(*status),
+            other => Err(core::Error::Protocol(format!("the authority answered a refund with {other:?}")).into()),
+        }
+    }
+
+    /// Replaces the household's policy. Online and for owners only, like the methods that follow.
+    pub async fn set_policy(&self, policy: Policy) -> Result<()> {
+        policy.validate()?;
+        self.send_owner_request(contract::Request::SetPolicy(policy)).await
+    }
+
+    /// Creates or changes a budget. A lower limit applies to the free pool at once and recalls shares.
+    pub async fn set_budget(&self, name: &str, definition: BudgetDefinition) -> Result<()> {
+        definition.validate()?;
+        self.send_owner_request(contract::Request::SetBudget { name: name.to_owned(), definition }).await
+    }
+
+    /// Sets the target shares, and 0 for each device not listed. An empty list selects the automatic split.
+    pub async fn split_budget(&self, name: &str, targets: Vec<(DeviceId, u64)>) -> Result<()> {
+        self.send_owner_request(contract::Request::SplitBudget { name: name.to_owned(), targets }).await
+    }
+
+    /// Asks `device` to release its share, and grants it none until the next split.
+    pub async fn revoke_share(&self, name: &str, device: DeviceId) -> Result<()> {
+        self.send_owner_request(contract::Request::RevokeShare { name: name.to_owned(), device }).await
+    }
+
+    /// Charges the share of a lost device to the current period, once every other device has synchronized.
+    pub async fn write_off_share(&self, name: &str, device: DeviceId) -> Result<()> {
+        self.send_owner_request(contract::Request::WriteOffShare { name: name.to_owned(), device }).await
+    }
+
+    /// Ends the hold after a cloud restore without the devices that have not synchronized.
+    pub async fn override_restore_hold(&self) -> Result<()> {
+        self.send_owner_request(contract::Request::OverrideRestoreHold).await
+    }
+
+    async fn send_owner_request(&self, request: contract::Request) -> Result<()> {
+        self.send_request(Request::Contract(request)).await.map(drop)
+    }
+}
+
+async fn run_started_effects(context: Arc<Context>) {
+    let mut changes = context.store.watch_actions();
+    loop {
+        let is_closing = context.shutdown.is_cancelled();
+        for started in context.store.take_started_effects() {
+            context.tasks.spawn(run_effect(context.clone(), started));
+        }
+        if is_closing {
+            return;
+        }
+        context.shutdown.run_until_cancelled(changes.changed()).await;
+    }
+}
+
+/// Closing the device waits for this, since an interrupted effect would be `unknown`.
+async fn run_effect(context: Arc<Context>, StartedEffect { effect, handler }: StartedEffect) {
+    let request_id = effect.request_id.clone();
+    let execution = AssertUnwindSafe(async { timeout(handler.get_timeout(), handler.run_effect(effect)).await });
+    let result = match execution.catch_unwind().await {
+        Ok(Ok(result)) => result,
+        Ok(Err(_)) | Err(_) => Outcome::Unknown.into(),
+    };
+    if let Err(error) = run_blocking(move || context.store.finish_effect(&request_id, result)).await {
+        tracing::warn!(%error, "the outcome of an effect is not stored yet");
+    }
+}

@@ -1,0 +1,7 @@
+//! Contracts, effects and escrow, between real stores and a real authority.
+
+mod contracts;
+mod effects;
+mod escrow;
+mod restores;
+mod world;

@@ -1,0 +1,170 @@
+//! Restored and copied stores, and a restored cloud.
+
+use std::sync::Arc;
+
+use homestate::{
+    action::{Action, ActionWrite, Executor, MemoryGuard, Outcome, Reason},
+    core::{contract::Request, wire::Message},
+};
+
+use crate::world::*;
+
+fn build_trip(request_id: &str, amount: u64) -> Action {
+    Action { executor: Executor::Device, ..build_booking(request_id, amount) }
+}
+
+#[test]
+fn restored_store_runs_nothing_locally_until_a_sync_merges_the_guard() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    world.split_budget([0, 0, 0]);
+    world.sync(PHONE);
+    let backup = world.take_backup(WATCH);
+    world.submit(WATCH, build_purchase("lost", 300));
+    world.reopen_device(WATCH, Some(&backup));
+    world.restart_device(WATCH);
+
+    let store = world.get_store(WATCH);
+    assert_held(&store.explain_action(&build_purchase("again", 1)).unwrap(), Reason::StoreRestored);
+    assert_held(&store.explain_action(&Action::new("timer", "timer")).unwrap(), Reason::StoreRestored);
+    assert!(store.transfer_share(BUDGET, get_device_id(PHONE), 1).is_err());
+    world.sync_peers(PHONE, WATCH);
+    world.sync(PHONE);
+    assert_eq!(world.get_budget().escrowed, 400, "a restored store releases nothing");
+
+    world.sync(WATCH);
+    assert_eq!((world.get_budget().spent, world.get_budget().escrowed), (300, 0));
+    world.restart_device(WATCH);
+    assert_committed(&world.submit(WATCH, Action::new("timer", "timer")));
+}
+
+#[test]
+fn guard_that_is_behind_its_store_is_repaired() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));
+    world.submit(WATCH, build_purchase("milk", 300));
+    world.devices[WATCH].guard = Arc::new(old_guard);
+    world.restart_device(WATCH);
+    assert_eq!(world.get_share(WATCH), 100);
+    world.reopen_device(WATCH, Some(&backup));
+    assert_eq!(world.get_share(WATCH), 0);
+}
+
+#[test]
+fn copy_without_a_guard_is_a_new_holder_with_no_share() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let copy = world.copy_device(WATCH);
+    assert_eq!(world.get_share(copy), 0);
+    world.sync(copy);
+    assert_eq!((world.get_share(copy), world.get_budget().escrowed), (200, 600));
+    assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
+    [WATCH, copy].into_iter().for_each(|index| world.sync(index));
+    assert_eq!((world.get_share(WATCH), world.get_share(copy), world.get_budget().spent), (0, 400, 100));
+}
+
+#[test]
+fn held_effect_runs_once_across_a_copy_and_a_restore() {
+    for is_copy_first in [false, true] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.submit(LAPTOP, build_trip("trip", 300));
+        let (backup, copy) = (world.take_backup(LAPTOP), world.copy_device(LAPTOP));
+        world.effect_outcome = None;
+        world.connect(if is_copy_first { copy } else { LAPTOP });
+        world.connect(if is_copy_first { LAPTOP } else { copy });
+        world.reopen_device(LAPTOP, Some(&backup));
+        world.restart_device(copy);
+        world.sync_all();
+        world.sync(LAPTOP);
+        assert_eq!(world.get_status(LAPTOP, "trip").outcome, Some(Outcome::Unknown));
+        assert_eq!((world.effects.len(), world.get_budget().spent), (1, 300));
+    }
+}
+
+#[test]
+fn authority_reports_the_overdraft_of_a_whole_machine_rollback() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));
+    world.submit_and_sync(WATCH, build_purchase("first", 300));
+    world.devices[WATCH].guard = Arc::new(old_guard);
+    world.reopen_device(WATCH, Some(&backup));
+    assert_committed(&world.submit(WATCH, build_purchase("second", 250)));
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!((world.get_budget().spent, world.get_budget().overdraft), (550, 250));
+}
+
+#[test]
+fn restored_cloud_holds_the_gate_until_every_device_has_uploaded() {
+    for is_announced in [true, false] {
+        let mut world = World::create_with_shares([0; 3]);
+        let backup = world.log.clone();
+        let trip = Action { idempotency_key: Some("trip".into()), ..build_trip("trip", 500) };
+        world.submit_and_sync(LAPTOP, trip.clone());
+        world.split_budget([0, 0, 300]);
+        world.sync(WATCH);
+        world.submit(WATCH, build_purchase("milk", 100));
+        world.restore_cloud(backup);
+        if is_announced {
+            world.send_request(Request::HoldForRestore).unwrap();
+        } else {
+            world.sync(LAPTOP);
+        }
+
+        assert_held(
+            &world.submit_and_sync(PHONE, Action { request_id: "again".into(), ..trip }),
+            Reason::CloudRestored,
+        );
+        world.submit_and_sync(LAPTOP, build_booking("large", 201));
+        assert_held(&world.get_status(LAPTOP, "large"), Reason::CloudRestored);
+        [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_refused(&world.get_status(PHONE, "again"), Reason::Duplicate);
+        assert_refused(&world.get_status(LAPTOP, "large"), Reason::OverBudget);
+        assert_eq!((world.effects.len(), world.get_budget().spent), (1, 600));
+    }
+}
+
+#[test]
+fn decision_that_only_its_submitter_received_survives_a_cloud_restore() {
+    let mut world = World::create_with_shares([0; 3]);
+    let backup = world.log.clone();
+    world.connect(LAPTOP);
+    let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("booked".into()) }];
+    world.get_store(LAPTOP).submit_action(Action { writes, ..build_trip("trip", 500) }).unwrap();
+    world.step_device(LAPTOP, Vec::new());
+    let mut messages = world.take_cloud_messages(LAPTOP);
+    messages.retain(|message| matches!(message, Message::Response { .. }));
+    world.step_device(LAPTOP, messages);
+    world.restore_cloud(backup);
+    world.send_request(Request::HoldForRestore).unwrap();
+    world.sync_all();
+    assert_eq!((world.effects.len(), world.get_budget().spent), (1, 500));
+    assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions.len(), 1);
+}
+
+#[test]
+fn override_ends_the_hold_and_a_late_device_adds_its_charges() {
+    let mut world = World::create_with_shares([0; 3]);
+    let backup = world.log.clone();
+    world.submit_and_sync(WATCH, build_booking("lost", 300));
+    world.restore_cloud(backup);
+    world.send_request(Request::HoldForRestore).unwrap();
+    assert_held(&world.submit_and_sync(LAPTOP, build_booking("new", 200)), Reason::CloudRestored);
+    world.send_request(Request::OverrideRestoreHold).unwrap();
+    world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "new"));
+
+    world.sync(WATCH);
+    assert_eq!(world.get_budget().spent, 500);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("rest", 500)));
+}
+
+#[test]
+fn pending_device_effect_becomes_unknown_after_a_cloud_restore() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = None;
+    world.connect(LAPTOP);
+    world.submit(LAPTOP, build_trip("trip", 300));
+    world.restore_cloud(world.log.clone());
+    world.send_request(Request::HoldForRestore).unwrap();
+    world.send_request(Request::OverrideRestoreHold).unwrap();
+    world.sync(PHONE);
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));
+}

@@ -2,6 +2,7 @@
 
 mod engines;
 mod gate;
+mod interference;
 mod measure;
 mod reconnect;
 mod workload;
@@ -15,6 +16,8 @@ enum Command {
     Reconnect(reconnect::Arguments),
     /// The lookups and the append of one gate commit.
     Gate,
+    /// The latency of small synced appends during a large checkpoint.
+    Interference,
     /// One year of a 50 MB household, as CSV.
     Year(year::Arguments),
 }
@@ -23,6 +26,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Reconnect(arguments) => reconnect::run_benchmark(&arguments),
         Command::Gate => gate::run_benchmark(),
+        Command::Interference => interference::run_benchmark(),
         Command::Year(arguments) => year::run_benchmark(&arguments),
     }
 }

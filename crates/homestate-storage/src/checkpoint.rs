@@ -2,10 +2,8 @@
 //! that the catalog no longer names.
 
 use std::{
-    collections::BTreeSet,
-    fs::{self, File},
+    fs,
     io::ErrorKind,
-    path::PathBuf,
     sync::{Arc, atomic::Ordering},
 };
 
@@ -21,20 +19,17 @@ use crate::{
     household::{Household, list_files},
     maintenance::{Job, is_indexing_due},
     storage::{Node, Shard},
+    writeback::UnsyncedPaths,
 };
 
-/// Writeback of this many files is started together, so that they share journal commits.
-const SYNC_GROUP_SIZE: usize = 128;
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// The state behind the node's writer lock. Only its holder changes a household's written state.
 #[derive(Default)]
 pub struct Writer {
-    /// The files and directories to sync before the next catalog may name them.
-    pub unsynced_paths: BTreeSet<PathBuf>,
+    pub unsynced_paths: UnsyncedPaths,
     /// The households whose directories may hold files that the next catalog does not name.
     cleanup_queue: Vec<Arc<Household>>,
-    sync_failure: Option<String>,
     buffer: Vec<u8>,
 }
 
@@ -64,8 +59,12 @@ impl Node {
         drop(state);
 
         for (household, write) in writes {
-            let mark_unsynced = |path| writer.unsynced_paths.extend([path]);
-            match household.write_pending(&self.households_directory, &write, &mut writer.buffer, mark_unsynced) {
+            match household.write_pending(
+                &self.households_directory,
+                &write,
+                &mut writer.buffer,
+                &mut writer.unsynced_paths,
+            ) {
                 // The catalog must not advance past records that are in no file, but one damaged
                 // shard must not stop the others.
                 Err(error @ StorageError::Corrupt { .. }) => {
@@ -88,9 +87,6 @@ impl Node {
 
     pub(crate) fn checkpoint(&self) -> Result<()> {
         let mut writer = self.writer.lock();
-        if let Some(cause) = &writer.sync_failure {
-            return Err(StorageError::SyncFailed(cause.clone()));
-        }
         let change_count = self.change_count.load(Ordering::SeqCst);
         if change_count == self.committed_change_count.load(Ordering::SeqCst) {
             return Ok(());
@@ -106,7 +102,7 @@ impl Node {
             let households = households.iter().map(|household| household.get_entry()).collect();
             catalog.shards.push(ShardEntry { shard: *number, applied_index, households });
         }
-        sync_paths(&mut writer)?;
+        writer.unsynced_paths.sync_all()?;
         catalog.write(&self.directory)?;
         for ((_, shard), entry) in shards.iter().zip(&catalog.shards) {
             shard.durable_index.store(entry.applied_index, Ordering::Release);
@@ -168,35 +164,3 @@ impl Node {
         Ok(true)
     }
 }
-
-fn sync_paths(writer: &mut Writer) -> Result<()> {
-    while !writer.unsynced_paths.is_empty() {
-        let mut files = Vec::new();
-        for path in writer.unsynced_paths.iter().take(SYNC_GROUP_SIZE) {
-            // A missing file belongs to a removed household, or is reported by its next reader.
-            let file = match File::open(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => None,
-                file => Some(file.with_path(path)?),
-            };
-            files.push((path.clone(), file.inspect(start_writeback)));
-        }
-        for (path, file) in files {
-            if let Some(Err(error)) = file.map(|file| file.sync_data()) {
-                let cause = writer.sync_failure.insert(format!("{}: {error}", path.display()));
-                return Err(StorageError::SyncFailed(cause.clone()));
-            }
-            writer.unsynced_paths.remove(&path);
-        }
-    }
-    Ok(())
-}
-
-#[cfg(target_os = "linux")]
-fn start_writeback(file: &File) {
-    use std::os::fd::AsRawFd;
-    // SAFETY: the descriptor is open and no memory is passed. The later sync reports any error.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn start_writeback(_file: &File) {}

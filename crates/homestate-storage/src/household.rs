@@ -23,6 +23,7 @@ use crate::{
         frame::{Frame, Metadata},
         manifest::Manifest,
     },
+    writeback::UnsyncedPaths,
 };
 
 pub struct Household {
@@ -121,14 +122,14 @@ impl Household {
         HouseholdEntry { id: self.id, generation: self.generation, log: self.state.lock().written.clone() }
     }
 
-    /// Appends `write` to the last tail file, over any bytes that a crash left there, and passes
-    /// each changed path to `mark_unsynced`. The caller holds the writer lock.
+    /// Appends `write` to the last tail file, over any bytes that a crash left there.
+    /// The caller holds the writer lock.
     pub fn write_pending(
         &self,
         households_directory: &Path,
         write: &PendingWrite,
         buffer: &mut Vec<u8>,
-        mut mark_unsynced: impl FnMut(PathBuf),
+        unsynced_paths: &mut UnsyncedPaths,
     ) -> Result<()> {
         let mut tail = {
             let files = &mut self.state.lock().written.tail;
@@ -144,9 +145,9 @@ impl Household {
             match fs::create_dir(&directory) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error).with_path(&directory),
                 Err(_) => {}
-                Ok(()) => mark_unsynced(households_directory.to_owned()),
+                Ok(()) => unsynced_paths.insert_directory(households_directory.to_owned()),
             }
-            mark_unsynced(directory);
+            unsynced_paths.insert_directory(directory);
             buffer.extend(encode_file_header());
             fs::File::create(&path).with_path(&path)?
         } else {
@@ -154,7 +155,7 @@ impl Household {
         };
         write.frames.iter().for_each(|frame| frame.encode(buffer, Compression::Disabled));
         file.write_all_at(buffer, tail.file.length).with_path(&path)?;
-        mark_unsynced(path);
+        unsynced_paths.insert_file(path, tail.file.length..tail.file.length + buffer.len() as u64);
 
         tail.file.length += buffer.len() as u64;
         tail.frame_count += write.frames.len() as u64;

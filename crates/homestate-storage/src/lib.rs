@@ -30,11 +30,12 @@ mod reader;
 mod restore;
 mod snapshot;
 mod storage;
+mod writeback;
 
 pub use self::{
     blocking::RunBlocking,
     error::{Result, StorageError},
-    format::{decode_document, encode_document},
+    format::{FORMAT_VERSION, decode_document, encode_document},
     options::StorageOptions,
     reader::{HouseholdHandle, HouseholdReader},
     restore::{RestoreEntry, RestoreStep},

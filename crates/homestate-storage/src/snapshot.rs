@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{Seek, Write},
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
 };
@@ -28,6 +28,7 @@ use crate::{
     },
     household::{Household, list_files},
     storage::{Node, Shard},
+    writeback::sync_files,
 };
 
 const LENGTH_PREFIX_BYTES: usize = 4;
@@ -228,8 +229,8 @@ impl Contents {
         file.write_all(&bytes[..consumed_bytes]).with_path(path)?;
         *missing_bytes -= consumed_bytes as u64;
         if *missing_bytes == 0 {
-            file.sync_data().with_path(path)?;
-            self.current_file = None;
+            let length = file.stream_position().with_path(path)?;
+            sync_files(self.current_file.take().map(|file| (file, 0..length)).as_slice()).with_path(path)?;
             self.remaining_files.pop();
         }
         Ok(consumed_bytes)

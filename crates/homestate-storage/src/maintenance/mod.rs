@@ -15,7 +15,7 @@ use crate::{
     format::{
         catalog::{LogState, TailFile},
         compression::Compression,
-        file::FileId,
+        file::FileExtent,
         manifest::Manifest,
     },
     household::{Household, open_truncated},
@@ -79,7 +79,7 @@ impl Node {
         let mut cache = LogCache::load(directory, log)?;
         let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
         let mut files = cache.files;
-        let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file.id).into_iter().collect();
+        let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file).into_iter().collect();
 
         let ranges = policy::select_segments(&manifest, &self.options, job == Job::Erase);
         let live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
@@ -93,7 +93,7 @@ impl Node {
                 &self.options,
                 job.get_compression(),
             )?;
-            new_files.extend(compaction.segment.as_ref().map(|segment| segment.file.id));
+            new_files.extend(compaction.segment.as_ref().map(|segment| segment.file));
             manifest.compaction_horizon = manifest.compaction_horizon.max(compaction.last_dropped_position);
             manifest.segments.splice(range, compaction.segment);
         }
@@ -104,14 +104,16 @@ impl Node {
         &self,
         household: &Household,
         manifest: &Manifest,
-        new_files: &[FileId],
+        new_files: &[FileExtent],
         indexed_tail_count: usize,
     ) -> Result<()> {
         let directory = self.get_household_directory(household);
         let manifest_file = manifest.write(&directory)?;
         let mut writer = self.writer.lock();
-        writer.unsynced_paths.extend(new_files.iter().chain([&manifest_file.id]).map(|id| id.get_path(&directory)));
-        writer.unsynced_paths.insert(directory);
+        for file in new_files.iter().chain([&manifest_file]) {
+            writer.unsynced_paths.insert_file(file.id.get_path(&directory), 0..file.length);
+        }
+        writer.unsynced_paths.insert_directory(directory);
         let written = &mut household.state.lock().written;
         written.manifest = Some(manifest_file);
         written.indexed_bytes = manifest_file.length + manifest.iter_files().map(|file| file.length).sum::<u64>();

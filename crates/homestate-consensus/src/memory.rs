@@ -96,6 +96,10 @@ impl MemoryStateMachine {
         self.0.lock().shards.get(&shard).map(|contents| contents.payloads.clone()).unwrap_or_default()
     }
 
+    pub fn get_applied_index(&self, shard: ShardId) -> u64 {
+        self.0.lock().shards.get(&shard).map_or(0, |contents| contents.payloads.len() as u64)
+    }
+
     /// An independent copy of what survives a power loss.
     pub fn copy_durable_state(&self) -> Self {
         let mut shards = self.0.lock().shards.clone();

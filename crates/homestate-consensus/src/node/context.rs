@@ -53,6 +53,10 @@ impl WalQueue {
         self.latencies_ms.push_front(now_ms - started_ms);
     }
 
+    fn get_last_latency_ms(&self, now_ms: u64) -> u64 {
+        self.latencies_ms.front().copied().max(self.outstanding_since_ms.map(|since| now_ms - since)).unwrap_or(0)
+    }
+
     pub fn get_latency_ms(&self, now_ms: u64) -> u64 {
         let is_sampled = self.latencies_ms.len() == LATENCY_SAMPLE_COUNT;
         let recent_ms = self.latencies_ms.iter().copied().min().filter(|_| is_sampled);
@@ -172,6 +176,7 @@ impl Context {
             map_version: self.map.version,
             wall_time_ms: self.time.wall_ms,
             sync_latency_ms: self.wal.get_latency_ms(now_ms),
+            last_sync_ms: self.wal.get_last_latency_ms(now_ms),
             accepts_leadership: self.accepts_leadership(),
             ..Header::default()
         };

@@ -1,7 +1,9 @@
 //! Routes packets and requests to the module that handles them.
 
-use super::{Message, Node, Packet, RaftMessage, Reply, Request, RequestId, context::Context, replica::Replica};
-use crate::{Error, NodeId, ReplicaId, Result, ShardId};
+use super::{
+    Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId, context::Context, replica::Replica,
+};
+use crate::{Error, NodeId, Result, ShardId};
 
 const RESIGN_TIMEOUT_MS: u64 = 2_000;
 
@@ -34,17 +36,18 @@ impl Node {
             Message::Raft(message) if is_for_this_boot || !message.is_reply() => {
                 self.receive_raft_message(from, message)
             }
-            Message::Absent { shard, replica } if is_for_this_boot && replica.get_node() == from => {
-                self.update_replica(shard, |local, _| local.receive_absent(replica));
+            Message::Absent { shard, replica, commit_index } if is_for_this_boot && replica.get_node() == from => {
+                self.update_replica(shard, |local, _| local.receive_absent(replica, commit_index));
             }
             Message::ConfirmReply { shard, replica, term, round } if is_for_this_boot && replica.get_node() == from => {
                 self.update_replica(shard, |local, _| local.receive_confirmation(replica, term, round));
             }
             Message::Raft(_) | Message::Absent { .. } | Message::ConfirmReply { .. } => {}
             Message::ConfirmRequest { shard, replica, term, round } => {
-                if self.get_local_term(shard) > term {
+                let local = self.replicas.get(&shard).filter(|local| local.id == replica);
+                if local.is_none() || self.get_local_term(shard) > term {
                     self.send_state(from, shard, 0);
-                } else if self.find_addressed_replica(from, shard, replica).is_some_and(Replica::is_participating) {
+                } else if local.is_some_and(Replica::is_participating) {
                     self.context.send(from, Message::ConfirmReply { shard, replica, term, round });
                 }
             }
@@ -71,21 +74,13 @@ impl Node {
         if message.from.get_node() != from || !message.is_well_formed() {
             return tracing::warn!(from, shard = message.shard, "dropping a malformed Raft message");
         }
-        if self.find_addressed_replica(from, message.shard, message.to).is_some() {
-            self.update_replica(message.shard, |replica, context| replica.receive_raft_message(message, context));
+        let (shard, replica) = (message.shard, message.to);
+        if self.replicas.get(&shard).is_some_and(|local| local.is_frozen || local.id == replica && !local.is_damaged) {
+            self.update_replica(shard, |local, context| local.receive_raft_message(message, context));
+        } else if message.kind == RaftMessageKind::Append {
+            self.send_state(from, shard, 0);
+            self.context.send(from, Message::Absent { shard, replica, commit_index: message.commit.index });
         }
-    }
-
-    /// Tells the sender if this node does not have the replica.
-    fn find_addressed_replica(&mut self, from: NodeId, shard: ShardId, id: ReplicaId) -> Option<&Replica> {
-        match self.replicas.get(&shard) {
-            Some(replica) if replica.is_frozen => return None,
-            Some(replica) if replica.id == id && !replica.is_damaged => return self.replicas.get(&shard),
-            _ => {}
-        }
-        self.send_state(from, shard, 0);
-        self.context.send(from, Message::Absent { shard, replica: id });
-        None
     }
 
     pub fn submit_request(&mut self, request_id: RequestId, request: Request) {

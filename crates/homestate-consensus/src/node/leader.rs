@@ -105,6 +105,18 @@ impl Replica {
         live.map(|(_, _, progress)| progress.next_idx - 1).min().unwrap_or(u64::MAX)
     }
 
+    /// `raft` ends probing only when the matched index grows, which it cannot in an idle group.
+    pub fn end_probing(&mut self, id: ReplicaId, acknowledged_index: u64) {
+        let last_index = self.raw.raft.raft_log.last_index();
+        if let Some((_, progress)) = self.get_follower_mut(id)
+            && progress.state == ProgressState::Probe
+            && acknowledged_index == progress.matched
+            && acknowledged_index == last_index
+        {
+            progress.become_replicate();
+        }
+    }
+
     /// Call it after a change of the follower's progress.
     pub fn update_follower_window(&mut self, id: ReplicaId) {
         let last_index = self.raw.raft.raft_log.last_index();
@@ -126,8 +138,12 @@ impl Replica {
         *follower = Follower { is_absent, ..Follower::default() };
     }
 
-    pub fn receive_absent(&mut self, id: ReplicaId) {
-        if self.get_follower_mut(id).is_some_and(|(_, progress)| progress.state != ProgressState::Snapshot) {
+    /// A reply to an append from before the current membership may predate the creation of the replica.
+    pub fn receive_absent(&mut self, id: ReplicaId, commit_index: u64) {
+        let is_current = commit_index >= self.membership.position.index;
+        if is_current
+            && self.get_follower_mut(id).is_some_and(|(_, progress)| progress.state != ProgressState::Snapshot)
+        {
             self.reset_follower(id, true);
         }
     }

@@ -31,7 +31,10 @@ pub struct Header {
     pub recipient_boot_id: u64,
     pub map_version: u64,
     pub wall_time_ms: u64,
+    /// The shortest of the recent WAL syncs.
     pub sync_latency_ms: u64,
+    /// The latest WAL sync, or the outstanding one if that is longer.
+    pub last_sync_ms: u64,
     /// False if the recipient has timed out at the sender. This detects a one-way partition on both sides.
     pub is_receiving: bool,
     pub requests_heartbeats: bool,
@@ -41,10 +44,11 @@ pub struct Header {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     Raft(RaftMessage),
-    /// The sender does not have the replica that a message addressed.
+    /// The sender does not have the replica that an append addressed. `commit_index` echoes the append's.
     Absent {
         shard: ShardId,
         replica: ReplicaId,
+        commit_index: u64,
     },
     /// A read barrier. The replica confirms it unless it has seen a higher term.
     ConfirmRequest {

@@ -106,7 +106,7 @@ impl Replica {
             |voter: ReplicaId| targets.iter().position(|node| *node == voter.get_node()).unwrap_or(usize::MAX);
         let evaluate = |voter: ReplicaId| {
             let header = context.peers.get_header(voter.get_node());
-            let is_slower = own_latency_ms > slow_ms && own_latency_ms > SLOW_DISK_RATIO * header.sync_latency_ms;
+            let is_slower = own_latency_ms > slow_ms && own_latency_ms > SLOW_DISK_RATIO * header.last_sync_ms;
             let is_urgent = is_slower || !context.accepts_leadership();
             // The gap between the two thresholds prevents leadership from oscillating.
             let is_fast_enough = header.sync_latency_ms <= (slow_ms / 2).max(2 * own_latency_ms);

@@ -181,7 +181,12 @@ impl Replica {
                 self.step_raft(message, context);
             }
             RaftMessageKind::AppendReply => {
+                let is_acknowledgement = message.rejection.is_none() && message.term == self.get_term();
+                let index = message.position.index;
                 self.step_raft(message, context);
+                if is_acknowledgement {
+                    self.end_probing(from, index);
+                }
                 self.update_follower_window(from);
             }
             RaftMessageKind::PreVote | RaftMessageKind::Vote => self.receive_vote_request(message, context),

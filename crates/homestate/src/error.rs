@@ -31,6 +31,8 @@ pub enum Error {
     /// The other side failed authentication, or refused this device's credentials or protocol version.
     #[error("{address} refused the connection or is not trusted: {cause}")]
     Untrusted { address: String, cause: String },
+    #[error("{address} reports that this device's certificate has expired; sync with the cloud to renew it")]
+    CertificateExpired { address: String },
     /// The other side ended the session.
     #[error(transparent)]
     Closed(#[from] CloseReason),
@@ -39,6 +41,32 @@ pub enum Error {
 }
 
 impl Error {
+    /// Reports whether the same call may succeed later with no change on this device.
+    pub fn is_transient(&self) -> bool {
+        use CloseReason::{Overloaded, Unavailable, UnknownHousehold};
+        matches!(
+            self,
+            Self::Connection { .. }
+                | Self::Timeout { .. }
+                | Self::Closed(Overloaded { .. } | Unavailable | UnknownHousehold)
+        )
+    }
+
+    pub(crate) fn is_permanent(&self) -> bool {
+        matches!(self, Self::Closed(CloseReason::DeviceRemoved) | Self::DiskFull)
+    }
+
+    /// Returns a copy for one of several callers that a failed connection concerns.
+    pub(crate) fn duplicate(&self) -> Self {
+        match self {
+            Self::Core(error) => Self::Core(error.clone()),
+            Self::Closed(reason) => Self::Closed(reason.clone()),
+            Self::DiskFull => Self::DiskFull,
+            Self::Untrusted { address, cause } => Self::Untrusted { address: address.clone(), cause: cause.clone() },
+            other => io::Error::other(other.to_string()).into(),
+        }
+    }
+
     pub(crate) fn from_invalid_input(cause: impl Into<String>) -> Self {
         homestate_core::Error::InvalidInput(cause.into()).into()
     }

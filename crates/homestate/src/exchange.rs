@@ -154,6 +154,10 @@ impl Exchange {
         self.session.is_awaiting_reply()
     }
 
+    pub fn has_unacknowledged_writes(&self) -> bool {
+        self.session.has_unacknowledged_writes()
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         self.session.get_statistics()
     }

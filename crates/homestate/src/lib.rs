@@ -18,11 +18,14 @@
 //! ```
 
 pub mod action;
+mod device;
 mod environment;
 mod error;
 pub mod exchange;
+mod network;
 mod options;
 mod store;
+mod subscription;
 
 pub use homestate_core::{
     self as core, DeviceId, HouseholdId, Principal, Role, Version,
@@ -33,12 +36,18 @@ pub use homestate_core::{
 };
 
 pub use self::{
+    device::Device,
     environment::{BootTime, Clock, RandomSource, SeededRandom, SystemClock, SystemRandom},
     error::{Error, Result},
     exchange::Exchange,
+    network::{
+        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, PeerListener, SyncReport, SyncState,
+        TaskGuard, TcpDialer,
+    },
     options::Options,
     store::{
         Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, StoreTransaction,
         SystemChanges, VersionSummary, Write,
     },
+    subscription::Subscription,
 };

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    Clock, RandomSource, SystemClock, SystemRandom,
+    Clock, Dialer, RandomSource, SystemClock, SystemRandom, TcpDialer,
     action::{FileGuard, RollbackGuard},
 };
 
@@ -13,6 +13,8 @@ pub struct Options {
     pub random: Arc<dyn RandomSource>,
     /// Detects a restored or copied store. It must be outside the store directory and its backups.
     pub guard: Arc<dyn RollbackGuard>,
+    /// Opens the byte streams to nodes and peers. TLS runs on top of them.
+    pub dialer: Arc<dyn Dialer>,
     /// With `false`, a power loss can corrupt the store. Only for generating test data.
     pub sync_to_disk: bool,
     /// The limit of SQLite's page cache.
@@ -31,6 +33,7 @@ impl Default for Options {
             clock: Arc::new(SystemClock),
             random: Arc::new(SystemRandom),
             guard: Arc::new(FileGuard::default()),
+            dialer: Arc::new(TcpDialer),
             sync_to_disk: true,
             cache_kib: 4096,
             request_timeout: Duration::from_secs(30),

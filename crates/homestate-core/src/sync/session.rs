@@ -135,7 +135,11 @@ impl Session {
         self.open_backlog_count > 0
             || !self.unanswered.is_empty()
             || !self.deferred_events.is_empty()
-            || self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.has_unacknowledged())
+            || self.has_unacknowledged_writes()
+    }
+
+    pub fn has_unacknowledged_writes(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.has_unacknowledged())
     }
 
     /// Reports whether the other side has confirmed on this session that it durably has `version`.

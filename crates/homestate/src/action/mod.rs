@@ -35,6 +35,7 @@ mod entry;
 mod guard;
 mod handler;
 mod holder;
+mod online;
 mod operations;
 mod plan;
 mod progress;

@@ -30,7 +30,9 @@ impl Device {
     ///
     /// If the first call is made outside a tokio runtime.
     pub fn set_effect_handler(&self, handler: Arc<dyn EffectHandler>) {
-        self.actions.effect_runner.call_once(|| drop(self.context.tasks.spawn(run_started_effects(self.context.clone()))));
+        self.actions
+            .effect_runner
+            .call_once(|| drop(self.context.tasks.spawn(run_started_effects(self.context.clone()))));
         self.replace_effect_handler(Some(handler));
     }
 
@@ -46,7 +48,8 @@ impl Device {
 
     async fn wait_for_effects(&self, request_id: Option<&str>) {
         let mut changes = self.watch_actions();
-        let is_running = || self.actions.lock().running.keys().any(|id| request_id.is_none_or(|selected| selected == id));
+        let is_running =
+            || self.actions.lock().running.keys().any(|id| request_id.is_none_or(|selected| selected == id));
         while is_running() && changes.changed().await.is_ok() {}
     }
 
@@ -72,7 +75,10 @@ impl Device {
         // This copy of the policy or the grant may be outdated, so the gate should refuse, not the device.
         let is_refusal_premature = preview.state == ActionState::Refused
             && preview.decided_at_position.is_none()
-            && matches!(preview.reason, Some(Reason::Policy | Reason::MissingRead | Reason::NoGrant | Reason::Unavailable));
+            && matches!(
+                preview.reason,
+                Some(Reason::Policy | Reason::MissingRead | Reason::NoGrant | Reason::Unavailable)
+            );
         let mut connection = is_refusal_premature.then(|| self.hold_connection());
         if is_refusal_premature {
             let mut states = self.watch_sync_state();
@@ -105,7 +111,8 @@ impl Device {
     /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a
     /// `refund_id` changes nothing.
     pub async fn refund_action(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
-        let request = contract::Request::Refund { request_id: request_id.to_owned(), refund_id: refund_id.to_owned(), amount };
+        let request =
+            contract::Request::Refund { request_id: request_id.to_owned(), refund_id: refund_id.to_owned(), amount };
         match self.send_request(Request::Contract(request)).await? {
             Response::Contract(contract::Response::Status(status)) => Ok(*status),
             other => Err(core::Error::Protocol(format!("the authority answered a refund with {other:?}")).into()),

@@ -89,18 +89,41 @@ impl Store {
         Self::create_with(directory.as_ref(), options, |_| Ok(principal))
     }
 
-    /// As [`Self::create`]. `initialize` runs in the transaction that creates the schema.
-    pub(crate) fn create_with(
+    /// As [`Self::create`], storing `document` in the transaction that creates the schema.
+    pub(crate) fn create_with_document(
+        directory: &Path,
+        principal: Principal,
+        options: &Options,
+        name: &str,
+        document: &impl serde::Serialize,
+    ) -> Result<Self> {
+        Self::create_with(directory, options, |connection| {
+            database::write_document(connection, name, document).map(|()| principal)
+        })
+    }
+
+    /// Fails unless [`Self::create`] can put a new store in `directory`.
+    pub(crate) fn prepare_directory(directory: &Path) -> Result<()> {
+        Self::lock_empty_directory(directory, READ_CACHE_KIB).map(drop)
+    }
+
+    fn lock_empty_directory(directory: &Path, cache_kib: u32) -> Result<(Connection, File)> {
+        database::create_files(directory)?;
+        let lock = database::lock_directory(directory)?;
+        let connection = database::open_connection(directory, cache_kib)?;
+        if database::read_format_version(&connection)? != 0 {
+            return Err(Error::AlreadyJoined { directory: directory.to_owned() });
+        }
+        Ok((connection, lock))
+    }
+
+    /// `initialize` runs in the transaction that creates the schema.
+    fn create_with(
         directory: &Path,
         options: &Options,
         initialize: impl FnOnce(&Connection) -> Result<Principal>,
     ) -> Result<Self> {
-        database::create_files(directory)?;
-        let lock = database::lock_directory(directory)?;
-        let connection = database::open_connection(directory, options.cache_kib)?;
-        if database::read_format_version(&connection)? != 0 {
-            return Err(Error::AlreadyJoined { directory: directory.to_owned() });
-        }
+        let (connection, lock) = Self::lock_empty_directory(directory, options.cache_kib)?;
         Self::initialize_database(&connection, options, initialize)?;
         Self::from_connection(connection, Some((directory, lock)), options)
     }

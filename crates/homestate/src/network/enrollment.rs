@@ -50,7 +50,7 @@ pub(crate) async fn enroll(invite: &Invite, name: &str, options: &Options) -> Re
     let connector = Connector::for_enrollment(&invite.trust_root).map_err(convert)?;
     let request = Request::Enroll {
         household: invite.household,
-        secret: invite.secret.clone(),
+        secret: invite.secret,
         device_name: name.to_owned(),
         signing_request: private_key.build_signing_request().map_err(convert)?,
     };

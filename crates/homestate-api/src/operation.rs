@@ -123,6 +123,7 @@ define_operations! {
     Get "get" Get -> Item, DeviceAndCloud, "Read one key. An absent key has no versions and still has a token.";
     Get "list" List -> ItemPage, DeviceAndCloud, "Read the items under a prefix, one page at a time.";
     Get "conflicts" ListConflicts -> ItemPage, Device, "Read the items that have concurrent versions.";
+    Get "unsynced" ListUnsynced -> UnsyncedItems, Device, "Read the items that have a write which is not yet in the cloud.";
     Get "changes" Changes -> ChangePage, DeviceAndCloud, "Read the items that changed after a cursor.";
     Post "put" Put -> Written, DeviceAndCloud, "Write one key.";
     Post "delete" Delete -> Written, DeviceAndCloud, "Delete one key.";
@@ -154,5 +155,5 @@ define_operations! {
 
 define_responses! {
     ActionList, ActionStatus, BudgetList, BudgetStatus, ChangePage, DeviceList, Empty, Item, ItemPage, Policy, Status,
-    SyncReport, Written, WrittenTransaction,
+    SyncReport, UnsyncedItems, Written, WrittenTransaction,
 }

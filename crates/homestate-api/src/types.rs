@@ -6,13 +6,12 @@ use homestate_core::{
     DeviceId, HouseholdId, Role,
     contract::{ActionId, Effect, JsonText},
     escrow::PeriodLength,
-    membership::DeviceRecord,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, ActionStatus, BudgetStatus, Error, Outcome, Policy, Report, Result,
+    Action, ActionStatus, BudgetStatus, Error, Item, Outcome, Policy, Report, Result,
     read::{build_page_error, resolve_limit},
 };
 
@@ -38,6 +37,7 @@ macro_rules! define_requests {
 
 define_requests! {
     pub struct ListConflicts {}
+    pub struct ListUnsynced {}
     pub struct GetStatus {}
     pub struct Compact {}
     pub struct ListDevices {}
@@ -165,6 +165,13 @@ pub struct PendingEffect {
 pub struct Empty {}
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct UnsyncedItems {
+    /// The first 50 in key order.
+    pub items: Vec<Item>,
+    pub item_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Imported {
     pub imported_writes: u64,
 }
@@ -198,14 +205,9 @@ pub struct DeviceInfo {
     pub role: Role,
     pub enrolled_at_ms: i64,
     pub removed: bool,
-}
-
-impl From<DeviceRecord> for DeviceInfo {
-    fn from(record: DeviceRecord) -> Self {
-        let removed = record.is_removed();
-        let DeviceRecord { device, name, member, role, enrolled_at_ms, .. } = record;
-        Self { device, name, member, role, enrolled_at_ms, removed }
-    }
+    /// When the device's daemon or `sync` command last reached the cloud, by its own clock and to
+    /// within 15 minutes.
+    pub last_sync_at_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -11,6 +11,7 @@
 
 pub mod directory;
 mod records;
+pub mod sync_time;
 
 use serde::{Deserialize, Serialize};
 

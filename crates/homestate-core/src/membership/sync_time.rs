@@ -1,0 +1,29 @@
+//! When each device last synchronized with the cloud, by its own clock and for display only.
+//!
+//! A device writes its own item, so the authority does no extra work per reconnect.
+
+use crate::{
+    DeviceId, Result, system,
+    view::{ItemView, Transaction},
+};
+
+/// The recorded time is at most this much older than the device's last sync.
+pub const SYNC_TIME_RESOLUTION_MS: u64 = 15 * 60_000;
+
+fn build_key(device: DeviceId) -> String {
+    format!("\0sync/{device}")
+}
+
+pub fn get_sync_time_ms(view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Option<i64>> {
+    system::read_value(view, &build_key(device), i64::max)
+}
+
+/// Records `now_ms` unless the recorded time is within the resolution. Returns whether it wrote.
+pub fn record_sync_time(transaction: &mut dyn Transaction, device: DeviceId, now_ms: i64) -> Result<bool> {
+    let recorded_ms = get_sync_time_ms(transaction, device)?;
+    let is_due = recorded_ms.is_none_or(|recorded_ms| recorded_ms.abs_diff(now_ms) >= SYNC_TIME_RESOLUTION_MS);
+    if is_due {
+        system::write_value(transaction, &build_key(device), &now_ms)?;
+    }
+    Ok(is_due)
+}

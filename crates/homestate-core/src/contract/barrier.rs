@@ -45,6 +45,7 @@ pub(super) enum Subject {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Barrier {
     ticket: i64,
+    opened_at_ms: i64,
     subject: Subject,
     /// The devices that have not returned the ticket.
     devices: BTreeSet<DeviceId>,
@@ -68,7 +69,7 @@ impl Barriers {
         self.last_ticket = self.last_ticket.max(other.last_ticket);
         self.excused_devices.extend(other.excused_devices);
         for barrier in other.open {
-            if !self.open.iter().any(|known| known.ticket == barrier.ticket) {
+            if !self.open.iter().any(|known| (known.ticket, &known.subject) == (barrier.ticket, &barrier.subject)) {
                 self.open.push(barrier);
             }
         }
@@ -81,7 +82,7 @@ impl Barriers {
 
     pub fn open_barrier(&mut self, now_ms: i64, subject: Subject, devices: BTreeSet<DeviceId>) {
         self.last_ticket = now_ms.max(self.last_ticket.saturating_add(1));
-        self.open.push(Barrier { ticket: self.last_ticket, subject, devices });
+        self.open.push(Barrier { ticket: self.last_ticket, opened_at_ms: now_ms, subject, devices });
     }
 
     /// Returns the devices for which the restore hold waits, or `None` if there is no hold.
@@ -215,6 +216,12 @@ pub fn list_tickets(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<i64
 /// Returns the devices for which the hold after a cloud restore waits, or `None` if there is no hold.
 pub fn get_restore_hold(view: &mut dyn ItemView) -> Result<Option<BTreeSet<DeviceId>>> {
     Ok(Barriers::load(view)?.get_restore_devices())
+}
+
+/// Reports whether `view` shows a restore hold that began after `time_ms` of the authority's clock.
+pub fn is_restored_after(view: &mut dyn ItemView, time_ms: i64) -> Result<bool> {
+    let barriers = Barriers::load(view)?.open;
+    Ok(barriers.iter().any(|barrier| barrier.subject == Subject::Restore && barrier.opened_at_ms > time_ms))
 }
 
 fn describe_wait(reason: Reason, devices: &BTreeSet<DeviceId>) -> Cause {

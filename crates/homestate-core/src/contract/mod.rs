@@ -32,7 +32,7 @@ pub use self::{
         Action, ActionWrite, Consistency, ContentHash, Executor, JsonText, MAX_RESULT_BYTES, OnUnavailable, Spend,
         Submission,
     },
-    barrier::{BARRIERS_KEY, get_restore_hold, list_tickets},
+    barrier::{BARRIERS_KEY, get_restore_hold, is_restored_after, list_tickets},
     checks::find_refusal,
     gate::{Attempt, Permit, Verdict, has_hold_changed},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
@@ -43,7 +43,7 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, get_record_position,
         list_actions, resolve_action, write_record,
     },
-    restore::{build_removal_cause, restore_decision},
+    restore::{abandon_restored_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
 };
 use crate::{

@@ -4,7 +4,7 @@
 //! device has uploaded them, the gate decides nothing and no ledger is written.
 
 use super::{
-    ActionId, ActionRecord, Cause, Consistency, Executor, Outcome, Reason, Submission,
+    ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
     barrier::{Subject, refuse_waiting_action, select_devices, update_barriers},
     gate::build_idempotency_key,
     get_record, outbox,
@@ -48,7 +48,9 @@ pub(super) fn override_hold(context: &mut Context<'_>) -> Result<()> {
 /// Rebuilds the ledgers from what the devices uploaded. Pending effects become `unknown`.
 pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
     outbox::abandon_effects(context, None)?;
-    mark_effects_unknown(context, None)?;
+    mark_effects_unknown(context.transaction, |_, commit| {
+        commit.class == Consistency::Gated && commit.executor != Executor::None
+    })?;
     escrow::rebuild_ledgers(context)?;
     let reduced = find_records(context.transaction, |_, commit| {
         commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
@@ -95,7 +97,7 @@ pub(super) fn handle_removal(context: &mut Context<'_>, device: DeviceId) -> Res
         })
     })?;
     outbox::abandon_effects(context, Some(device))?;
-    mark_effects_unknown(context, Some(device))?;
+    mark_effects_unknown(context.transaction, |id, commit| id.device == device && commit.executor == Executor::Device)?;
     escrow::reconcile_ledgers(context, None)
 }
 
@@ -104,15 +106,16 @@ pub fn build_removal_cause() -> Cause {
     Cause::new(Reason::Cancelled, "the device was removed from the household")
 }
 
-fn mark_effects_unknown(context: &mut Context<'_>, device: Option<DeviceId>) -> Result<()> {
-    let pending = find_records(context.transaction, |id, commit| {
-        let is_selected = match device {
-            Some(device) => id.device == device && commit.executor == Executor::Device,
-            None => commit.class == Consistency::Gated && commit.executor != Executor::None,
-        };
-        is_selected && commit.outcome.is_none()
-    })?;
-    pending.into_iter().try_for_each(|(id, record)| {
-        record_outcome(context.transaction, &id, record, Outcome::Unknown.into()).map(drop)
-    })
+/// Ends the pending effects of the earlier processes of a restored store, which has lost their
+/// start records.
+pub fn abandon_restored_effects(transaction: &mut dyn Transaction, current: Process) -> Result<()> {
+    let is_earlier = |process: Process| process.holder == current.holder && process != current;
+    mark_effects_unknown(transaction, |_, commit| commit.process.is_some_and(is_earlier))
+}
+
+fn mark_effects_unknown(transaction: &mut dyn Transaction, filter: impl Fn(&ActionId, &Commit) -> bool) -> Result<()> {
+    let pending = find_records(transaction, |id, commit| commit.outcome.is_none() && filter(id, commit))?;
+    pending
+        .into_iter()
+        .try_for_each(|(id, record)| record_outcome(transaction, &id, record, Outcome::Unknown.into()).map(drop))
 }

@@ -106,6 +106,7 @@ fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger, is_forked: bool) 
         let new_overdraft = clamp_amount(recorded - i128::from(account.spent) - i128::from(account.overdraft));
         account.overdraft = account.overdraft.saturating_add(new_overdraft);
         ledger.charged = ledger.charged.saturating_add(new_overdraft);
+        ledger.adjustment += i128::from(new_overdraft);
     }
     if is_forked {
         let escrow_spends =
@@ -115,7 +116,7 @@ fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger, is_forked: bool) 
             let debit = if matches!(charge.funding, Funding::Gate { .. }) { charge.spend.amount } else { 0 };
             total += i128::from(debit) - i128::from(charge.credited);
         }
-        ledger.charged = ledger.charged.max(clamp_amount(total));
+        ledger.charged = clamp_amount(total + ledger.adjustment);
     }
     Ok(())
 }
@@ -249,6 +250,7 @@ fn create_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefini
         targets: None,
         revoked: BTreeSet::new(),
         charged: 0,
+        adjustment: 0,
         accounts: Vec::new(),
         reservations: Vec::new(),
         demand_decayed_at_ms: context.now_ms,
@@ -307,6 +309,7 @@ pub(crate) fn write_off_share(context: &mut Context<'_>, name: &str, holder: Hol
             let share = std::mem::take(&mut account.share);
             account.written_off = account.written_off.saturating_add(share);
             ledger.charged = ledger.charged.saturating_add(share);
+            ledger.adjustment += i128::from(share);
         }
         Ok(())
     })

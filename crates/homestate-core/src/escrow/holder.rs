@@ -123,11 +123,14 @@ pub fn get_counters(view: &mut dyn ItemView, holder: HolderId) -> Result<HolderC
     Ok(system::read_value(view, &build_key(holder), HolderCounters::merge)?.unwrap_or_default())
 }
 
-/// Raises the stored counters of `holder` to those of its rollback guard.
+/// Raises the stored counters of `holder` to those of its rollback guard. It also replaces concurrent
+/// versions, for which the authority would otherwise audit the action records at each reconciliation.
 pub fn merge_counters(transaction: &mut dyn Transaction, holder: HolderId, guarded: HolderCounters) -> Result<()> {
-    let stored = get_counters(transaction, holder)?;
+    let item = transaction.get_item(&build_key(holder))?;
+    let stored = system::decode_item(&item, HolderCounters::merge)?.unwrap_or_default();
     let merged = stored.clone().merge(guarded);
-    if merged == stored { Ok(()) } else { system::write_value(transaction, &build_key(holder), &merged) }
+    let is_forked = item.iter_values().nth(1).is_some();
+    if merged == stored && !is_forked { Ok(()) } else { system::write_value(transaction, &item.key, &merged) }
 }
 
 fn update_counters<T>(

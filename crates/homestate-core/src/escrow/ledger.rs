@@ -97,6 +97,8 @@ pub struct Ledger {
     pub period: Period,
     /// Charged to `period`, net of credits.
     pub charged: u64,
+    /// The part of `charged` that no spend explains: write-offs and overdrafts.
+    pub(super) adjustment: i128,
     /// In order of registration. A device's last account is its active one.
     pub accounts: Vec<Account>,
     pub(super) reservations: Vec<Reservation>,
@@ -137,7 +139,7 @@ impl Ledger {
         if now_ms >= self.period.end_ms {
             let next = Period::find_containing(now_ms, self.definition.period, &self.time_zone)?;
             self.period = Period { start_ms: next.start_ms.max(self.period.end_ms), end_ms: next.end_ms };
-            self.charged = 0;
+            (self.charged, self.adjustment) = (0, 0);
             self.accounts.iter_mut().for_each(|account| account.spent_before_period = account.spent);
         }
         Ok(())
@@ -160,6 +162,7 @@ impl Ledger {
             }
             let new_spend = counters.spent.saturating_sub(account.spent);
             self.charged = self.charged.saturating_add(new_spend.saturating_sub(prepaid));
+            self.adjustment -= i128::from(new_spend.min(prepaid));
             account.spent += new_spend;
         }
     }
@@ -184,13 +187,14 @@ impl Ledger {
         }
     }
 
-    /// Combines versions that a cloud restore made concurrent. `charged` is then a lower bound,
-    /// which the authority raises from the action records.
+    /// Combines versions that a cloud restore made concurrent. `charged` is then an estimate,
+    /// which the authority computes again from the action records.
     fn merge(self, other: Self) -> Self {
         let (mut merged, mut older) = if other.period > self.period { (other, self) } else { (self, other) };
         let is_same_period = merged.period.start_ms == older.period.start_ms;
         if is_same_period {
             merged.charged = merged.charged.max(older.charged);
+            merged.adjustment = merged.adjustment.max(older.adjustment);
         } else {
             older.accounts.iter_mut().for_each(|account| account.spent_before_period = account.spent);
         }

@@ -13,6 +13,8 @@ pub(crate) const SCHEMA: &str = "
     CREATE TABLE watched_actions (id INTEGER PRIMARY KEY, watch BLOB NOT NULL);
 ";
 
+const MAX_SENDERS: usize = 8;
+
 /// A moment on this device, from which an age can be computed in any later boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LocalTime {
@@ -56,6 +58,8 @@ pub(super) struct Progress {
     pub expiry_ms: i64,
     /// Durable before the first request leaves. From then on only the gate decides.
     pub is_sent: bool,
+    /// The nonces of the last processes that sent it, each durable before its request left.
+    pub senders: Vec<u64>,
     pub is_cancel_requested: bool,
     /// The start record of the effect: the nonce of the process that started it.
     pub started_by: Option<u64>,
@@ -144,6 +148,14 @@ impl Entry {
 }
 
 impl Progress {
+    pub fn record_sender(&mut self, nonce: u64) {
+        self.is_sent = true;
+        if !self.senders.contains(&nonce) {
+            self.senders.insert(0, nonce);
+            self.senders.truncate(MAX_SENDERS);
+        }
+    }
+
     pub fn is_held(&self) -> bool {
         matches!(self.stage, Stage::Held(_))
     }

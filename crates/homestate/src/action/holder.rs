@@ -115,8 +115,8 @@ impl Holder {
         if self.document.confirmed_at.is_none_or(|known| known.get_elapsed_ms(time).is_none()) {
             self.document.confirmed_at = Some(time);
         }
+        escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
         if std::mem::take(&mut self.is_restored) {
-            escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
             self.record_guarded_change(transaction)?;
         }
         Ok(())

@@ -313,12 +313,14 @@ fn insert_entry<'a>(
             entries.len()
         )));
     }
+    let is_sent = is_held && step.is_connected && step.can_execute(&submission);
     let progress = Progress {
         stage,
         submitted_at: step.now,
         not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
         expiry_ms,
-        is_sent: is_held && step.is_connected && step.can_execute(&submission),
+        is_sent,
+        senders: is_sent.then_some(step.process.nonce).into_iter().collect(),
         is_cancel_requested: false,
         started_by: None,
         is_replicated: !is_held,

@@ -120,12 +120,10 @@ pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record:
 /// Returns whether the replica shows the decision and its writes. If a cloud restore lost them
 /// before they were downloaded, the entry's copy is the only one, and is written to the log.
 fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<bool> {
-    if entry.progress.is_replicated || record.decided_at_ms.is_none() {
-        return Ok(true);
-    }
+    let Some(decided_at_ms) = record.decided_at_ms.filter(|_| !entry.progress.is_replicated) else { return Ok(true) };
     let id = entry.get_action_id(step.principal.device);
     let is_due = step.transaction.get_knowledge()?.cursor.position > record.position
-        || contract::get_restore_hold(step.transaction)?.is_some_and(|devices| devices.contains(&id.device));
+        || contract::is_restored_after(step.transaction, decided_at_ms)?;
     if is_due {
         step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
         entry.update(step.transaction, |progress| progress.is_replicated = true)?;
@@ -146,8 +144,12 @@ fn end_abandoned_effect(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Act
             Some(_) => (Outcome::NotRun, None),
         },
         None if progress.may_have_run => (Outcome::Unknown, None),
-        // An earlier process of this store asked, and ended before it wrote a start record.
-        None if commit.process.is_some_and(|process| process.holder == step.process.holder) => (Outcome::NotRun, None),
+        // An earlier process asked for this entry, and ended before it wrote a start record.
+        None if commit.process.is_some_and(|process| progress.senders.contains(&process.nonce)) => {
+            (Outcome::NotRun, None)
+        }
+        // A restore has removed the entry for which it asked, and the action was submitted again.
+        None if commit.process.is_some_and(|process| process.holder == step.process.holder) => (Outcome::Unknown, None),
         // A copy of this store has the permit.
         None => return entry.update(step.transaction, |progress| progress.is_finished = true),
     };

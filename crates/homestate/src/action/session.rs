@@ -155,7 +155,10 @@ impl ActionSession {
     fn store_replies(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry]) -> Result<()> {
         let has_news = self.confirmed_at.is_some() || !self.replies.is_empty();
         if let Some(time) = self.confirmed_at.take() {
-            step.output.needs_session |= step.holder.is_restored;
+            if step.holder.is_restored {
+                contract::abandon_restored_effects(step.transaction, step.process)?;
+                step.output.needs_session = true;
+            }
             step.holder.record_confirmation(step.transaction, time)?;
         }
         for (request, result) in std::mem::take(&mut self.replies) {
@@ -248,7 +251,7 @@ impl ActionSession {
             if !entry.progress.is_sent && self.connection_token.is_none() {
                 self.first_sent.push(request_id.clone());
             }
-            entry.update(step.transaction, |progress| progress.is_sent = true)?;
+            entry.update(step.transaction, |progress| progress.record_sender(step.process.nonce))?;
             let is_cancellation = entry.progress.is_cancel_requested;
             let sent = SentRequest { request_id: Some(request_id), is_cancellation, sent_at, cursor_position };
             requests.push((build_request(step, entry), sent));

@@ -3,5 +3,6 @@
 mod contracts;
 mod effects;
 mod escrow;
+mod random;
 mod restores;
 mod world;

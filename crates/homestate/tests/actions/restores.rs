@@ -80,6 +80,17 @@ fn held_effect_runs_once_across_a_copy_and_a_restore() {
 }
 
 #[test]
+fn effect_that_a_restored_store_has_forgotten_becomes_unknown() {
+    let mut world = World::create_with_shares([0; 3]);
+    let backup = world.take_backup(LAPTOP);
+    world.effect_outcome = None;
+    world.submit_and_sync(LAPTOP, build_trip("trip", 300));
+    world.reopen_device(LAPTOP, Some(&backup));
+    assert_eq!(world.submit_and_sync(LAPTOP, build_trip("trip", 300)).outcome, Some(Outcome::Unknown));
+    assert_eq!(world.effects.len(), 1);
+}
+
+#[test]
 fn authority_reports_the_overdraft_of_a_whole_machine_rollback() {
     let mut world = World::create_with_shares([0, 0, 400]);
     let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));
@@ -136,6 +147,17 @@ fn decision_that_only_its_submitter_received_survives_a_cloud_restore() {
     world.send_request(Request::HoldForRestore).unwrap();
     world.sync_all();
     assert_eq!((world.effects.len(), world.get_budget().spent), (1, 500));
+    assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions.len(), 1);
+}
+
+#[test]
+fn decision_that_follows_the_hold_is_not_mistaken_for_a_lost_one() {
+    let mut world = World::create();
+    let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("booked".into()) }];
+    world.restore_cloud(world.log.clone());
+    world.send_request(Request::HoldForRestore).unwrap();
+    world.submit(WATCH, Action { writes, ..Action::new("trip", "book") });
+    world.sync_all();
     assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions.len(), 1);
 }
 

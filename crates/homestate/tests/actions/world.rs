@@ -209,6 +209,7 @@ impl World {
     pub fn restore_cloud(&mut self, backup: MemoryLog) {
         (0..self.devices.len()).for_each(|index| self.disconnect(index));
         self.last_id += 1;
+        self.advance_time(1);
         (self.log, self.authority) = (backup, Authority::new(EpochId(self.last_id)));
     }
 
@@ -340,7 +341,7 @@ impl World {
     }
 
     /// Returns whether anything happened.
-    fn run_round_trip(&mut self) -> bool {
+    pub fn run_round_trip(&mut self) -> bool {
         let mut has_progress = false;
         for index in 0..self.devices.len() {
             let messages = self.take_cloud_messages(index);
@@ -372,7 +373,7 @@ impl World {
         has_output
     }
 
-    fn run_effects(&mut self, index: usize) -> bool {
+    pub fn run_effects(&mut self, index: usize) -> bool {
         let started_effects = self.get_store(index).take_started_effects();
         for started in &started_effects {
             if let Some(outcome) = self.effect_outcome {

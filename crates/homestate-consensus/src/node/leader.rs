@@ -63,6 +63,9 @@ impl Replica {
             stall: None,
         }));
         context.has_leadership_change = true;
+        // What the state machine holds is committed. A quorum may need it as a snapshot before anything else commits.
+        let log = &mut self.raw.raft.raft_log;
+        log.commit_to(self.skip_index.min(log.last_index() - 1));
         self.synchronize_followers(context);
     }
 
@@ -203,9 +206,12 @@ impl Replica {
         let (now_ms, last_index) = (context.get_now_ms(), self.raw.raft.raft_log.last_index());
         let leadership = self.leadership.as_mut().expect("checked by the caller");
         let is_waiting = self.applied_index < last_index || leadership.requests.has_barriers();
-        leadership.stall = leadership.stall.filter(|_| is_waiting);
+        // A leader that is not ready has no requests to fail, and may be sending the snapshot that its quorum needs.
+        let is_timed =
+            is_waiting && leadership.ready_since_ms.is_some() || self.applied_index < self.raw.raft.raft_log.committed;
+        leadership.stall = leadership.stall.filter(|_| is_timed);
         let progress = (self.applied_index, leadership.requests.confirmed_round);
-        let is_stalled = is_waiting && measure_stall_ms(&mut leadership.stall, progress, now_ms) > STALL_TIMEOUT_MS;
+        let is_stalled = is_timed && measure_stall_ms(&mut leadership.stall, progress, now_ms) > STALL_TIMEOUT_MS;
         if is_stalled || !self.membership.has_quorum(|voter| context.peers.is_reachable(voter.get_node())) {
             self.step_down(self.get_term(), context);
             return true;

@@ -109,6 +109,29 @@ impl Node {
         }
     }
 
+    /// An orphan is state machine data with no replica, left by a crash during an installation or a removal, or by
+    /// the loss of the WAL. It may be the last copy, so it is kept until a leader is found that does not need it.
+    pub(super) fn query_orphans(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
+        let shard_count = self.context.map.shard_count;
+        let unscanned = std::mem::replace(&mut self.scanned_shard_count, shard_count)..shard_count;
+        self.orphans.extend(unscanned.filter(|shard| get_durable_index(*shard) > 0));
+        self.orphans.retain(|shard| !self.replicas.contains_key(shard));
+        for &shard in &self.orphans {
+            for node in self.context.get_targets(shard) {
+                self.context.send(node, Message::Query { shard, nonce: 1 });
+            }
+        }
+    }
+
+    fn remove_orphan(&mut self, shard: ShardId, membership: &Membership) {
+        let is_unneeded = membership.find_member(self.context.node).is_none()
+            && !self.replicas.contains_key(&shard)
+            && !self.snapshots.is_receiving(shard);
+        if is_unneeded && self.orphans.remove(&shard) {
+            self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
+        }
+    }
+
     pub(super) fn get_local_term(&self, shard: ShardId) -> u64 {
         let tombstone_term = || self.tombstones.get(&shard).map_or(0, |tombstone| tombstone.term);
         self.replicas.get(&shard).map_or_else(tombstone_term, Replica::get_term)
@@ -166,6 +189,7 @@ impl Node {
             self.add_lookup_candidates(shard, &state.membership);
             if state.is_ready_leader {
                 self.confirm_leader(shard, Leader { node: from, term: state.term });
+                self.remove_orphan(shard, &state.membership);
             }
         }
         if nonce != 0 {

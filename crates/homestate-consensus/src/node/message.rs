@@ -110,6 +110,7 @@ pub enum Message {
 pub struct LedShard {
     pub shard: ShardId,
     pub term: u64,
+    pub membership_version: u32,
     /// The leader has applied all entries of earlier terms.
     pub is_ready: bool,
 }

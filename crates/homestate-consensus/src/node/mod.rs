@@ -68,6 +68,9 @@ pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
     tombstones: BTreeMap<ShardId, Tombstone>,
     bootstraps: BTreeMap<ShardId, lifecycle::Bootstrap>,
+    orphans: BTreeSet<ShardId>,
+    /// The shards below this have been checked for orphans.
+    scanned_shard_count: u32,
     /// Replicas that have had an input since the last flush.
     dirty_shards: BTreeSet<ShardId>,
     /// Replicas that need ticks.
@@ -120,6 +123,8 @@ impl Node {
             replicas: BTreeMap::new(),
             tombstones: stored.tombstones,
             bootstraps: BTreeMap::new(),
+            orphans: BTreeSet::new(),
+            scanned_shard_count: 0,
             dirty_shards: BTreeSet::new(),
             active_shards: BTreeSet::new(),
             writing_shards: BTreeSet::new(),
@@ -139,12 +144,6 @@ impl Node {
             };
             let replica = Replica::load(shard, stored, durable_index, &mut node.context);
             node.insert_replica(replica);
-        }
-        // A crash may have interrupted the deletion.
-        for &shard in node.tombstones.keys().filter(|shard| **shard != METADATA_SHARD) {
-            if state_machine.get_durable_index(shard) > 0 {
-                node.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
-            }
         }
         node.plan_bootstraps();
         node
@@ -180,6 +179,7 @@ impl Node {
         if self.tick_count.is_multiple_of(MAINTENANCE_TICK_COUNT) {
             self.broadcast_leader_list();
             self.truncate_logs(&get_durable_index);
+            self.query_orphans(&get_durable_index);
             self.request_automatic_changes();
         }
         self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));

@@ -125,7 +125,7 @@ impl Replica {
         if let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) {
             // A reordered reply must not hide a later one.
             let reply = round.replies.entry(from).or_default();
-            if reply.is_none() {
+            if reply.as_ref().map(|known| known.term) < state.as_ref().map(|new| new.term) {
                 *reply = state;
             }
             if !self.is_damaged && !self.is_frozen {
@@ -141,7 +141,9 @@ impl Replica {
         let term = states.iter().map(|state| state.term).max().unwrap_or(0);
         let voter_sets = list_voter_sets(&states);
         let mut unanswered: BTreeSet<_> = voter_sets.concat().iter().map(|voter| voter.get_node()).collect();
-        unanswered.retain(|node| *node != context.node && !matches!(round.replies.get(node), Some(Some(_))));
+        // A reply from before the first election may be outdated, so it is requested again.
+        let has_answered = |node: &NodeId| matches!(round.replies.get(node), Some(Some(state)) if state.term > 0);
+        unanswered.retain(|node| *node != context.node && !has_answered(node));
 
         let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0));
         let is_overridden = self.recovery.is_disk_confirmed

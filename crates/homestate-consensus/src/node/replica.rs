@@ -34,7 +34,7 @@ pub(super) struct Replica {
     pub membership: Membership,
     pub applied_index: u64,
     /// The state machine already includes the entries up to this index. It can exceed the stored commit index.
-    skip_index: u64,
+    pub skip_index: u64,
     /// The replica takes no part in Raft, and its stored data is left alone until a snapshot replaces it.
     pub is_damaged: bool,
     /// A snapshot is being installed, so nothing may change.

@@ -28,6 +28,7 @@ impl Node {
             .map(|replica| LedShard {
                 shard: replica.shard,
                 term: replica.get_term(),
+                membership_version: replica.membership.version,
                 is_ready: replica.is_ready_leader(),
             })
             .collect();
@@ -45,13 +46,17 @@ impl Node {
         for shard in followed.map(|replica| replica.shard).filter(|shard| !is_listed(*shard)).collect::<Vec<_>>() {
             self.update_replica(shard, |replica, context| replica.forget_leader(from, context));
         }
-        for &LedShard { shard, term, is_ready } in list {
+        for &LedShard { shard, term, membership_version, is_ready } in list {
             if self.get_local_term(shard) > term {
                 self.send_state(from, shard, 0);
                 continue;
             }
             if self.replicas.get(&shard).is_some_and(|local| local.leadership.is_some() && local.get_term() < term) {
                 self.update_replica(shard, |replica, context| replica.step_down(term, context));
+            }
+            if self.replicas.get(&shard).is_some_and(|local| local.membership.version < membership_version) {
+                // The replica may have been removed.
+                self.context.send(from, Message::Query { shard, nonce: 0 });
             }
             if is_ready {
                 self.confirm_leader(shard, Leader { node: from, term });

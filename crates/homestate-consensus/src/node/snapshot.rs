@@ -64,7 +64,7 @@ impl Replica {
             };
             is_missing && progress.state != ProgressState::Snapshot && is_reachable(id.get_node())
         };
-        self.iter_followers().find(needs_snapshot).map(|(id, _, _)| id).filter(|_| self.is_ready_leader())
+        self.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
     }
 
     fn is_sending_snapshot(&self, recipient: ReplicaId, term: u64) -> bool {

@@ -1,0 +1,105 @@
+//! Changes of the cluster map, automatic repair, snapshots and leader lookup.
+
+use homestate_consensus::{
+    ClusterChange, Error, METADATA_SHARD, NodeId, NodeState, Options,
+    node::{Reply, Request},
+    placement,
+};
+
+use crate::world::{Disk, World, build_node_info};
+
+fn change_cluster(world: &mut World, node: NodeId, change: ClusterChange) {
+    world.call(node, Request::ChangeCluster(change)).unwrap();
+}
+
+#[test]
+fn dead_node_is_repaired_and_later_rejoins() {
+    let mut world = World::start(1, 6, 12, Options { repair_delay_ms: 5_000, ..Options::default() });
+    (0..12).for_each(|shard| _ = world.commit_entry(shard, 1_000));
+    let replica_count = world.get_status().nodes[0].replica_count;
+    world.cut_power(1);
+    world.run_for(4_000);
+    assert_eq!(world.map.get_node_state(1), Some(NodeState::Active));
+    world.wait_until("repair", 100, |world| world.get_status().degraded_shards.is_empty());
+    assert_eq!(world.map.get_node_state(1), Some(NodeState::Down));
+    assert_eq!(world.get_status().nodes.iter().map(|node| node.replica_count).sum::<usize>(), 36);
+    world.start_node(1);
+    world.wait_until("the return", 100, |world| world.map.get_node_state(1) == Some(NodeState::Active));
+    world.wait_until_settled();
+    world.check_convergence();
+    assert_eq!(world.get_status().nodes[0].replica_count, replica_count);
+}
+
+#[test]
+fn one_broken_link_marks_no_node_down() {
+    let mut world = World::start(1, 6, 12, Options { repair_delay_ms: 1_000, ..Options::default() });
+    let leader = world.get_leader(METADATA_SHARD).node;
+    let (first, second) = (leader % 6 + 1, (leader + 1) % 6 + 1);
+    let version = world.map.version;
+    world.network.blocked.extend([(first, second), (second, first)]);
+    world.run_for(30_000);
+    assert_eq!(world.map.version, version);
+}
+
+#[test]
+fn data_shards_commit_while_the_metadata_group_is_down() {
+    let mut world = World::start(1, 12, 24, Options::default());
+    let dead = placement::select_nodes(&world.map, METADATA_SHARD)[..2].to_vec();
+    dead.iter().for_each(|node| world.kill_node(*node));
+    let live = (1..=12).find(|node| !dead.contains(node)).unwrap();
+    let result = world.call(live, Request::ChangeCluster(ClusterChange::SetShardCount(25)));
+    assert!(matches!(result, Err(Error::Timeout(_))), "{result:?}");
+    let stalled = world.get_status().stalled_shards;
+    assert!(stalled.contains(&METADATA_SHARD) && stalled.len() < 8, "{stalled:?}");
+    for shard in (0..24).filter(|shard| !stalled.contains(shard)) {
+        world.commit_entry(shard, 8);
+        assert_eq!(world.call(live, Request::FindLeader { shard }), Ok(Reply::Leader(world.get_leader(shard))));
+    }
+}
+
+#[test]
+fn added_shards_and_records_reach_every_node() {
+    let mut world = World::start(1, 5, 2, Options::default());
+    change_cluster(&mut world, 4, ClusterChange::SetShardCount(10));
+    change_cluster(&mut world, 5, ClusterChange::SetRecord { key: "directive".into(), value: Some(vec![7]) });
+    world.wait_until_settled();
+    (0..10).for_each(|shard| _ = world.commit_entry(shard, 8));
+    assert_eq!(world.map.records["directive"], [7]);
+    for change in [ClusterChange::SetShardCount(9), ClusterChange::RemoveNode(1), ClusterChange::DrainNode(9)] {
+        assert!(matches!(world.call(1, Request::ChangeCluster(change)), Err(Error::InvalidChange(_))));
+    }
+}
+
+#[test]
+fn old_disk_whose_whole_group_has_moved_is_removed() {
+    let mut world = World::start(1, 3, 2, Options::default());
+    let disk = world.machines[&1].disk.copy_durable_state();
+    for node in 4..=6 {
+        world.start_node(node);
+        change_cluster(&mut world, 1, ClusterChange::AddNode(build_node_info(node)));
+        change_cluster(&mut world, 1, ClusterChange::DrainNode(node - 3));
+    }
+    world.commit_entry(0, 8);
+    world.wait_until_settled();
+    world.restart_with_disk(1, &disk);
+    world.wait_until_settled();
+    world.check_convergence();
+    assert_eq!(world.get_replica(1, 0), None);
+}
+
+#[test]
+fn snapshot_is_rate_limited_and_resumes_after_a_partition() {
+    let options = Options { snapshot_bytes_per_second: 1 << 20, max_message_bytes: 16 << 10, ..Options::default() };
+    let mut world = World::start(1, 3, 1, options);
+    (0..40).for_each(|_| _ = world.commit_entry(0, 100 << 10));
+    let (follower, started_ms) = (world.get_leader(0).node % 3 + 1, world.now_ms);
+    world.restart_with_disk(follower, &Disk::default());
+    world.wait_until("half of the snapshot", 1, |world| world.snapshot_bytes >= 2 << 20);
+    assert!(world.now_ms - started_ms >= 1_900);
+    world.isolate_node(follower);
+    world.run_for(10_000);
+    world.network.blocked.clear();
+    world.wait_until_settled();
+    world.check_convergence();
+    assert!(world.snapshot_bytes < (4_000 + 200) << 10, "{} bytes", world.snapshot_bytes);
+}

@@ -1,0 +1,446 @@
+//! A discrete-event simulation of machines, disks and the network.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash},
+    sync::Arc,
+};
+
+use homestate_consensus::{
+    ClusterMap, ClusterStatus, Leader, NodeId, NodeInfo, NodeReport, Options, Priority, ReplicaStatus, Result, ShardId,
+    StateMachine,
+    memory::{MemoryStateMachine, MemoryWal},
+    node::*,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::checker::Checker;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    wal: Arc<MemoryWal>,
+    pub state_machine: MemoryStateMachine,
+}
+
+impl Disk {
+    pub fn copy_durable_state(&self) -> Self {
+        Self { wal: Arc::new(MemoryWal::clone(&self.wal)), state_machine: self.state_machine.copy_durable_state() }
+    }
+}
+
+#[derive(Clone)]
+enum Event {
+    Packet(NodeId, Packet),
+    Disconnect(NodeId),
+    Tick,
+    WriteCompleted,
+    Task(Task),
+}
+
+struct Process {
+    node: Node,
+    boot_number: u64,
+    runner: TaskRunner,
+    last_task_ms: u64,
+    write: Vec<WalOperation>,
+    leaders: BTreeMap<ShardId, Leader>,
+    clocks: ClockTable,
+    /// The events that arrived during a pause.
+    backlog: Option<Vec<Event>>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Disk,
+    pub sync_delay_ms: u64,
+    pub clock_offset_ms: u64,
+    pub sent_packet_count: u64,
+    pub sent_bytes: u64,
+    pub write_count: u64,
+    process: Option<Process>,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub max_extra_delay_ms: u64,
+    pub loss_share: f64,
+    /// The share of packets of which a second copy arrives up to 3 s later.
+    pub duplicate_share: f64,
+    /// Directed links.
+    pub blocked: BTreeSet<(NodeId, NodeId)>,
+}
+
+pub struct World {
+    pub now_ms: u64,
+    pub random: SmallRng,
+    pub options: Options,
+    pub network: Network,
+    pub machines: BTreeMap<NodeId, Machine>,
+    pub checker: Checker,
+    /// The newest map of any node.
+    pub map: Arc<ClusterMap>,
+    pub replies: BTreeMap<RequestId, Result<Reply>>,
+    pub trace: DefaultHasher,
+    pub snapshot_bytes: u64,
+    /// When set, every message is recorded with its sender and lane.
+    pub captured: Option<Vec<(NodeId, Lane, Message)>>,
+    initial_map: Arc<ClusterMap>,
+    /// By time: the recipient, the boot that a local event belongs to, and the event.
+    events: BTreeMap<u64, Vec<(NodeId, Option<u64>, Event)>>,
+    next_id: u64,
+}
+
+pub fn build_node_info(id: NodeId) -> NodeInfo {
+    let address = String::new;
+    NodeInfo {
+        id,
+        zone: (id % 3).to_string(),
+        weight: 1,
+        peer_address: address(),
+        address: address(),
+        http_address: address(),
+    }
+}
+
+impl World {
+    pub fn new(seed: u64, initial_map: ClusterMap, options: Options) -> Self {
+        let map = Arc::new(initial_map);
+        let mut world = Self {
+            now_ms: 0,
+            random: SmallRng::seed_from_u64(seed),
+            options,
+            network: Network::default(),
+            machines: BTreeMap::new(),
+            checker: Checker::default(),
+            map: map.clone(),
+            replies: BTreeMap::new(),
+            trace: DefaultHasher::new(),
+            snapshot_bytes: 0,
+            captured: None,
+            initial_map: map.clone(),
+            events: BTreeMap::new(),
+            next_id: 0,
+        };
+        map.nodes.keys().for_each(|node| world.start_node(*node));
+        world
+    }
+
+    /// A healthy cluster with replication factor 3.
+    pub fn start(seed: u64, node_count: u64, shard_count: u32, options: Options) -> Self {
+        let map = ClusterMap::new((1..=node_count).map(build_node_info).collect(), shard_count, 3).unwrap();
+        let mut world = Self::new(seed, map, options);
+        world.wait_until_settled();
+        world
+    }
+
+    pub fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.entry(node).or_default()
+    }
+
+    fn get_time(&self, node: NodeId) -> Time {
+        Time { monotonic_ms: self.now_ms, wall_ms: self.now_ms + self.machines[&node].clock_offset_ms }
+    }
+
+    fn schedule(&mut self, delay_ms: u64, node: NodeId, boot_number: Option<u64>, event: Event) {
+        self.events.entry(self.now_ms + delay_ms).or_default().push((node, boot_number, event));
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        if self.get_machine(node).process.is_some() {
+            return;
+        }
+        let (disk, boot_number) = (self.machines[&node].disk.clone(), self.random.random());
+        let (options, initial_map) = (self.options.clone(), self.initial_map.clone());
+        let config = NodeConfig { node, seed: boot_number, options, initial_map, log_reader: disk.wal.clone() };
+        self.get_machine(node).process = Some(Process {
+            node: Node::new(config, disk.wal.load_state(), &disk.state_machine, self.get_time(node)),
+            boot_number,
+            runner: TaskRunner::default(),
+            last_task_ms: 0,
+            write: Vec::new(),
+            leaders: BTreeMap::new(),
+            clocks: ClockTable::default(),
+            backlog: None,
+        });
+        let delay_ms = self.random.random_range(1..=self.options.tick_interval_ms);
+        self.schedule(delay_ms, node, Some(boot_number), Event::Tick);
+        self.flush_node(node);
+    }
+
+    /// A power loss: peers get no signal, and only a random prefix of the outstanding write survives.
+    pub fn cut_power(&mut self, node: NodeId) {
+        let machine = self.machines.get_mut(&node).unwrap();
+        let Some(process) = machine.process.take() else { return };
+        let durable_count = self.random.random_range(0..=process.write.len());
+        process.write.into_iter().take(durable_count).for_each(|operation| machine.disk.wal.apply_operation(operation));
+        machine.disk.state_machine = machine.disk.state_machine.copy_durable_state();
+    }
+
+    /// As `cut_power`, and the peers' connections close.
+    pub fn kill_node(&mut self, node: NodeId) {
+        self.cut_power(node);
+        for peer in self.list_nodes() {
+            self.schedule(1, peer, None, Event::Disconnect(node));
+        }
+    }
+
+    pub fn restart_with_disk(&mut self, node: NodeId, disk: &Disk) {
+        self.cut_power(node);
+        self.get_machine(node).disk = disk.copy_durable_state();
+        self.start_node(node);
+    }
+
+    pub fn set_paused(&mut self, node: NodeId, is_paused: bool) {
+        let Some(process) = &mut self.get_machine(node).process else { return };
+        if is_paused {
+            process.backlog.get_or_insert_default();
+        } else {
+            process.backlog.take().into_iter().flatten().for_each(|event| self.deliver_event(node, event));
+            self.flush_node(node);
+        }
+    }
+
+    pub fn isolate_node(&mut self, node: NodeId) {
+        self.network.blocked.extend(self.machines.keys().flat_map(|peer| [(node, *peer), (*peer, node)]));
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.machines.keys().copied().collect()
+    }
+
+    fn get_running(&self, node: NodeId) -> Option<&Process> {
+        self.machines.get(&node)?.process.as_ref().filter(|process| process.backlog.is_none())
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end_ms = self.now_ms + duration_ms;
+        while let Some(entry) = self.events.first_entry().filter(|entry| *entry.key() <= end_ms) {
+            let (time_ms, events) = entry.remove_entry();
+            self.now_ms = time_ms;
+            let mut nodes = BTreeSet::new();
+            for (node, boot_number, event) in events {
+                let process = self.machines.get(&node).and_then(|machine| machine.process.as_ref());
+                if process.is_some_and(|process| boot_number.is_none_or(|number| number == process.boot_number)) {
+                    self.deliver_event(node, event);
+                    nodes.insert(node);
+                }
+            }
+            nodes.into_iter().for_each(|node| self.flush_node(node));
+        }
+        self.now_ms = end_ms;
+    }
+
+    fn deliver_event(&mut self, node: NodeId, event: Event) {
+        let time = self.get_time(node);
+        let Machine { disk, process: Some(process), .. } = self.get_machine(node) else { return };
+        if let Some(backlog) = &mut process.backlog {
+            return backlog.push(event);
+        }
+        process.node.set_time(time);
+        match event {
+            Event::Packet(from, packet) => process.node.receive_packet(from, packet),
+            Event::Disconnect(from) => process.node.handle_disconnect(from),
+            Event::WriteCompleted => {
+                process.write.drain(..).for_each(|operation| disk.wal.apply_operation(operation));
+                process.node.complete_write();
+            }
+            Event::Task(task) => {
+                if let Some(result) = process.runner.run_task(task, &disk.state_machine) {
+                    process.node.complete_task(result);
+                }
+            }
+            Event::Tick => {
+                process.node.tick(&disk.state_machine);
+                let boot_number = process.boot_number;
+                self.schedule(self.options.tick_interval_ms, node, Some(boot_number), Event::Tick);
+            }
+        }
+    }
+
+    fn flush_node(&mut self, node: NodeId) {
+        let Some(process) = &mut self.get_machine(node).process else { return };
+        let boot_number = Some(process.boot_number);
+        for output in process.node.flush() {
+            let machine = self.machines.get_mut(&node).unwrap();
+            let process = machine.process.as_mut().unwrap();
+            match output {
+                Output::Send { to, lane, packet } => self.send_packet(node, to, lane, packet),
+                Output::Write(operations) => {
+                    assert!(std::mem::replace(&mut process.write, operations).is_empty(), "two outstanding writes");
+                    machine.write_count += 1;
+                    let delay_ms = machine.sync_delay_ms + self.random.random_range(1..=2);
+                    self.schedule(delay_ms, node, boot_number, Event::WriteCompleted);
+                }
+                Output::Apply { shard, entries } => {
+                    self.checker.check_apply(node, shard, &entries);
+                    machine.disk.state_machine.apply(shard, &entries).unwrap();
+                }
+                Output::Task(task) => {
+                    process.last_task_ms = process.last_task_ms.max(self.now_ms + self.random.random_range(1..=5));
+                    let delay_ms = process.last_task_ms - self.now_ms;
+                    self.schedule(delay_ms, node, boot_number, Event::Task(task));
+                }
+                Output::Reply { request_id, result } => {
+                    self.checker.check_reply(request_id, &result, &machine.disk.state_machine);
+                    assert!(self.replies.insert(request_id, result).is_none(), "two replies to one request");
+                }
+                Output::LeaderChanged { shard, leader: Some(leader) } => drop(process.leaders.insert(shard, leader)),
+                Output::LeaderChanged { shard, leader: None } => drop(process.leaders.remove(&shard)),
+                Output::MapChanged(map) => {
+                    self.map = std::cmp::max_by_key(map.clone(), self.map.clone(), |map| map.version);
+                    self.checker.check_map(map);
+                }
+                Output::ClocksChanged(clocks) => process.clocks = clocks,
+                Output::Reconnect(_) => {}
+            }
+        }
+    }
+
+    fn send_packet(&mut self, from: NodeId, to: NodeId, lane: Lane, packet: Packet) {
+        self.checker.check_packet(&packet);
+        let length = postcard::experimental::serialized_size(&packet).unwrap() as u64;
+        (self.now_ms, from, to, length).hash(&mut self.trace);
+        let machine = self.get_machine(from);
+        machine.sent_packet_count += 1;
+        machine.sent_bytes += length;
+        for message in &packet.messages {
+            if let Message::SnapshotChunk { data, .. } = message {
+                self.snapshot_bytes += data.len() as u64;
+            }
+            self.captured.iter_mut().for_each(|captured| captured.push((from, lane, message.clone())));
+        }
+        if self.network.blocked.contains(&(from, to)) || self.random.random_bool(self.network.loss_share) {
+            return;
+        }
+        if self.random.random_bool(self.network.duplicate_share) {
+            let delay_ms = self.random.random_range(1..3_000);
+            self.schedule(delay_ms, to, None, Event::Packet(from, packet.clone()));
+        }
+        let delay_ms = 1 + self.random.random_range(0..=self.network.max_extra_delay_ms);
+        self.schedule(delay_ms, to, None, Event::Packet(from, packet));
+    }
+
+    /// A node that is not running never replies.
+    pub fn submit_request(&mut self, node: NodeId, request: Request) -> RequestId {
+        self.next_id += 1;
+        if self.get_running(node).is_some() {
+            let (time, request_id) = (self.get_time(node), self.next_id);
+            self.checker.record_request(request_id, &request);
+            let process = self.get_machine(node).process.as_mut().unwrap();
+            process.node.set_time(time);
+            process.node.submit_request(request_id, request);
+            self.flush_node(node);
+        }
+        self.next_id
+    }
+
+    pub fn wait_for_reply(&mut self, request_id: RequestId) -> Result<Reply> {
+        self.wait_until("a reply", 1, |world| world.replies.contains_key(&request_id));
+        self.replies.remove(&request_id).unwrap()
+    }
+
+    pub fn call(&mut self, node: NodeId, request: Request) -> Result<Reply> {
+        let request_id = self.submit_request(node, request);
+        self.wait_for_reply(request_id)
+    }
+
+    /// The payload is unique, and has at least 8 bytes.
+    pub fn propose(&mut self, shard: ShardId, leader: Leader, length: usize, priority: Priority) -> RequestId {
+        let mut data = self.next_id.to_le_bytes().to_vec();
+        data.resize(length.max(8), 0);
+        self.submit_request(leader.node, Request::Propose { shard, term: leader.term, data: data.into(), priority })
+    }
+
+    /// Retries until one entry is acknowledged, and returns how long that took.
+    pub fn commit_entry(&mut self, shard: ShardId, length: usize) -> u64 {
+        let (started_ms, mut attempts) = (self.now_ms, Vec::<(Leader, RequestId)>::new());
+        self.wait_until("a commit", 1, |world| {
+            attempts.retain(|(_, request_id)| !matches!(world.replies.get(request_id), Some(Err(_))));
+            for leader in world.list_leaders(shard) {
+                if attempts.iter().all(|(tried, _)| *tried != leader) {
+                    attempts.push((leader, world.propose(shard, leader, length, Priority::Interactive)));
+                }
+            }
+            attempts.iter().any(|(_, request_id)| matches!(world.replies.get(request_id), Some(Ok(_))))
+        });
+        self.now_ms - started_ms
+    }
+
+    /// The running nodes that claim to lead `shard`, deposed ones included.
+    pub fn list_leaders(&self, shard: ShardId) -> Vec<Leader> {
+        let get_claim = |node: &NodeId| self.get_hint(*node, shard).filter(|leader| leader.node == *node);
+        self.machines.keys().filter_map(get_claim).collect()
+    }
+
+    pub fn get_hint(&self, node: NodeId, shard: ShardId) -> Option<Leader> {
+        self.get_running(node)?.leaders.get(&shard).copied()
+    }
+
+    pub fn get_leader(&self, shard: ShardId) -> Leader {
+        self.list_leaders(shard).into_iter().max_by_key(|leader| leader.term).expect("the shard has a leader")
+    }
+
+    pub fn get_median_time_ms(&self, node: NodeId, shard: ShardId) -> Option<u64> {
+        self.get_running(node)?.clocks.compute_median_ms(shard, self.get_time(node))
+    }
+
+    pub fn build_reports(&mut self) -> Vec<NodeReport> {
+        let processes = self.machines.values_mut().filter_map(|machine| machine.process.as_mut());
+        processes.map(|process| process.node.build_report()).collect()
+    }
+
+    pub fn get_replica(&mut self, node: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
+        let report = self.get_machine(node).process.as_mut()?.node.build_report();
+        report.replicas.into_iter().find(|replica| replica.shard == shard)
+    }
+
+    pub fn get_status(&mut self) -> ClusterStatus {
+        let reports = self.build_reports();
+        ClusterStatus::from_reports(&self.map, &reports)
+    }
+
+    pub fn wait_until(&mut self, description: &str, step_ms: u64, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline_ms = self.now_ms + 150_000;
+        while !condition(self) {
+            if self.now_ms > deadline_ms {
+                let status = self.get_status();
+                let reports = self.build_reports().into_iter().take(10);
+                let lines = reports.flat_map(|report| {
+                    report.replicas.into_iter().map(move |replica| format!("{} {replica:?}\n", report.node))
+                });
+                panic!("timed out waiting for {description}\n{status:?}\n{}", lines.collect::<String>());
+            }
+            self.run_for(step_ms);
+        }
+    }
+
+    /// Waits until the cluster is healthy, every node has the newest map, and no removed replica is left.
+    pub fn wait_until_settled(&mut self) {
+        self.wait_until("a settled cluster", 100, |world| {
+            let reports = world.build_reports();
+            let (status, map) = (ClusterStatus::from_reports(&world.map, &reports), &world.map);
+            let replica_count: usize = reports.iter().map(|report| report.replicas.len()).sum();
+            let expected_count = (map.shard_count as usize + 1) * map.nodes.len().min(map.replication_factor.into());
+            let is_current =
+                |report: &NodeReport| report.map_version == map.version || map.get_node(report.node).is_none();
+            let is_idle = status.healthy && status.leaders_settled && map.new_shards.is_empty();
+            is_idle && replica_count == expected_count && reports.iter().all(is_current)
+        });
+    }
+
+    /// Checks that exactly the members of each shard hold its whole log.
+    pub fn check_convergence(&mut self) {
+        self.wait_until("equal replicas", 100, |world| {
+            let pairs =
+                world.list_nodes().into_iter().flat_map(|node| (0..world.map.shard_count).map(move |s| (node, s)));
+            pairs.collect::<Vec<_>>().into_iter().all(|(node, shard)| {
+                let is_member = world.get_replica(node, shard).is_some();
+                let (machine, log) = (&world.machines[&node], &world.checker.logs[&shard]);
+                let payloads = machine.disk.state_machine.get_payloads(shard);
+                assert!(log.starts_with(&payloads), "node {node} has diverged in shard {shard}");
+                machine.process.is_none() || payloads.len() == if is_member { log.len() } else { 0 }
+            })
+        });
+    }
+}

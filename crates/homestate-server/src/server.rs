@@ -9,7 +9,7 @@ use homestate_storage::{Storage, StorageOptions};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
-    task::block_in_place,
+    task::{JoinSet, block_in_place},
 };
 
 use crate::{
@@ -50,7 +50,7 @@ pub fn run_server(config: Config) -> Result<()> {
 
 async fn run_node(config: Config, worker_count: usize) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let node = start_node(config, worker_count)?;
+    let (node, listeners) = start_node(config, worker_count)?;
     tracing::info!(node = node.get_id(), address = node.config.node.device_address, "the node has started");
     tokio::select! {
         _ = interrupt.recv() => {}
@@ -59,13 +59,15 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
     }
     tracing::info!("handing over leadership");
     node.consensus.shut_down().await;
+    drop(listeners);
     tokio::time::sleep(SESSION_CLOSE_DELAY).await;
     node.storage.checkpoint()?;
     tracing::info!("the node has stopped");
     Ok(())
 }
 
-fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
+/// Dropping the returned tasks closes the listeners.
+fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
     let secrets = ClusterSecrets::load(&config.credentials_directory)?;
     let outbox = outbox::Outbox::new(&config.webhooks)?;
     let credentials = load_node_credentials(&config.credentials_directory, config.node.id)?;
@@ -125,10 +127,11 @@ fn start_node(config: Config, worker_count: usize) -> Result<Arc<Node>> {
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
-    tokio::spawn(listener::serve_devices(node.clone(), device_listener, Acceptor::for_node(&credentials)?));
+    let mut listeners = JoinSet::new();
+    listeners.spawn(listener::serve_devices(node.clone(), device_listener, Acceptor::for_node(&credentials)?));
     let tls = node.config.http_tls.then(|| homestate_net::build_https_config(&credentials)).transpose()?;
-    tokio::spawn(http::serve_clients(node.clone(), http_listener, tls.map(Into::into)));
-    Ok(node)
+    listeners.spawn(http::serve_clients(node.clone(), http_listener, tls.map(Into::into)));
+    Ok((node, listeners))
 }
 
 /// Closes a shard's sessions as soon as the node stops leading it.

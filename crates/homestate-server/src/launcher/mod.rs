@@ -14,11 +14,12 @@
 mod local;
 
 use std::{
-    net::{IpAddr, Ipv4Addr, TcpListener},
+    net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::local::{LocalCluster, ProcessList, ProcessRecord};
@@ -99,13 +100,21 @@ fn build_loopback_node(id: NodeId, base_port: u16) -> NodeAddresses {
     NodeAddresses::from_base_port(id, format!("zone-{}", (id - 1) % 3 + 1), LOOPBACK_HOST, base_port)
 }
 
+/// Reserves a block of ports until this process exits, by binding the last one, which no node uses.
+/// So concurrent launchers never choose the same block, even while its node is stopped.
 fn find_free_base_port(nodes: &[NodeAddresses]) -> Result<u16> {
-    let is_free = |port: &u16| {
-        nodes.iter().all(|node| node.device_address != format!("{LOOPBACK_HOST}:{port}"))
+    static RESERVATIONS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    for _ in 0..1000 {
+        let port = rand::random_range(AUTOMATIC_PORTS) / PORTS_PER_NODE * PORTS_PER_NODE;
+        if let Ok(reservation) = UdpSocket::bind((LOOPBACK_HOST, port + PORTS_PER_NODE - 1))
+            && nodes.iter().all(|node| node.device_address != format!("{LOOPBACK_HOST}:{port}"))
             && (0..3).all(|offset| TcpListener::bind((LOOPBACK_HOST, port + offset)).is_ok())
-    };
-    let candidates = (0..1000).map(|_| rand::random_range(AUTOMATIC_PORTS) / PORTS_PER_NODE * PORTS_PER_NODE);
-    candidates.into_iter().find(is_free).with_context(|| format!("no free port in {AUTOMATIC_PORTS:?}"))
+        {
+            RESERVATIONS.lock().push(reservation);
+            return Ok(port);
+        }
+    }
+    bail!("no free port in {AUTOMATIC_PORTS:?}")
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -62,7 +62,9 @@ pub(crate) struct ActionSession {
     confirmed_at: Option<BootTime>,
     is_removed: bool,
     settled_budget_count: usize,
-    returned_tickets: Vec<i64>,
+    /// With the position from which the replica shows their return. A ticket that is still open
+    /// there was brought back by a cloud restore.
+    returned_tickets: BTreeMap<i64, Position>,
 }
 
 impl Store {
@@ -94,7 +96,7 @@ impl ActionSession {
             confirmed_at: None,
             is_removed: false,
             settled_budget_count: 0,
-            returned_tickets: Vec::new(),
+            returned_tickets: BTreeMap::new(),
         }
     }
 
@@ -195,9 +197,13 @@ impl ActionSession {
                 Some(ClockReading { cloud_ms: *now_ms, requested_at: request.sent_at });
         }
         let Some(request_id) = request.request_id else {
-            return Ok(result
-                .map(drop)
-                .unwrap_or_else(|error| tracing::warn!(%error, "the authority did not settle the shares")));
+            match result {
+                Ok(request::Response::Contract(Response::Done { position, .. })) => {
+                    self.returned_tickets.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
+                }
+                other => tracing::warn!(?other, "the authority did not settle the shares"),
+            }
+            return Ok(());
         };
         let Some(entry) = find_entry(entries, &request_id).map(|index| &mut entries[index]) else { return Ok(()) };
         let (cause, cursor_position, retry_after_ms) = match result {
@@ -232,9 +238,9 @@ impl ActionSession {
         let mut requests = Vec::new();
         let budget_count = escrow::count_budgets(step.transaction)?;
         let mut tickets = contract::list_tickets(step.transaction, step.principal.device)?;
-        let open_tickets = tickets.clone();
-        tickets.retain(|ticket| !self.returned_tickets.contains(ticket));
-        self.returned_tickets = open_tickets;
+        self.returned_tickets.retain(|_, position| *position > cursor_position);
+        tickets.retain(|ticket| !self.returned_tickets.contains_key(ticket));
+        self.returned_tickets.extend(tickets.iter().map(|&ticket| (ticket, Position::MAX)));
         if budget_count > self.settled_budget_count || !tickets.is_empty() {
             self.settled_budget_count = budget_count;
             let sent = SentRequest { request_id: None, is_cancellation: false, sent_at, cursor_position };

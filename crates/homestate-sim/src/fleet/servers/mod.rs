@@ -157,6 +157,7 @@ impl<'a> Servers<'a> {
 
     /// Ends setup: lets its deferred work finish, and restarts cold if the workload asks for it.
     pub async fn prepare_measurement(&self) -> Result<()> {
+        self.wait_until_idle().await;
         self.record_storage(f64::NEG_INFINITY).await?;
         if self.workload.run.cold_start {
             self.stop(libc::SIGTERM).await?;

@@ -1,0 +1,310 @@
+//! Actions: planning from local reads, submission, the wait for the decision, duplicates and retries.
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result, bail};
+use homestate_check::history::{self, ActionId, Operation, RefusalReason, read_clock_ns};
+use homestate_core::contract::{Action, ActionState, ActionStatus, ActionWrite, Consistency, Executor, Reason, Spend};
+use rand::Rng as _;
+
+use super::{
+    Household,
+    device::FleetDevice,
+    format_budget_name,
+    items::{PlannedWrite, RecordedRead, Session, hash_value},
+};
+use crate::fleet::{
+    measure::{ActionLog, READ_BYTES},
+    plan::DAY_S,
+    random::{Rng, draw_uniform, draw_weighted_index},
+    workload::{ActionClass, Authority, KEY_BYTES},
+};
+
+const RULE_PREFIX: &str = "rule/";
+/// Bounds the draws for each declared read when a few keys are far more popular than the rest.
+const DRAWS_PER_READ: usize = 50;
+
+/// An action from its planning until its decision.
+pub struct PlannedAction {
+    device: Arc<FleetDevice>,
+    class_index: usize,
+    remaining_retry_count: u32,
+    rng: Rng,
+    action: Action,
+    description: history::Action,
+    write: Option<PlannedWrite>,
+}
+
+/// An identifier that the runner did not issue maps to an action that the checker does not know.
+pub fn parse_action_id(request_id: &str) -> ActionId {
+    request_id.parse().unwrap_or(ActionId::MAX)
+}
+
+fn convert_state(status: &ActionStatus) -> history::ActionState {
+    match (status.state, status.reason) {
+        (ActionState::Held, _) => history::ActionState::Held,
+        (ActionState::Committed, _) => history::ActionState::Committed,
+        (ActionState::Refused, reason) => history::ActionState::Refused(match reason {
+            Some(Reason::StaleRead) => RefusalReason::StaleRead,
+            Some(Reason::Conflict) => RefusalReason::Conflict,
+            Some(Reason::OverBudget) => RefusalReason::OverBudget,
+            Some(Reason::Duplicate) => RefusalReason::Duplicate,
+            _ => RefusalReason::Other(format!("{reason:?}: {}", status.detail.as_deref().unwrap_or_default())),
+        }),
+    }
+}
+
+impl Session<'_> {
+    /// Reads up to `read_count` distinct items.
+    fn draw_reads(&self, rng: &mut Rng, class: &ActionClass) -> Vec<RecordedRead> {
+        self.refresh_live_keys();
+        let read_count = class.read_count.draw(rng);
+        let mut reads = Vec::<RecordedRead>::new();
+        for _ in 0..read_count * DRAWS_PER_READ {
+            let Some(class_index) =
+                self.household.draw_item_class(rng, &class.read_mix).filter(|_| reads.len() < read_count)
+            else {
+                break;
+            };
+            let is_absent = rng.random_bool(class.absent_read_share);
+            if is_absent {
+                let item_id = self.household.state.lock().insertions.allocate_item(class_index);
+                reads.extend(self.read_item(item_id));
+                continue;
+            }
+            let draws = std::iter::from_fn(|| self.draw_item(rng, class_index)).take(DRAWS_PER_READ);
+            let read = draws
+                .filter(|&item_id| reads.iter().all(|read| read.item_id != item_id))
+                .find_map(|item_id| self.read_live_item(item_id));
+            reads.extend(read);
+        }
+        reads
+    }
+}
+
+impl Household {
+    /// Starts one action of the cohort's mix. In the history, where `scheduled_s` is `None`, it is
+    /// submitted before this returns.
+    pub(super) fn start_action(self: &Arc<Self>, mut rng: Rng, scheduled_s: Option<f64>) {
+        let (classes, mix) = (&self.get_workload().action_classes, &self.get_cohort().action_mix);
+        let shares = classes.iter().map(|class| mix.get(&class.name).copied().unwrap_or(0.0));
+        if let (Some(class_index), Some(device)) = (draw_weighted_index(&mut rng, shares), self.draw_device(&mut rng)) {
+            self.start_attempt(device, class_index, classes[class_index].retry_limit, rng, scheduled_s);
+        }
+    }
+
+    fn start_attempt(
+        self: &Arc<Self>,
+        device: Arc<FleetDevice>,
+        class_index: usize,
+        retry_count: u32,
+        rng: Rng,
+        scheduled_s: Option<f64>,
+    ) {
+        let Some(mut planned) = self.plan_action(device, class_index, retry_count, rng) else { return };
+        let household = self.clone();
+        let Some(scheduled_s) = scheduled_s else {
+            let log_index = self.log_submission(&planned, f64::NEG_INFINITY);
+            let status = self.submit_action(&planned);
+            return self.spawn_task(async move { household.finish_action(planned, log_index, status?).await });
+        };
+        let planning_ms = draw_uniform(&mut planned.rng, self.get_workload().action_classes[class_index].planning_ms);
+        let submitted_s = scheduled_s + planning_ms / 1e3;
+        self.spawn_task(async move {
+            if submitted_s >= household.get_workload().run.measured_duration_s {
+                return Ok(());
+            }
+            household.wait_for_schedule(submitted_s).await;
+            if !planned.device.accepts_work() {
+                return Ok(());
+            }
+            let log_index = household.log_submission(&planned, submitted_s);
+            let status = household.submit_action(&planned)?;
+            household.finish_action(planned, log_index, status).await
+        });
+    }
+
+    fn plan_action(
+        &self,
+        device: Arc<FleetDevice>,
+        class_index: usize,
+        remaining_retry_count: u32,
+        mut rng: Rng,
+    ) -> Option<PlannedAction> {
+        let (workload, session) = (self.get_workload(), self.open_session(&device)?);
+        let class = &workload.action_classes[class_index];
+        let id = {
+            let mut state = self.state.lock();
+            state.action_count += 1;
+            state.action_count
+        };
+        let mut action = Action::new(id.to_string(), &class.name);
+        action.executor = Executor::Device;
+        action.expires_in_s = Some(((workload.run.history_days + 7.0) * DAY_S) as u64);
+        let mut description =
+            history::Action { id, device: device.get_history_index(), has_executor: true, ..Default::default() };
+        if let (Some(amount), Some(budget)) =
+            (class.amount_cents, workload.budget.as_ref().filter(|budget| budget.budget_count > 0))
+        {
+            let (budget_index, amount) =
+                (rng.random_range(0..budget.budget_count), amount.draw(&mut rng).max(1) as u64);
+            action.spend = Some(Spend { budget: format_budget_name(budget_index), amount });
+            description.spend = Some(history::Spend { budget: budget_index as u32, amount });
+        }
+        let mut write = None;
+        if class.authority == Authority::Escrow {
+            description.consistency = history::Consistency::Escrow;
+        } else {
+            let reads = session.draw_reads(&mut rng, class);
+            let prefix_read =
+                if rng.random_bool(class.prefix_read_share) { session.read_prefix(RULE_PREFIX) } else { None };
+            (action.reads, description.reads) =
+                reads.iter().map(|read| (read.token.clone(), read.read_id)).chain(prefix_read).unzip();
+            write = reads
+                .into_iter()
+                .next()
+                .filter(|_| class.writes_read_item)
+                .map(|read| session.plan_overwrite(&mut rng, read));
+        }
+        if let Some(PlannedWrite { item_id, value, .. }) = &write {
+            let key = self.format_key(*item_id);
+            description.writes.push(history::Write {
+                key: key.clone(),
+                value: value.as_ref().map(hash_value),
+                version: None,
+                replaces: None,
+            });
+            action.writes.push(ActionWrite { key, value: value.clone() });
+        }
+        Some(PlannedAction { device, class_index, remaining_retry_count, rng, action, description, write })
+    }
+
+    fn log_submission(&self, planned: &PlannedAction, submitted_s: f64) -> usize {
+        let workload = self.get_workload();
+        let write_bytes = planned.write.as_ref().map_or(0.0, |write| {
+            let compression_ratio = workload.item_classes[write.item_id.class_index].compression_ratio;
+            KEY_BYTES as f64 + write.value.as_ref().map_or(0, |value| value.len()) as f64 / compression_ratio
+        });
+        let actions = &mut self.state.lock().log.actions;
+        actions.push(ActionLog {
+            device_index: planned.device.index,
+            is_fresh: workload.action_classes[planned.class_index].authority == Authority::Fresh,
+            submitted_s,
+            decided_s: f64::INFINITY,
+            upload_bytes: planned.action.reads.len() as f64 * READ_BYTES + write_bytes,
+        });
+        actions.len() - 1
+    }
+
+    /// Returns `None` if the device has no power, or lost it during the call.
+    fn submit_action(&self, planned: &PlannedAction) -> Result<Option<ActionStatus>> {
+        let PlannedAction { device, action, description, .. } = planned;
+        let Some(session) = self.open_session(device) else { return Ok(None) };
+        // Another submission between the two calls would spend the share that is recorded here.
+        let mut escrow_spends = description
+            .spend
+            .filter(|_| description.consistency == history::Consistency::Escrow)
+            .map(|spend| (spend, device.escrow_spends.lock()));
+        if let (Some((spend, _)), Some(Spend { budget, .. })) = (&escrow_spends, &action.spend) {
+            let start_ns = read_clock_ns();
+            if let Some(status) = session.check_read(start_ns, session.handle.get_budget(budget)) {
+                self.record(
+                    start_ns,
+                    Operation::Share {
+                        device: description.device,
+                        budget: spend.budget,
+                        amount: status.local_share,
+                        is_usable: true,
+                    },
+                );
+            }
+        }
+        let start_ns = read_clock_ns();
+        let result = session.handle.submit_action(action.clone());
+        self.record(start_ns, Operation::Submit(Box::new(description.clone())));
+        let status = match result {
+            Err(_) if !device.is_powered() => return Ok(None),
+            result => {
+                result.with_context(|| format!("submission of action {} on device {}", description.id, device.index))?
+            }
+        };
+        self.record(start_ns, Operation::Reply { action: description.id, state: convert_state(&status) });
+        if let Some((spend, spends)) = &mut escrow_spends
+            && status.consistency == Some(Consistency::Escrow)
+        {
+            spends[spend.budget as usize].insert(description.id, spend.amount);
+        }
+        Ok(Some(status))
+    }
+
+    /// Waits for the decision. After a power loss the application submits the action again.
+    async fn wait_for_decision(
+        &self,
+        planned: &PlannedAction,
+        mut status: Option<ActionStatus>,
+    ) -> Result<ActionStatus> {
+        let (device, request_id) = (&planned.device, &planned.action.request_id);
+        loop {
+            match status {
+                Some(status) if status.state != ActionState::Held => return Ok(status),
+                Some(_) => {
+                    let start_ns = read_clock_ns();
+                    if let Some(result) = device
+                        .run_while_powered(|handle| async move { handle.wait_for_decision(request_id).await })
+                        .await
+                    {
+                        let status = result.with_context(|| format!("decision of action {request_id}"))?;
+                        self.record(
+                            start_ns,
+                            Operation::Reply { action: planned.description.id, state: convert_state(&status) },
+                        );
+                        return Ok(status);
+                    }
+                }
+                None => {}
+            }
+            if device.run_while_powered(|_| async {}).await.is_none() && device.is_retired() {
+                bail!("device {} was retired before action {request_id} was decided", device.index);
+            }
+            status = self.submit_action(planned)?;
+        }
+    }
+
+    async fn finish_action(
+        self: Arc<Self>,
+        mut planned: PlannedAction,
+        log_index: usize,
+        status: Option<ActionStatus>,
+    ) -> Result<()> {
+        let class = &self.get_workload().action_classes[planned.class_index];
+        // Half of the duplicates race the first submission, and half follow its decision.
+        let duplicate_draw = planned.rng.random::<f64>();
+        if duplicate_draw < class.duplicate_share / 2.0 {
+            self.submit_action(&planned)?;
+        }
+        let status = self.wait_for_decision(&planned, status).await?;
+        let decided_s = self.get_time_s();
+        self.state.lock().log.actions[log_index].decided_s = decided_s;
+        if (class.duplicate_share / 2.0..class.duplicate_share).contains(&duplicate_draw) {
+            self.submit_action(&planned)?;
+        }
+        let reason = status.reason.filter(|_| status.state == ActionState::Refused);
+        let phase = if decided_s < 0.0 { "setup_actions" } else { "actions" };
+        self.add_count(&reason.map_or(format!("{phase}.committed"), |reason| format!("{phase}.refused.{reason}")), 1);
+        if let (Some(write), Some(&version)) = (&planned.write, status.write_versions.first()) {
+            self.record_in_ledger(write, version);
+        }
+        if reason == Some(Reason::StaleRead) && planned.remaining_retry_count > 0 && !self.context.drain.is_cancelled()
+        {
+            let PlannedAction { device, class_index, remaining_retry_count, rng, .. } = planned;
+            self.start_attempt(
+                device,
+                class_index,
+                remaining_retry_count - 1,
+                rng,
+                Some(decided_s).filter(|time_s| time_s.is_finite()),
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! One household in a worker: its devices, the load on them, and the record of what they did.
+//!
+//! `setup` enrolls the devices and generates the history, `measured` runs the measured phase and
+//! the drain, and `verify` checks the result. All three use `items`, `actions` and `events`.
+
+mod actions;
+mod clock;
+mod device;
+mod events;
+mod items;
+mod keys;
+mod measured;
+mod observe;
+mod setup;
+mod verify;
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+use anyhow::Result;
+use clock::VirtualClock;
+use device::FleetDevice;
+use homestate::HouseholdId;
+use homestate_check::history::{HistoryWriter, Operation, read_clock_ns};
+use homestate_server::{NodeId, admin::AdminClient};
+use parking_lot::{Mutex, RwLock};
+use rand::{Rng as _, SeedableRng};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use super::{
+    measure::HouseholdLog,
+    plan::HouseholdPlan,
+    random::{Rng, draw_arrivals, draw_weighted_index},
+    results::RunResult,
+    schedule::Timeline,
+    values::ValueGenerator,
+    workload::{Cohort, Workload},
+};
+
+/// What the households of a worker share.
+pub struct Context {
+    pub workload: Workload,
+    /// By item class.
+    pub generators: Vec<ValueGenerator>,
+    pub admin: AdminClient,
+    /// By server index.
+    pub node_ids: Vec<NodeId>,
+    pub device_directory: PathBuf,
+    pub history_directory: PathBuf,
+    /// Set when setup has ended.
+    pub timeline: OnceLock<Timeline>,
+    /// Cancelled when the drain begins.
+    pub drain: CancellationToken,
+}
+
+pub struct Household {
+    context: Arc<Context>,
+    pub plan: HouseholdPlan,
+    id: HouseholdId,
+    history: Arc<HistoryWriter>,
+    clock: Arc<VirtualClock>,
+    /// By device index. Retired devices stay in the list.
+    devices: RwLock<Vec<Arc<FleetDevice>>>,
+    state: Mutex<State>,
+    /// The operations, events and undecided actions that the drain waits for.
+    tasks: TaskTracker,
+    /// Serializes the events that change devices or target shares.
+    administration: tokio::sync::Mutex<()>,
+}
+
+struct State {
+    rng: Rng,
+    log: HouseholdLog,
+    insertions: keys::Insertions,
+    action_count: u64,
+    result: RunResult,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Write,
+    Action,
+    /// The index is into `Workload::events`.
+    Event(usize),
+}
+
+impl Household {
+    fn get_workload(&self) -> &Workload {
+        &self.context.workload
+    }
+
+    fn get_cohort(&self) -> &Cohort {
+        &self.get_workload().cohorts[self.plan.cohort_index]
+    }
+
+    fn get_name(&self) -> String {
+        format_household_name(self.plan.index)
+    }
+
+    /// Returns negative infinity during setup.
+    fn get_time_s(&self) -> f64 {
+        self.context.timeline.get().map_or(f64::NEG_INFINITY, Timeline::get_time_s)
+    }
+
+    /// Returns a stream for one operation, so that what it draws does not affect the others.
+    fn fork_rng(&self) -> Rng {
+        Rng::seed_from_u64(self.state.lock().rng.random())
+    }
+
+    fn record(&self, start_ns: u64, operation: Operation) {
+        self.history.record(start_ns, read_clock_ns(), operation);
+    }
+
+    pub fn record_period_boundary(&self, start_ns: u64, end_ns: u64) {
+        self.history.record(start_ns, end_ns, Operation::PeriodBoundary);
+    }
+
+    fn add_count(&self, name: &str, count: u64) {
+        self.state.lock().result.add_count(name, count);
+    }
+
+    fn record_lag(&self, scheduled_s: f64) {
+        let lag_ms = (self.get_time_s() - scheduled_s) * 1e3;
+        self.state.lock().result.lags_ms.push(lag_ms as f32);
+    }
+
+    fn record_outcome(&self, outcome: Result<()>) {
+        if let Err(error) = outcome {
+            self.state.lock().result.errors.push(format!("{}: {error:#}", self.get_name()));
+        }
+    }
+
+    /// Runs `task` in the background. Its error fails the run but does not stop it.
+    fn spawn_task(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let household = self.clone();
+        self.tasks.spawn(async move { household.record_outcome(task.await) });
+    }
+
+    fn list_devices(&self) -> Vec<Arc<FleetDevice>> {
+        self.devices.read().iter().filter(|device| !device.is_retired()).cloned().collect()
+    }
+
+    /// Chooses the device that originates an operation, by the weight of its kind.
+    fn draw_device(&self, rng: &mut Rng) -> Option<Arc<FleetDevice>> {
+        let (devices, weights) = (self.devices.read(), &self.get_cohort().device_weights);
+        let get_weight = |device: &Arc<FleetDevice>| match device.accepts_work() {
+            true => weights.get(&device.plan.kind).copied().unwrap_or(f64::from(weights.is_empty())),
+            false => 0.0,
+        };
+        draw_weighted_index(rng, devices.iter().map(get_weight)).map(|index| devices[index].clone())
+    }
+
+    /// Draws the writes and actions in `[start_s, end_s)`, and merges them with the events.
+    fn plan_steps(&self, window: [f64; 2], writes_per_s: f64, actions_per_s: f64) -> Vec<(f64, Step)> {
+        let rng = &mut self.fork_rng();
+        let events = self.plan.events.iter().filter(|event| (window[0]..window[1]).contains(&event.time_s));
+        let mut steps: Vec<_> = events.map(|event| (event.time_s, Step::Event(event.event_index))).collect();
+        for (rate_per_s, step) in [(writes_per_s, Step::Write), (actions_per_s, Step::Action)] {
+            let times = draw_arrivals(rng, rate_per_s * self.plan.rate_multiplier, window);
+            steps.extend(times.into_iter().map(|time_s| (time_s, step)));
+        }
+        steps.sort_by(|left, right| left.0.total_cmp(&right.0));
+        steps
+    }
+}
+
+fn format_household_name(index: usize) -> String {
+    format!("household-{index}")
+}
+
+fn format_budget_name(index: usize) -> String {
+    format!("weekly-{index}")
+}

@@ -1,0 +1,147 @@
+//! Verification: records the final state of every replica, runs the checker on the household's
+//! history, and computes its samples.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result};
+use futures::future::try_join_all;
+use homestate_check::history::{self, Replica, read_clock_ns};
+use homestate_server::admin::{ItemDigest, ReplicaDigest};
+
+use super::{
+    Household,
+    items::{combine_value_digest, convert_item, convert_version},
+};
+use crate::fleet::{
+    measure::{AFTER_VERIFICATION_S, Sample},
+    results::{RunResult, ServerBytes},
+    schedule::list_gauge_times,
+    workload::{Metric, format_name},
+};
+
+const FINAL_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+/// A follower applies a committed entry shortly after the leader does.
+const REPLICA_ATTEMPT_COUNT: u32 = 6;
+const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+fn convert_digest(item: ItemDigest) -> history::Item {
+    let convert = |live: &homestate_server::admin::VersionDigest| {
+        (convert_version(live.version), live.value.map(|value| combine_value_digest(value.byte_count, value.crc32)))
+    };
+    history::Item {
+        conflict: item.versions.len() > 1,
+        versions: item.versions.iter().map(convert).collect(),
+        key: item.key,
+    }
+}
+
+impl Household {
+    pub async fn verify(self: Arc<Self>) -> Result<RunResult> {
+        let devices = self.list_devices();
+        // A device that cannot synchronize is still compared, and then counts as divergent.
+        let syncs = tokio::time::timeout(
+            FINAL_SYNC_TIMEOUT,
+            try_join_all(devices.iter().map(|device| self.sync_with_cloud(device))),
+        )
+        .await;
+        self.record_outcome(syncs.context("the final sync timed out").and_then(|outcome| outcome.map(drop)));
+        let server_indexes = self.record_server_states().await.with_context(|| self.get_name())?;
+        let household = self.clone();
+        tokio::task::spawn_blocking(move || household.record_device_states()).await??;
+        try_join_all(devices.iter().map(|device| device.destroy())).await?;
+        tokio::task::spawn_blocking(move || self.build_result(&server_indexes)).await?
+    }
+
+    /// Returns the indexes of the servers that have a replica.
+    async fn record_server_states(&self) -> Result<Vec<usize>> {
+        let (context, expected_count) = (&self.context, self.get_workload().servers.replication_factor);
+        let mut replicas = Vec::<(usize, ReplicaDigest)>::new();
+        for attempt in 0..REPLICA_ATTEMPT_COUNT {
+            tokio::time::sleep(REPLICA_RETRY_DELAY * ((1 << attempt) - 1)).await;
+            let digests =
+                try_join_all(context.node_ids.iter().map(|&node| context.admin.get_replica_digest(node, self.id)))
+                    .await?;
+            replicas = digests.into_iter().enumerate().filter_map(|(index, digest)| Some((index, digest?))).collect();
+            if replicas.len() >= expected_count && replicas.iter().all(|(_, digest)| digest.head == replicas[0].1.head)
+            {
+                break;
+            }
+        }
+        if replicas.len() < expected_count {
+            let result = &mut self.state.lock().result;
+            result.pass.divergent_replica_count += (expected_count - replicas.len()) as u64;
+            result.findings.push(format!(
+                "{}: {} of {expected_count} servers have a replica",
+                self.get_name(),
+                replicas.len()
+            ));
+        }
+        let record_state = |(index, digest): (usize, ReplicaDigest)| {
+            self.history.record_final_state(
+                read_clock_ns(),
+                Replica::Server(index as u32),
+                digest.items.into_iter().map(convert_digest).collect(),
+            );
+            index
+        };
+        Ok(replicas.into_iter().map(record_state).collect())
+    }
+
+    fn record_device_states(&self) -> Result<()> {
+        for device in self.list_devices() {
+            let items = device.require_handle()?.list("")?.items.iter().map(convert_item).collect();
+            self.history.record_final_state(read_clock_ns(), device.get_replica(), items);
+        }
+        self.log_storage(AFTER_VERIFICATION_S);
+        Ok(())
+    }
+
+    fn build_result(&self, server_indexes: &[usize]) -> Result<RunResult> {
+        self.history.flush()?;
+        let path = self.context.history_directory.join(self.get_name()).with_extension("history");
+        let report = homestate_check::check_file(&path)?;
+        let (workload, devices) = (self.get_workload(), self.devices.read().clone());
+        let state = &mut *self.state.lock();
+        let (log, mut result) = (&mut state.log, std::mem::take(&mut state.result));
+        result.pass.promise_violation_count += report.promise_violation_count;
+        result.pass.unjustified_refusal_count += report.unjustified_refusal_count;
+        result.pass.undecided_action_count += report.undecided_action_count;
+        result.pass.divergent_replica_count += report.divergent_replica_count;
+        let findings = report.findings.iter().take(3);
+        result.findings.extend(
+            findings.map(|finding| {
+                format!("{}: {}: {}", finding.household, format_name(&finding.category), finding.message)
+            }),
+        );
+        for (name, count) in serde_json::to_value(&report.coverage)?.as_object().into_iter().flatten() {
+            result.add_count(&format!("checked.{name}"), count.as_u64().unwrap_or(0));
+        }
+
+        let timeline = self.context.timeline.get().context("the measured phase did not run")?;
+        for (device, device_log) in devices.iter().zip(&mut log.devices) {
+            device_log.loss_stalls = device
+                .link
+                .get_loss_stalls()
+                .iter()
+                .map(|stall| stall.map(|instant| timeline.convert_instant(instant)))
+                .collect();
+        }
+        let label_sample = |sample| Sample {
+            cohort_index: Some(self.plan.cohort_index),
+            household_index: Some(self.plan.index),
+            ..sample
+        };
+        result.samples = log.compute_samples(workload).into_iter().map(label_sample).collect();
+        for time_s in list_gauge_times(workload, Metric::StorageAmplification).into_iter().chain([AFTER_VERIFICATION_S])
+        {
+            let byte_count = log.compute_cloud_logical_bytes(time_s);
+            result.server_logical_bytes.extend(server_indexes.iter().map(|&server_index| ServerBytes {
+                server_index,
+                time_s,
+                byte_count,
+            }));
+        }
+        result.verified_household_count = 1;
+        Ok(result)
+    }
+}

@@ -1,0 +1,191 @@
+//! `homestate-sim worker`: runs and verifies a share of a workload's households.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use homestate_check::history::read_clock_ns;
+use homestate_server::launcher::ClusterDirectory;
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    arguments::WorkerArguments,
+    household::{Context, Household},
+    os,
+    plan::{DAY_S, plan_households, plan_sync_times},
+    results::RunResult,
+    schedule::{Barrier, COLD_START_LEAD_S, CONNECT_LEAD_S, Timeline, get_history_clock_s, list_period_boundaries},
+    values::ValueGenerator,
+    workload::FaultKind,
+};
+
+/// The households that connect at once before the start.
+const CONNECT_CONCURRENCY: usize = 96;
+
+struct Worker<'a> {
+    arguments: &'a WorkerArguments,
+    context: Arc<Context>,
+    households: Vec<Arc<Household>>,
+    thread_count: usize,
+    result: RunResult,
+}
+
+pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
+    let &WorkerArguments { worker_index, worker_count, .. } = arguments;
+    ensure!(worker_index < worker_count, "--worker-index is {worker_index}, expected less than {worker_count}");
+    let workload = arguments.common.load_workload()?;
+    let output_directory = &arguments.common.output_directory;
+    if workload.has_fault(FaultKind::PowerLossDevice) && std::env::var_os("LD_PRELOAD").is_none() {
+        return restart_with_power_loss_layer(arguments);
+    }
+    let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
+    let cluster = ClusterDirectory::open(&arguments.cluster)?;
+    let context = Arc::new(Context {
+        generators: workload.item_classes.iter().map(ValueGenerator::calibrate).collect(),
+        admin: cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60)),
+        node_ids: cluster.get_nodes().iter().map(|node| node.id).collect(),
+        device_directory: device_directory.path().to_owned(),
+        history_directory: arguments.common.get_history_directory(),
+        timeline: OnceLock::new(),
+        drain: CancellationToken::new(),
+        workload,
+    });
+    let thread_count = arguments.thread_count.unwrap_or(os::list_allowed_cores()?.len()).max(1);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let mut worker = Worker { arguments, context, households: Vec::new(), thread_count, result: RunResult::default() };
+    let outcome = runtime.block_on(worker.run_phases());
+    worker.result.errors.extend(outcome.as_ref().err().map(|error| format!("worker {worker_index}: {error:#}")));
+    worker.result.save(output_directory, &format!("worker-{worker_index}"))?;
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Replaces this process by one in which a power loss can discard unsynced writes.
+fn restart_with_power_loss_layer(arguments: &WorkerArguments) -> Result<()> {
+    use std::os::unix::process::CommandExt;
+    let library = homestate_powerloss::install_library(&arguments.common.output_directory)?;
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    Err(command.args(std::env::args_os().skip(1)).env("LD_PRELOAD", library).exec())
+        .context("cannot restart the worker")
+}
+
+/// Runs `job` for each item in its own task, `concurrency` at a time.
+async fn run_jobs<T, Job>(
+    items: impl IntoIterator<Item = T>,
+    concurrency: usize,
+    job: impl Fn(T) -> Job,
+) -> Result<Vec<Job::Ok>>
+where
+    Job: futures::TryFuture<Ok: Send + 'static> + Future<Output = Result<Job::Ok>> + Send + 'static,
+{
+    stream::iter(items)
+        .map(|item| tokio::spawn(job(item)))
+        .buffer_unordered(concurrency)
+        .map(|outcome| outcome?)
+        .try_collect()
+        .await
+}
+
+impl Worker<'_> {
+    async fn run_phases(&mut self) -> Result<()> {
+        self.run_setup().await.context("setup")?;
+        let timeline = Timeline::start_at(self.pass_barrier(Barrier::SetupDone).await?);
+        let (context, households) = (self.context.clone(), self.households.clone());
+        let run = &context.workload.run;
+        context.timeline.get_or_init(|| timeline);
+
+        let connects =
+            run_jobs(households.clone(), CONNECT_CONCURRENCY, |household| household.connect_online_devices());
+        connects.await.context("connecting the online devices")?;
+        if timeline.get_time_s() > 0.0 {
+            self.result.notes.push("some online devices connected after 0 s".to_owned());
+        }
+        let scripts = run_jobs(households.clone(), usize::MAX, |household| household.run_measured_phase());
+        let start_cpu_s = async {
+            timeline.sleep_until(0.0).await;
+            let cpu_s = os::read_cpu_time_s(std::process::id());
+            timeline.sleep_until(run.measured_duration_s).await;
+            context.drain.cancel();
+            Ok(cpu_s)
+        };
+        let (undrained, start_cpu_s) = tokio::try_join!(scripts, start_cpu_s).context("measured phase")?;
+        self.result.device_cpu_s =
+            os::read_cpu_time_s(std::process::id()).zip(start_cpu_s).map_or(0.0, |(end_s, start_s)| end_s - start_s);
+        let timeouts = undrained.into_iter().flatten().take(3);
+        self.result.errors.extend(
+            timeouts.map(|state| format!("the drain exceeded drain_timeout_s = {}: {state}", run.drain_timeout_s)),
+        );
+
+        self.pass_barrier(Barrier::Drained).await?;
+        self.sample_storage();
+        self.households.clear();
+        let results =
+            run_jobs(households, self.thread_count, |household| household.verify()).await.context("verification")?;
+        results.into_iter().for_each(|result| self.result.merge(result));
+        Ok(())
+    }
+
+    async fn run_setup(&mut self) -> Result<()> {
+        let (context, concurrency) = (self.context.clone(), 2 * self.thread_count);
+        let workload = &context.workload;
+        let plans = plan_households(workload)
+            .into_iter()
+            .skip(self.arguments.worker_index)
+            .step_by(self.arguments.worker_count);
+        self.households = run_jobs(plans, concurrency, |plan| Household::create(context.clone(), plan)).await?;
+        // The busiest households start first, so that none finishes a step long after the others.
+        self.households.sort_by(|left, right| right.plan.rate_multiplier.total_cmp(&left.plan.rate_multiplier));
+        let mut start_s = -workload.run.history_days * DAY_S;
+        for end_s in plan_sync_times(workload) {
+            // Only budget periods depend on the servers' clocks, and only `run` advances them.
+            let advances_clocks = workload.budget.is_some() && self.arguments.start_at.is_none();
+            let start_ns = read_clock_ns();
+            if advances_clocks {
+                self.pass_barrier(Barrier::History { time_s: end_s }).await?;
+            }
+            run_jobs(self.households.clone(), concurrency, |household| household.run_history([start_s, end_s])).await?;
+            if advances_clocks {
+                // The step's operations have virtual times on both sides of the boundary.
+                for _ in list_period_boundaries(
+                    workload,
+                    get_history_clock_s(workload, start_s),
+                    get_history_clock_s(workload, end_s),
+                ) {
+                    self.households
+                        .iter()
+                        .for_each(|household| household.record_period_boundary(start_ns, read_clock_ns()));
+                }
+            }
+            start_s = end_s;
+        }
+        self.sample_storage();
+        Ok(())
+    }
+
+    /// Waits for the other workers and the servers, and returns the start time.
+    async fn pass_barrier(&self, barrier: Barrier) -> Result<f64> {
+        let Some(start_unix_s) = self.arguments.start_at else {
+            println!("{}", serde_json::to_string(&barrier)?);
+            let line = tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await?;
+            return line.context("standard input is closed; pass --start-at")??.parse().context("invalid start time");
+        };
+        let (timeline, run) = (Timeline::start_at(start_unix_s), &self.context.workload.run);
+        if barrier == Barrier::SetupDone {
+            let late_s = timeline.get_time_s() + COLD_START_LEAD_S;
+            ensure!(late_s <= 0.0, "setup ended {late_s:.0} s too late for --start-at");
+            timeline.sleep_until(-CONNECT_LEAD_S).await;
+        } else {
+            // The hosts measure CPU time until shortly after the drain's timeout.
+            timeline.sleep_until(run.measured_duration_s + run.drain_timeout_s + 2.0).await;
+        }
+        Ok(start_unix_s)
+    }
+
+    fn sample_storage(&mut self) {
+        let stored_gb = os::measure_directory_bytes(&self.context.device_directory) as f64 / 1e9;
+        self.result.pass.peak_storage_gb = self.result.pass.peak_storage_gb.max(stored_gb);
+    }
+}

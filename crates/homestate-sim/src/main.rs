@@ -1,0 +1,34 @@
+//! The `homestate-sim` binary.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use homestate_sim::fleet;
+
+/// Runs homestate under generated load and faults, and checks its promises.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Prints the result as one JSON object.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Fleet(fleet::Command),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let result = match &arguments.command {
+        Command::Fleet(command) => command.execute(arguments.json),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,7 +1,15 @@
 //! The `homestate` binary. Exit codes: 0 success or committed, 1 error, 2 usage, 3 held, 4 refused.
 
 mod commands;
+mod daemon;
+mod demo;
+mod exec;
+mod input;
+mod local;
+mod mcp;
 mod output;
+mod progress;
+mod target;
 
 use std::{
     io::{self, IsTerminal},
@@ -11,9 +19,12 @@ use std::{
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
+const AFTER_HELP: &str = "Start with `homestate demo`. Device commands take --dir or HOMESTATE_DIR.\n\
+    Exit codes: 0 success or committed, 1 error, 2 usage, 3 held, 4 refused.";
+
 /// A replicated state store for assistants that work offline and act on current state.
 #[derive(Parser)]
-#[command(name = "homestate", version)]
+#[command(name = "homestate", version, after_help = AFTER_HELP)]
 struct Cli {
     /// Print one JSON object on stdout
     #[arg(long, global = true)]
@@ -25,11 +36,14 @@ struct Cli {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     init_logging(matches!(cli.command, commands::Command::Server(_)));
-    let result = commands::run_command(cli.command).and_then(|output| match output.print(cli.json) {
+    let result = commands::run_command(cli.command, cli.json).and_then(|output| match output.print(cli.json) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(output.exit_code),
     });
     ExitCode::from(result.unwrap_or_else(|error| {
+        if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            return 1;
+        }
         eprintln!("error: {error:#}");
         if cli.json {
             println!("{}", serde_json::json!({ "error": format!("{error:#}") }));

@@ -1,16 +1,27 @@
 //! The subcommands. Each module has its arguments and a `run_command` that returns an [`Output`].
 
+mod action;
+mod budget;
 mod cluster;
+mod device;
 mod household;
+mod item;
 mod server;
+mod store;
+mod transfer;
 
 use anyhow::Result;
 use clap::{CommandFactory, Subcommand};
+use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Cli, output::Output};
+use crate::{Cli, demo, output::Output};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run Gisela's story and a small storm on a real cluster in a temporary directory
+    Demo,
+    #[command(flatten)]
+    OnDevice(Box<device::DeviceCommand>),
     /// Create, run and operate a cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -24,8 +35,10 @@ pub enum Command {
 }
 
 /// Runs outside any runtime, so that each command builds the one it needs.
-pub fn run_command(command: Command) -> Result<Output> {
+pub fn run_command(command: Command, is_json: bool) -> Result<Output> {
     match command {
+        Command::Demo => run_on_runtime(demo::run_demo(is_json)),
+        Command::OnDevice(command) => run_on_runtime(device::run_command(*command, is_json)),
         Command::Cluster(command) => cluster::run_command(command),
         Command::Household(command) => household::run_command(command),
         Command::Server(args) => server::run_command(args),
@@ -36,4 +49,16 @@ pub fn run_command(command: Command) -> Result<Output> {
             Ok(Output::new(&serde_json::json!({ "script": script }), script))
         }
     }
+}
+
+fn run_on_runtime(command: impl Future<Output = Result<Output>>) -> Result<Output> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(async {
+        // With a handler, a write past the file size limit is an error and does not kill the process.
+        let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+        command.await
+    });
+    // A read of standard input cannot be cancelled, so the runtime's threads are not awaited.
+    runtime.shutdown_background();
+    result
 }

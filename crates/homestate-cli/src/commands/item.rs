@@ -1,0 +1,118 @@
+//! `put`, `delete`, `get`, `list` and `conflicts`.
+
+use std::{fmt::Write, path::PathBuf};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, ListConflicts, Put, encode_value};
+
+use crate::{
+    input,
+    output::{Output, escape_controls},
+    target::{DirectoryArgs, Target},
+};
+
+#[derive(Subcommand)]
+pub enum ItemCommand {
+    /// Save a value on this device
+    #[command(after_help = "Examples:\n  homestate put rule/travel/no-red-eye 'No red-eye flights'\n  \
+        homestate put seat aisle --replaces \"$(homestate get seat --json | jq -r .token)\"")]
+    Put {
+        key: String,
+        #[arg(allow_hyphen_values = true, required_unless_present = "file")]
+        value: Option<String>,
+        /// Read the value from a file, or from standard input if FILE is -
+        #[arg(long, conflicts_with = "value")]
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        write: WriteArgs,
+    },
+    /// Delete a key on this device
+    Delete {
+        key: String,
+        #[command(flatten)]
+        write: WriteArgs,
+    },
+    /// Read every live version of a key
+    Get {
+        key: String,
+        #[command(flatten)]
+        directory: DirectoryArgs,
+    },
+    /// Read the items under a prefix, in key order
+    List {
+        #[arg(default_value = "")]
+        prefix: String,
+        #[command(flatten)]
+        directory: DirectoryArgs,
+    },
+    /// List the items that have concurrent versions
+    #[command(after_help = "Resolve one with: homestate put KEY VALUE --replaces TOKEN")]
+    Conflicts(DirectoryArgs),
+}
+
+#[derive(Args)]
+pub struct WriteArgs {
+    /// Supersede exactly what the read with this token saw; this also resolves a conflict
+    #[arg(long, value_name = "TOKEN")]
+    replaces: Option<String>,
+    #[command(flatten)]
+    directory: DirectoryArgs,
+}
+
+pub async fn run_command(command: ItemCommand) -> Result<Output> {
+    match command {
+        ItemCommand::Put { key, value, file, write } => {
+            let (value, value_base64) = match file {
+                Some(path) => encode_value(&input::read_bytes(&path)?),
+                None => (value, None),
+            };
+            let request =
+                Put { key, value, value_base64, replaces: write.replaces.as_deref().map(str::parse).transpose()? };
+            let written = Target::open(&write.directory)?.call(request).await?;
+            Ok(Output::new(&written, format!("Saved version {}.", written.version)))
+        }
+        ItemCommand::Delete { key, write } => {
+            let request = Delete { key, replaces: write.replaces.as_deref().map(str::parse).transpose()? };
+            let written = Target::open(&write.directory)?.call(request).await?;
+            Ok(Output::new(&written, format!("Deleted with version {}.", written.version)))
+        }
+        ItemCommand::Get { key, directory } => {
+            let item = Target::open(&directory)?.call(Get { key }).await?;
+            Ok(Output::new(&item, format_item(&item)))
+        }
+        ItemCommand::List { prefix, directory } => {
+            Ok(format_page(&Target::open(&directory)?.list_all_items(&prefix).await?, "No items."))
+        }
+        ItemCommand::Conflicts(directory) => {
+            Ok(format_page(&Target::open(&directory)?.call(ListConflicts {}).await?, "No conflicts."))
+        }
+    }
+}
+
+fn format_page(page: &ItemPage, empty_text: &str) -> Output {
+    let text: String = page.items.iter().map(format_item).collect();
+    Output::new(page, if text.is_empty() { empty_text } else { &text })
+}
+
+fn format_item(item: &Item) -> String {
+    match item.versions.as_slice() {
+        [] => format!("{} is absent\n", item.key),
+        [version] => format!("{} = {}\n", item.key, format_value(version)),
+        versions => {
+            let mut text = format!("{} is in conflict:\n", item.key);
+            for version in versions {
+                let _ = writeln!(text, "  from device {}: {}", version.device, format_value(version));
+            }
+            text + &format!("  resolve it with --replaces {}\n", item.token)
+        }
+    }
+}
+
+fn format_value(version: &ItemVersion) -> String {
+    match (&version.value, &version.value_base64) {
+        (Some(text), _) => escape_controls(text),
+        (None, Some(encoded)) => format!("(base64) {encoded}"),
+        (None, None) => "(deleted)".to_owned(),
+    }
+}

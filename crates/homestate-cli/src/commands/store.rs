@@ -1,0 +1,151 @@
+//! `join`, `sync`, `status`, `compact`, `device ...` and `policy ...`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use homestate_api::{
+    Compact, DeviceList, GetStatus, ListDevices, OverrideRestoreHold, RemoveDevice, SetPolicy, ShowPolicy, Status,
+    StreamEffects, Synchronize,
+};
+use serde_json::json;
+
+use crate::{
+    exec::ExecArgs,
+    input::{parse_seconds, read_json},
+    local::LocalBackend,
+    output::Output,
+    progress::{ProgressLine, UPDATE_INTERVAL},
+    target::{DirectoryArgs, Target},
+};
+
+#[derive(Args)]
+#[command(after_help = "Example:\n  homestate join --dir ~/.homestate --name laptop homestate1_...")]
+pub struct JoinArgs {
+    /// This device's name in the household
+    #[arg(long)]
+    name: String,
+    /// The string from `homestate household invite`
+    invite: String,
+}
+
+#[derive(Args)]
+#[command(after_help = "Examples:\n  homestate sync --exec ./handler.sh\n  homestate sync --peer 192.168.1.20:7400")]
+pub struct SyncArgs {
+    /// Synchronize with the device that listens at this address, and not with the cloud
+    #[arg(long, value_name = "ADDRESS")]
+    peer: Option<String>,
+    /// Fail if the exchange is not complete in this time [default: 60]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+    #[command(flatten)]
+    exec: ExecArgs,
+}
+
+#[derive(Subcommand)]
+pub enum DeviceCommand {
+    /// List the household's devices, as this device knows them
+    List,
+    /// Remove a device by id or unique name (online, owner only)
+    Remove { device: String },
+}
+
+#[derive(Subcommand)]
+pub enum PolicyCommand {
+    /// Replace the household's policy (online, owner only)
+    #[command(after_help = r#"Example file:
+  {"kinds": {"book_flight": {"consistency": "gated", "budget": "weekly", "required_reads": ["rule/travel/"]},
+             "set_timer": {"consistency": "local"}}}"#)]
+    Set {
+        /// The policy as JSON, or - for standard input
+        file: PathBuf,
+    },
+    /// Print the policy, as this device knows it
+    Show,
+}
+
+pub async fn run_join(arguments: JoinArgs, directory: &DirectoryArgs) -> Result<Output> {
+    let backend = LocalBackend::join(directory.get_path(), &arguments.invite, &arguments.name).await?;
+    let Status { device, household, .. } = Target::Local(backend).call(GetStatus {}).await?;
+    let text = format!("Joined household {household} as device {device}. Run `homestate sync` to get its state.");
+    Ok(Output::new(&json!({ "device": device, "household": household }), text))
+}
+
+pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
+    let request =
+        Synchronize { peer: arguments.peer, timeout_s: arguments.timeout.map(|timeout| timeout.as_secs_f64()) };
+    let report = tokio::select! {
+        report = target.call_with_handler(request, arguments.exec.build_command(), StreamEffects::default()) => report?,
+        never = show_sync_progress(target) => match never {},
+    };
+    let text = format!(
+        "Sent {} writes ({} bytes) and received {} writes ({} bytes).",
+        report.sent_writes, report.sent_bytes, report.received_writes, report.received_bytes
+    );
+    Ok(Output::new(&report, text))
+}
+
+async fn show_sync_progress(target: &Target) -> std::convert::Infallible {
+    let mut progress = ProgressLine::start();
+    while progress.is_enabled() {
+        tokio::time::sleep(UPDATE_INTERVAL).await;
+        if let Ok(Status { unsynced_writes, stored_bytes, .. }) = target.call(GetStatus {}).await {
+            progress.update(&format!("Synchronizing: {unsynced_writes} writes to send, {stored_bytes} bytes stored"));
+        }
+    }
+    std::future::pending().await
+}
+
+pub async fn run_status(target: &Target) -> Result<Output> {
+    let status = target.call(GetStatus {}).await?;
+    let text = format!(
+        "Device {} of household {}, {}\n  unsynced writes  {}\n  held actions     {}\n  conflicts        {}\n  \
+         stored bytes     {}",
+        status.device,
+        status.household,
+        if status.connected { "connected" } else { "not connected" },
+        status.unsynced_writes,
+        status.held_actions,
+        status.conflict_count,
+        status.stored_bytes
+    );
+    Ok(Output::new(&status, text))
+}
+
+pub async fn run_compact(target: &Target) -> Result<Output> {
+    let status = target.call(Compact {}).await?;
+    Ok(Output::new(&status, format!("Compacted. The store is {} bytes.", status.stored_bytes)))
+}
+
+pub async fn run_resume_gate(target: &Target) -> Result<Output> {
+    Ok(Output::new(&target.call(OverrideRestoreHold {}).await?, "The gate no longer waits for other devices."))
+}
+
+pub async fn run_device_command(command: DeviceCommand, target: &Target) -> Result<Output> {
+    let list: DeviceList = match command {
+        DeviceCommand::List => target.call(ListDevices {}).await?,
+        DeviceCommand::Remove { device } => {
+            target.call(RemoveDevice { device: target.resolve_device(&device).await? }).await?
+        }
+    };
+    let lines = list.devices.iter().map(|info| {
+        let suffix = if info.removed { ", removed" } else { "" };
+        format!("{}  {} ({}, {}{suffix})\n", info.device, info.name, info.member, info.role)
+    });
+    let text: String = lines.collect();
+    Ok(Output::new(&list, if text.is_empty() { "No devices are known. Run `homestate sync`." } else { &text }))
+}
+
+pub async fn run_policy_command(command: PolicyCommand, directory: &DirectoryArgs) -> Result<Output> {
+    match command {
+        PolicyCommand::Set { file } => {
+            let policy = read_json(&file, "policy")?;
+            let policy = Target::open(directory)?.call(SetPolicy { policy }).await?;
+            Ok(Output::new(&policy, format!("The policy is set, with {} action kinds.", policy.kinds.len())))
+        }
+        PolicyCommand::Show => {
+            let policy = Target::open(directory)?.call(ShowPolicy {}).await?;
+            Ok(Output::new(&policy, serde_json::to_string_pretty(&policy)?))
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The client through which commands reach a running daemon.
+
+use bytes::Bytes;
+use eventsource_stream::Eventsource;
+use futures::{Stream, StreamExt};
+use homestate_api::{Error, ErrorCode, Imported, Operation, PendingEffect, Result, StreamEffects};
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, body::Incoming, header};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use serde::de::DeserializeOwned;
+
+use super::Endpoint;
+
+#[derive(Clone)]
+pub struct DaemonClient {
+    client: Client<HttpConnector, Full<Bytes>>,
+    base_url: String,
+    authorization: String,
+}
+
+impl DaemonClient {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        Self {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            base_url: format!("http://{}/v1", endpoint.http_address),
+            authorization: format!("Bearer {}", endpoint.token),
+        }
+    }
+
+    pub async fn call<O: Operation>(&self, operation: O) -> Result<O::Response> {
+        let body = serde_json::to_vec(&operation).map_err(Error::invalid_input)?;
+        read_json(self.send_request(Method::POST, O::NAME, body.into()).await?).await
+    }
+
+    pub async fn import_lines(&self, lines: String) -> Result<Imported> {
+        read_json(self.send_request(Method::POST, "import", lines.into()).await?).await
+    }
+
+    pub async fn export_lines(&self) -> Result<Bytes> {
+        read_bytes(self.send_request(Method::GET, "export", Bytes::new()).await?).await
+    }
+
+    /// Registers the caller as an effect handler before it returns.
+    pub async fn stream_effects(
+        &self,
+        request: &StreamEffects,
+    ) -> Result<impl Stream<Item = Result<PendingEffect>> + Unpin + use<>> {
+        let query = serde_urlencoded::to_string(request).map_err(Error::invalid_input)?;
+        let body = self.send_request(Method::GET, &format!("effect/stream?{query}"), Bytes::new()).await?;
+        Ok(body.into_data_stream().eventsource().map(|event| {
+            serde_json::from_str(&event.map_err(build_transport_error)?.data).map_err(build_transport_error)
+        }))
+    }
+
+    async fn send_request(&self, method: Method, path: &str, body: Bytes) -> Result<Incoming> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}/{path}", self.base_url))
+            .header(header::AUTHORIZATION, &self.authorization)
+            .body(Full::new(body))
+            .map_err(Error::invalid_input)?;
+        let response = self.client.request(request).await.map_err(build_transport_error)?;
+        if !response.status().is_success() {
+            return Err(read_json(response.into_body()).await?);
+        }
+        Ok(response.into_body())
+    }
+}
+
+async fn read_bytes(body: Incoming) -> Result<Bytes> {
+    Ok(body.collect().await.map_err(build_transport_error)?.to_bytes())
+}
+
+async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T> {
+    serde_json::from_slice(&read_bytes(body).await?).map_err(build_transport_error)
+}
+
+fn build_transport_error(error: impl std::error::Error + Send + Sync + 'static) -> Error {
+    Error::new(ErrorCode::Unavailable, format!("the request to the daemon failed: {:#}", anyhow::Error::new(error)))
+}

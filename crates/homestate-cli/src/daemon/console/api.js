@@ -1,0 +1,44 @@
+// The client of the daemon's HTTP API.
+
+const TOKEN_KEY = "homestate-token";
+
+/** Moves the token from the URL fragment, which is never sent to a server, to this tab's storage. */
+export function loadToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    sessionStorage.setItem(TOKEN_KEY, token);
+    history.replaceState(null, "", location.pathname);
+  }
+}
+
+async function sendRequest(path, options = {}) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
+  const response = await fetch(`/v1/${path}`, { ...options, headers }).catch(() => {
+    throw new Error("The daemon is not reachable. Is `homestate serve` running?");
+  });
+  if (response.status === 401) throw new Error("This page needs its token. Open the link that `homestate console` prints.");
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response;
+}
+
+export async function callOperation(name, parameters = {}) {
+  return (await sendRequest(name, { method: "POST", body: JSON.stringify(parameters) })).json();
+}
+
+export async function listActions() {
+  const actions = [];
+  let page;
+  do {
+    const response = await callOperation("action/list", { limit: 10000, page });
+    actions.push(...response.actions);
+    page = response.next_page;
+  } while (page);
+  return actions;
+}
+
+/** Calls `onChange` after each commit to the store, until the stream ends. */
+export async function followCommits(onChange) {
+  // Every commit sends a checkpoint, so a prefix that matches no item avoids the transfer of values.
+  const reader = (await sendRequest("changes/stream?prefix=%EF%BF%BF")).body.getReader();
+  while (!(await reader.read()).done) onChange();
+}

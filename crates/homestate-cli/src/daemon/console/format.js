@@ -1,0 +1,60 @@
+// The wording of amounts, times and action states.
+
+const REASONS = {
+  stale_read: "Something it relied on changed after it was planned.",
+  conflict: "It relied on an item that has conflicting versions.",
+  missing_read: "It was planned without checking what the policy requires.",
+  no_grant: "The household has not given permission for it.",
+  over_budget: "The budget does not have enough left.",
+  duplicate: "The same thing was already done.",
+  expired: "It waited too long and expired.",
+  cancelled: "It was cancelled.",
+  policy: "The household's policy does not allow it.",
+  unavailable: "The cloud was not reachable, and it asked not to wait.",
+  needs_gate: "It waits for the cloud to confirm that its plan is still current.",
+  insufficient_share: "It costs more than this device may spend offline, so it waits for the cloud.",
+  stale_copy: "This device has been offline too long to decide, so it waits for the cloud.",
+  store_restored: "This device was restored from a backup and must synchronize first.",
+  no_handler: "No program on this device is ready to run it.",
+  fresh_from: "It waits for another device to synchronize.",
+  escrow_recall: "It waits for other devices to return their offline money.",
+  cloud_restored: "The cloud was restored and waits for the devices to upload what it lost.",
+  queue_full: "Too many actions are waiting.",
+  cancelling: "It waits for the cloud to confirm its cancellation.",
+};
+
+/** Returns the badge and the explanation of an action, or null if it needs no attention. */
+export function describeAction(action) {
+  const reason = REASONS[action.reason] ?? action.detail ?? action.reason;
+  if (action.outcome === "unknown") {
+    const text = "It started, but whether it took effect is not known. It stays charged and will not run again.";
+    return { rank: 0, label: "Unknown", tone: "bad", text };
+  }
+  if (action.contested) {
+    const text = "It ran, but a change made at the same time on another device arrived later. Check that it is still right.";
+    return { rank: 1, label: "Contested", tone: "warning", text };
+  }
+  if (action.state === "held") return { rank: 2, label: "Held", tone: "warning", text: reason };
+  if (action.state === "refused") return { rank: 3, label: "Refused", tone: "bad", text: reason };
+  if (action.outcome === "not_run") return { rank: 3, label: "Not run", tone: "bad", text: reason ?? "It never started." };
+  return null;
+}
+
+export function formatAmount(minorUnits, currency) {
+  if (!currency) return String(minorUnits);
+  const format = new Intl.NumberFormat(undefined, { style: "currency", currency });
+  return format.format(minorUnits / 10 ** format.resolvedOptions().maximumFractionDigits);
+}
+
+export function formatAge(timestampMs) {
+  const minutes = Math.round((timestampMs - Date.now()) / 60000);
+  if (Math.abs(minutes) < 1) return "just now";
+  const [unit, length] = [["day", 1440], ["hour", 60], ["minute", 1]].find(([, length]) => Math.abs(minutes) >= length);
+  return new Intl.RelativeTimeFormat("en").format(Math.round(minutes / length), unit);
+}
+
+export function formatValue(version, maxLength) {
+  if (version.deleted) return "(deleted)";
+  if (version.value === undefined) return `(${atob(version.value_base64).length} bytes of binary data)`;
+  return version.value.length > maxLength ? `${version.value.slice(0, maxLength)}… (shortened)` : version.value;
+}

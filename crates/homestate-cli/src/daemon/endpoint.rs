@@ -1,0 +1,100 @@
+//! The files through which other processes find a store's daemon.
+//!
+//! The daemon holds an exclusive lock on `daemon.json` while it runs, so a file that a crash left
+//! behind is recognized, and the token is never sent to a port that another process now owns.
+
+use std::{
+    fs::{self, File, OpenOptions, TryLockError},
+    io::{ErrorKind, Write},
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+const ENDPOINT_FILE: &str = "daemon.json";
+/// Kept across restarts, so that applications need to read it only once.
+const TOKEN_FILE: &str = "http-token";
+
+#[derive(Serialize, Deserialize)]
+pub struct Endpoint {
+    pub pid: u32,
+    pub http_address: SocketAddr,
+    /// Where peers connect, if the daemon accepts them.
+    pub listen_address: Option<SocketAddr>,
+    pub token: String,
+}
+
+/// Removes the endpoint file when dropped.
+pub struct Publication {
+    path: PathBuf,
+    _locked_file: File,
+}
+
+impl Endpoint {
+    /// Returns the endpoint of the running daemon, if there is one.
+    pub fn find(directory: &Path) -> Result<Option<Self>> {
+        let path = directory.join(ENDPOINT_FILE);
+        let read = || -> Result<Option<Self>> {
+            let file = match File::open(&path) {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                    return Ok(None);
+                }
+                result => result?,
+            };
+            match file.try_lock_shared() {
+                Ok(()) => Ok(None),
+                Err(TryLockError::WouldBlock) => Ok(Some(serde_json::from_str(&std::io::read_to_string(file)?)?)),
+                Err(TryLockError::Error(error)) => Err(error.into()),
+            }
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// The caller has the store open, which excludes other daemons.
+    pub fn publish(&self, directory: &Path) -> Result<Publication> {
+        let path = directory.join(ENDPOINT_FILE);
+        Ok(Publication { _locked_file: write_locked_file(&path, &serde_json::to_string(self)?)?, path })
+    }
+}
+
+impl Drop for Publication {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+pub fn get_token_path(directory: &Path) -> PathBuf {
+    directory.join(TOKEN_FILE)
+}
+
+pub fn load_or_create_token(directory: &Path) -> Result<String> {
+    let path = get_token_path(directory);
+    match fs::read_to_string(&path) {
+        Ok(token) if !token.trim().is_empty() => Ok(token.trim().to_owned()),
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            Err(error).context(format!("cannot read {}", path.display()))
+        }
+        _ => {
+            let token = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+            write_locked_file(&path, &token)?;
+            Ok(token)
+        }
+    }
+}
+
+/// Replaces `path` atomically with a file that is locked and that only its owner can read.
+fn write_locked_file(path: &Path, contents: &str) -> Result<File> {
+    let write = || -> std::io::Result<File> {
+        let temporary_path = path.with_extension("tmp");
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        file.lock()?;
+        file.write_all(contents.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)?;
+        Ok(file)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,93 @@
+//! The daemon's HTTP server.
+//!
+//! Other web pages cannot use it: it listens only on loopback, the API needs a bearer token (never
+//! a cookie), no CORS header is sent, and a foreign `Host` (DNS rebinding) or `Origin` is refused.
+
+use std::{convert::Infallible, net::IpAddr, sync::Arc};
+
+use axum::{
+    Json, Router,
+    body::to_bytes,
+    extract::{Path, Request, State},
+    http::{HeaderMap, header, uri::Authority},
+    middleware::{self, Next},
+    response::{
+        IntoResponse, Response,
+        sse::{Event, KeepAlive, Sse},
+    },
+    routing::{any, get, post},
+};
+use futures::StreamExt;
+use homestate_api::{
+    Error, ErrorCode, Imported, Result, Scope,
+    http::{build_openapi_document, serve_operation, verify_bearer_token},
+};
+
+use crate::local::LocalBackend;
+
+const MAX_IMPORT_BYTES: usize = 1 << 30;
+
+pub fn build_router(backend: LocalBackend, token: String) -> Router {
+    let token = Arc::<str>::from(token);
+    Router::new()
+        .route("/v1/import", post(import_lines))
+        .route("/v1/export", get(export_lines))
+        .route("/v1/effect/stream", get(stream_effects))
+        .route("/v1/{*operation}", any(handle_operation))
+        .route_layer(middleware::from_fn_with_state(token, authenticate_request))
+        .route("/openapi.json", get(async || Json(build_openapi_document(Scope::Device))))
+        .merge(super::console::build_router())
+        .fallback(async || Error::new(ErrorCode::NotFound, "there is no such path; see /openapi.json"))
+        .layer(middleware::from_fn(async |request: Request, next: Next| -> Result<Response> {
+            verify_same_origin(request.headers())?;
+            Ok(next.run(request).await)
+        }))
+        .with_state(backend)
+}
+
+async fn authenticate_request(State(token): State<Arc<str>>, request: Request, next: Next) -> Result<Response> {
+    verify_bearer_token(request.headers(), &token)?;
+    Ok(next.run(request).await)
+}
+
+async fn import_lines(State(backend): State<LocalBackend>, request: Request) -> Result<Json<Imported>> {
+    let body = to_bytes(request.into_body(), MAX_IMPORT_BYTES).await.map_err(Error::invalid_input)?;
+    backend.import_lines(&body[..]).map(Json)
+}
+
+async fn export_lines(State(backend): State<LocalBackend>) -> Result<Response> {
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], backend.export_lines()?).into_response())
+}
+
+async fn handle_operation(
+    State(backend): State<LocalBackend>,
+    Path(name): Path<String>,
+    request: Request,
+) -> Result<Response> {
+    serve_operation(backend, Scope::Device, &name, request).await
+}
+
+async fn stream_effects(State(backend): State<LocalBackend>, request: Request) -> Result<Response> {
+    let filter = serde_urlencoded::from_str(request.uri().query().unwrap_or("")).map_err(Error::invalid_input)?;
+    let events = backend.subscribe_effects(filter).map(|effect| {
+        Ok::<_, Infallible>(Event::default().event("effect").json_data(effect).expect("an effect has only string keys"))
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+}
+
+fn verify_same_origin(headers: &HeaderMap) -> Result<()> {
+    let host = headers.get(header::HOST).and_then(|value| value.to_str().ok()).unwrap_or("");
+    let is_loopback = host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+    });
+    if !is_loopback {
+        return Err(Error::new(ErrorCode::PermissionDenied, format!("Host {host:?} is not a loopback name")));
+    }
+    match headers.get(header::ORIGIN) {
+        Some(origin) if origin.as_bytes().strip_prefix(b"http://") != Some(host.as_bytes()) => {
+            Err(Error::new(ErrorCode::PermissionDenied, format!("Origin {origin:?} is not the daemon's own")))
+        }
+        _ => Ok(()),
+    }
+}

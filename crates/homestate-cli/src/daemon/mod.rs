@@ -1,0 +1,132 @@
+//! `homestate serve`: stays connected, accepts peers, and serves the HTTP API on loopback.
+
+mod client;
+mod console;
+mod endpoint;
+mod http;
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::serve::ListenerExt;
+use clap::Args;
+use homestate_core::membership::sync_time::SYNC_TIME_RESOLUTION_MS;
+use serde_json::json;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+pub use self::{client::DaemonClient, endpoint::Endpoint};
+use crate::{exec::ExecArgs, local::LocalBackend, output::Output};
+
+#[derive(Args)]
+#[command(after_help = "Examples:\n  homestate serve --http 127.0.0.1:7401 --exec ./handler.sh\n  \
+    homestate serve --listen 0.0.0.0:7400    # a hub\n\n\
+    When it is ready, the daemon writes its addresses and its HTTP token to daemon.json in the store directory.")]
+pub struct ServeArgs {
+    /// Accept the household's devices as peers at this address
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    listen: Option<SocketAddr>,
+    /// Serve the HTTP API at this loopback address; port 0 selects a free port
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, default_value = "127.0.0.1:0")]
+    http: SocketAddr,
+    /// Do not connect to the cloud
+    #[arg(long)]
+    offline: bool,
+    #[command(flatten)]
+    exec: ExecArgs,
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr> {
+    let addresses = text.to_socket_addrs().map_err(|error| anyhow::anyhow!("expected HOST:PORT ({error})"))?;
+    addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
+}
+
+/// Installs the handlers of SIGINT and SIGTERM now. The future completes at the first signal.
+pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -> Result<Output> {
+    ensure!(arguments.http.ip().is_loopback(), "--http {} is not a loopback address", arguments.http);
+    if let Some(Endpoint { pid, .. }) = Endpoint::find(directory)? {
+        bail!("a daemon already runs on {} as process {pid}", directory.display());
+    }
+    let shutdown_signal = listen_for_shutdown()?;
+    let backend = LocalBackend::open(directory)?.with_cloud_disabled(arguments.offline);
+    let device = backend.get_device().clone();
+    let http_listener = bind_listener(arguments.http).await?;
+    let peer_listener = match arguments.listen {
+        Some(address) => Some(device.listen_for_peers(&address.to_string()).await?),
+        None => None,
+    };
+    let endpoint = Endpoint {
+        pid: std::process::id(),
+        http_address: http_listener.local_addr()?,
+        listen_address: peer_listener.as_ref().map(|listener| listener.get_address()),
+        token: endpoint::load_or_create_token(directory)?,
+    };
+    if let Some(command) = arguments.exec.build_command() {
+        backend.set_effect_command(command);
+    }
+    if !arguments.offline {
+        device.start_background_sync();
+    }
+    let publication = endpoint.publish(directory)?;
+    describe_endpoint(&endpoint, directory).print(is_json)?;
+    let http_listener = http_listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::select! {
+        result = axum::serve(http_listener, http::build_router(backend.clone(), endpoint.token)) => result?,
+        () = record_sync_times(&backend) => {}
+        () = shutdown_signal => {}
+    }
+    drop(publication);
+    device.close().await;
+    Ok(Output::default())
+}
+
+async fn record_sync_times(backend: &LocalBackend) {
+    let mut states = backend.get_device().watch_sync_state();
+    while states.wait_for(|state| state.is_connected()).await.is_ok() {
+        if let Err(error) = backend.record_sync_time() {
+            tracing::warn!("cannot record the time of the sync: {error}");
+        }
+        tokio::time::sleep(Duration::from_millis(SYNC_TIME_RESOLUTION_MS)).await;
+    }
+}
+
+/// The link holds the token, so it is printed only on request and never into the daemon's log.
+pub fn describe_console(directory: &Path) -> Result<Output> {
+    let endpoint = Endpoint::find(directory)?.context("no daemon runs on this store; start `homestate serve`")?;
+    let url = format!("http://{}/#token={}", endpoint.http_address, endpoint.token);
+    Ok(Output::new(&json!({ "url": url }), &url))
+}
+
+fn describe_endpoint(Endpoint { http_address, listen_address, .. }: &Endpoint, directory: &Path) -> Output {
+    let token_file = endpoint::get_token_path(directory);
+    let mut text = format!("HTTP API: http://{http_address}/v1 (bearer token in {})", token_file.display());
+    text += "\nConsole:  open the link that `homestate console` prints";
+    if let Some(address) = listen_address {
+        text += &format!("\nPeers:    {address}");
+    }
+    let token_file = token_file.to_string_lossy();
+    Output::new(
+        &json!({ "http_address": http_address, "listen_address": listen_address, "token_file": token_file }),
+        text,
+    )
+}

@@ -1,0 +1,117 @@
+//! Routes each committed action's effect to exactly one handler: a client of the effect stream
+//! whose filter matches, or else this process's `--exec` command.
+
+use std::{collections::HashMap, time::Duration};
+
+use futures::{Stream, future::BoxFuture};
+use homestate::action::EffectHandler;
+use homestate_api::{EffectResult, Error, ErrorCode, FinishEffect, Outcome, PendingEffect, Result, StreamEffects};
+use homestate_core::contract::Effect;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::exec::EffectCommand;
+
+/// An effect that a client has not finished in this time is unknown.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_QUEUED_EFFECTS: usize = 64;
+
+#[derive(Default)]
+pub struct EffectRouter {
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    command: Option<EffectCommand>,
+    /// Oldest first.
+    subscribers: Vec<Subscriber>,
+    /// By effect id.
+    unfinished: HashMap<String, oneshot::Sender<EffectResult>>,
+}
+
+struct Subscriber {
+    filter: StreamEffects,
+    sender: mpsc::Sender<PendingEffect>,
+}
+
+impl State {
+    /// Prefers a subscriber that names the request id, and then the newest.
+    fn find_subscriber(&self, request_id: &str, kind: &str) -> Option<&Subscriber> {
+        let matching = self.subscribers.iter().filter(|Subscriber { filter, sender }| {
+            !sender.is_closed()
+                && filter.request_id.as_ref().is_none_or(|expected| expected == request_id)
+                && filter.kind.as_ref().is_none_or(|expected| expected == kind)
+        });
+        matching.max_by_key(|subscriber| subscriber.filter.request_id.is_some())
+    }
+}
+
+impl EffectRouter {
+    pub fn set_command(&self, command: EffectCommand) {
+        self.state.lock().command = Some(command);
+    }
+
+    /// The subscription ends when the stream is dropped.
+    pub fn subscribe(&self, filter: StreamEffects) -> impl Stream<Item = PendingEffect> + use<> {
+        let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_EFFECTS);
+        let mut state = self.state.lock();
+        state.subscribers.retain(|subscriber| !subscriber.sender.is_closed());
+        state.subscribers.push(Subscriber { filter, sender });
+        futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+    }
+
+    pub fn finish_effect(&self, FinishEffect { effect_id, outcome, charged, result }: FinishEffect) -> Result<()> {
+        let reply = self.state.lock().unfinished.remove(&effect_id);
+        reply.and_then(|reply| reply.send(EffectResult { outcome, charged, result }).ok()).ok_or_else(|| {
+            let message = format!("effect {effect_id:?} is not running; settle its action with action/report");
+            Error::new(ErrorCode::NotFound, message)
+        })
+    }
+
+    async fn route_effect(&self, effect: Effect) -> EffectResult {
+        let (sender, command) = {
+            let state = self.state.lock();
+            let subscriber = state.find_subscriber(&effect.request_id, &effect.kind);
+            (subscriber.map(|subscriber| subscriber.sender.clone()), state.command.clone())
+        };
+        match (sender, command) {
+            (Some(sender), _) => self.run_on_client(sender, effect).await,
+            (None, Some(command)) => command.run_effect(&effect).await.into(),
+            (None, None) => Outcome::NotRun.into(),
+        }
+    }
+
+    async fn run_on_client(&self, sender: mpsc::Sender<PendingEffect>, action: Effect) -> EffectResult {
+        let effect_id = format!("{:032x}", rand::random::<u128>());
+        let (reply, result) = oneshot::channel();
+        self.state.lock().unfinished.insert(effect_id.clone(), reply);
+        let result = match sender.try_send(PendingEffect { effect_id: effect_id.clone(), action }) {
+            Err(_) => Outcome::NotRun.into(),
+            Ok(()) => tokio::select! {
+                biased;
+                Ok(result) = result => result,
+                () = sender.closed() => Outcome::Unknown.into(),
+                () = tokio::time::sleep(CLIENT_TIMEOUT) => Outcome::Unknown.into(),
+            },
+        };
+        self.state.lock().unfinished.remove(&effect_id);
+        result
+    }
+}
+
+impl EffectHandler for EffectRouter {
+    fn can_handle(&self, request_id: &str, kind: &str) -> bool {
+        let state = self.state.lock();
+        state.command.is_some() || state.find_subscriber(request_id, kind).is_some()
+    }
+
+    /// The command and the clients have timeouts of their own.
+    fn get_timeout(&self) -> Duration {
+        CLIENT_TIMEOUT + self.state.lock().command.as_ref().map_or(Duration::ZERO, |command| command.timeout)
+    }
+
+    fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult> {
+        Box::pin(self.route_effect(effect))
+    }
+}

@@ -1,0 +1,299 @@
+//! Executes the API's operations on a store that this process has open.
+
+mod effects;
+
+use std::{
+    collections::BTreeSet,
+    io::BufRead,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{Stream, StreamExt, stream::BoxStream};
+use homestate::{Device, Options, PageRequest, StoreTransaction};
+use homestate_api::*;
+use homestate_core::{
+    escrow::BudgetDefinition, membership::sync_time::record_sync_time, token::SelectorSet, view::ItemView,
+};
+use tokio::task::block_in_place;
+use tokio_stream::wrappers::WatchStream;
+
+use self::effects::EffectRouter;
+use crate::exec::EffectCommand;
+
+/// How long a command waits for another short command to release the store.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_UNSYNCED_ITEMS: usize = 50;
+
+#[derive(Clone)]
+pub struct LocalBackend {
+    device: Device,
+    effects: Arc<EffectRouter>,
+    /// Set by `serve --offline`.
+    is_cloud_disabled: bool,
+}
+
+/// The error of either layer, so that `?` converts both.
+struct Failure(Error);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<homestate::Error> for Failure {
+    fn from(error: homestate::Error) -> Self {
+        Self(convert_error(error))
+    }
+}
+
+fn convert_error(error: homestate::Error) -> Error {
+    use homestate::{CloseReason, Error as DeviceError};
+    let code = match error {
+        DeviceError::Core(error) => return error.into(),
+        DeviceError::Untrusted { .. } | DeviceError::Closed(CloseReason::DeviceRemoved) => ErrorCode::PermissionDenied,
+        DeviceError::Connection { .. } | DeviceError::Closed(_) | DeviceError::Timeout { .. } => ErrorCode::Unavailable,
+        _ => ErrorCode::Internal,
+    };
+    Error::new(code, error)
+}
+
+impl LocalBackend {
+    pub async fn join(directory: &Path, invite: &str, name: &str) -> homestate::Result<Self> {
+        Device::join(directory, name, invite, Options::default()).await.map(Self::new)
+    }
+
+    pub fn open(directory: &Path) -> homestate::Result<Self> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match Device::open(directory, Options::default()) {
+                Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL)
+                }
+                result => return result.map(Self::new),
+            }
+        }
+    }
+
+    fn new(device: Device) -> Self {
+        Self { device, effects: Arc::default(), is_cloud_disabled: false }
+    }
+
+    pub fn with_cloud_disabled(self, is_cloud_disabled: bool) -> Self {
+        Self { is_cloud_disabled, ..self }
+    }
+
+    pub fn get_device(&self) -> &Device {
+        &self.device
+    }
+
+    pub fn set_effect_command(&self, command: EffectCommand) {
+        self.effects.set_command(command);
+        self.device.set_effect_handler(self.effects.clone());
+    }
+
+    pub fn subscribe_effects(&self, filter: StreamEffects) -> impl Stream<Item = PendingEffect> + use<> {
+        let effects = self.effects.subscribe(filter);
+        self.device.set_effect_handler(self.effects.clone());
+        effects
+    }
+
+    pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
+        Ok(Imported { imported_writes: block_in_place(|| self.device.import(input)).map_err(convert_error)? })
+    }
+
+    pub fn export_lines(&self) -> Result<Vec<u8>> {
+        let mut lines = Vec::new();
+        block_in_place(|| self.device.export(&mut lines)).map_err(convert_error)?;
+        Ok(lines)
+    }
+
+    /// Returns the device for an operation that needs the cloud.
+    fn require_cloud(&self) -> Result<&Device> {
+        if self.is_cloud_disabled {
+            return Err(Error::new(ErrorCode::Unavailable, "this needs the cloud, and the daemon runs with --offline"));
+        }
+        Ok(&self.device)
+    }
+
+    /// Runs the network part of `request`, and returns the read that answers it.
+    async fn execute_online(&self, request: Request) -> Result<Response, Failure> {
+        let show_budget = |name| Request::ShowBudget(ShowBudget { name });
+        let read = match request {
+            Request::Synchronize(request) => return Ok(self.synchronize(request).await?.into()),
+            Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
+            Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
+            Request::ReportOutcome(ReportOutcome { request_id, report }) => {
+                let status = block_in_place(|| self.device.report_outcome(&request_id, report))?;
+                self.try_sync().await;
+                return Ok(status.into());
+            }
+            Request::RefundAction(RefundAction { request_id, refund_id, amount }) => {
+                return Ok(self.require_cloud()?.refund_action(&request_id, &refund_id, amount).await?.into());
+            }
+            Request::OverrideRestoreHold(_) => {
+                self.require_cloud()?.override_restore_hold().await?;
+                return Ok(Empty {}.into());
+            }
+            Request::RemoveDevice(RemoveDevice { device }) => {
+                self.require_cloud()?.remove_device(device).await?;
+                ListDevices {}.into()
+            }
+            Request::SetPolicy(SetPolicy { policy }) => {
+                self.require_cloud()?.set_policy(policy).await?;
+                ShowPolicy {}.into()
+            }
+            Request::SetBudget(SetBudget { name, limit, currency, period, escrow }) => {
+                self.require_cloud()?.set_budget(&name, BudgetDefinition { limit, currency, period, escrow }).await?;
+                show_budget(name)
+            }
+            Request::SplitBudget(SplitBudget { name, shares }) => {
+                self.require_cloud()?.split_budget(&name, shares.into_iter().collect()).await?;
+                show_budget(name)
+            }
+            Request::RevokeShare(RevokeShare { name, device }) => {
+                self.require_cloud()?.revoke_share(&name, device).await?;
+                show_budget(name)
+            }
+            Request::WriteOffShare(WriteOffShare { name, device }) => {
+                self.require_cloud()?.write_off_share(&name, device).await?;
+                show_budget(name)
+            }
+            // One index lookup is cheaper than handing the thread's other tasks over.
+            request @ Request::Get(_) => return self.execute_on_store(request),
+            request => request,
+        };
+        block_in_place(|| self.execute_on_store(read))
+    }
+
+    fn execute_on_store(&self, request: Request) -> Result<Response, Failure> {
+        let device = &self.device;
+        Ok(match request {
+            Request::Put(put) => Written { version: self.save_writes(put.into())?.versions[0] }.into(),
+            Request::Delete(delete) => Written { version: self.save_writes(delete.into())?.versions[0] }.into(),
+            Request::Write(write) => self.save_writes(write)?.into(),
+            Request::ListConflicts(_) => {
+                let page = device.list_conflicts("", &PageRequest::default())?;
+                let items = page.items.into_iter().map(|item| Item::new(item, page.token.knowledge.clone())).collect();
+                ItemPage { items, token: Some(page.token), next_page: None }.into()
+            }
+            Request::ListUnsynced(_) => device.read(list_unsynced_items)?.into(),
+            Request::GetStatus(_) => self.get_status()?.into(),
+            Request::Compact(_) => device.compact().and_then(|()| self.get_status())?.into(),
+            Request::ShowBudget(ShowBudget { name }) => device.get_budget(&name)?.into(),
+            Request::ListBudgets(_) => BudgetList { budgets: device.list_budgets()? }.into(),
+            Request::TransferShare(TransferShare { name, device: recipient, amount }) => {
+                device.transfer_share(&name, recipient, amount)?;
+                device.get_budget(&name)?.into()
+            }
+            Request::ExplainAction(ExplainAction { action }) => device.explain_action(&action)?.into(),
+            Request::GetActionStatus(request) => device.get_action_status(&request.request_id)?.into(),
+            Request::ListActions(request) => {
+                request.read_page(|after, limit| device.list_actions_page(after, limit).map_err(convert_error))?.into()
+            }
+            Request::FinishEffect(request) => self.effects.finish_effect(request).map(|()| Empty {})?.into(),
+            request => device.read(|view| Ok(execute_read(view, &request)))??,
+        })
+    }
+
+    fn save_writes(&self, write: Write) -> Result<WrittenTransaction, Failure> {
+        let convert = |DecodedWrite { key, value, replaces }| homestate::Write { key, value, replaces };
+        let writes: Vec<_> = write.decode()?.into_iter().map(convert).collect();
+        Ok(WrittenTransaction { versions: self.device.save_transaction(&writes)? })
+    }
+
+    fn get_status(&self) -> homestate::Result<Status> {
+        let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } =
+            self.device.get_status()?;
+        Ok(Status {
+            household: self.device.get_household_id(),
+            device: self.device.get_device_id(),
+            connected: self.device.get_sync_state().is_connected(),
+            unsynced_writes,
+            held_actions,
+            conflict_count,
+            stored_bytes,
+        })
+    }
+
+    async fn synchronize(&self, request: Synchronize) -> Result<SyncReport, Failure> {
+        let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S))?;
+        let homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes, .. } = match request.peer
+        {
+            Some(address) => self.device.sync_peer_with_timeout(&address, timeout).await?,
+            None => {
+                let _connection = self.require_cloud()?.hold_connection();
+                let report = self.device.sync_with_timeout(timeout).await?;
+                if self.record_sync_time()? {
+                    self.try_sync().await;
+                }
+                report
+            }
+        };
+        Ok(SyncReport { sent_writes, received_writes, sent_bytes, received_bytes })
+    }
+
+    async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {
+        let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        if !request.offline && !self.is_cloud_disabled {
+            return Ok(self.device.run_action(request.action, timeout).await?);
+        }
+        let status = block_in_place(|| self.device.submit_action(request.action))?;
+        self.device.run_effects().await;
+        Ok(self.device.get_action_status(&status.request_id)?)
+    }
+
+    async fn cancel_action(&self, request_id: &str) -> Result<ActionStatus, Failure> {
+        let status = block_in_place(|| self.device.cancel_action(request_id))?;
+        if status.state == ActionState::Held {
+            // The action was sent, so the gate decides. If it is unreachable, the cancellation stays held.
+            self.try_sync().await;
+        }
+        Ok(self.device.get_action_status(request_id)?)
+    }
+
+    /// Sends what was just saved, if the cloud is reachable. Otherwise a later sync does.
+    async fn try_sync(&self) {
+        if !self.is_cloud_disabled
+            && let Err(error) = self.device.sync_with_timeout(OPTIONAL_SYNC_TIMEOUT).await
+        {
+            tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
+        }
+    }
+
+    /// Returns whether the time was due and is now written.
+    pub fn record_sync_time(&self) -> homestate::Result<bool> {
+        let (device, now_ms) = (self.device.get_device_id(), self.device.get_clock().get_wall_time_ms());
+        block_in_place(|| self.device.write(|transaction| Ok(record_sync_time(transaction, device, now_ms)?)))
+    }
+}
+
+fn list_unsynced_items(view: &mut StoreTransaction<'_>) -> homestate::Result<UnsyncedItems> {
+    let (knowledge, mut keys) = (view.get_knowledge()?, BTreeSet::new());
+    let selectors = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
+    let mut writes = Vec::new();
+    view.scan_changes(knowledge.cursor.position, &selectors, &mut |key, version| {
+        writes.push((key.to_owned(), version))
+    })?;
+    for (key, version) in writes {
+        if !view.is_confirmed(version)? {
+            keys.insert(key);
+        }
+    }
+    let items = keys.iter().take(MAX_UNSYNCED_ITEMS).map(|key| Ok(Item::new(view.get_item(key)?, knowledge.clone())));
+    Ok(UnsyncedItems { items: items.collect::<homestate::Result<_>>()?, item_count: keys.len() })
+}
+
+impl Backend for LocalBackend {
+    async fn execute(&self, request: Request) -> Result<Response> {
+        self.execute_online(request).await.map_err(|Failure(error)| error)
+    }
+
+    async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {
+        Ok(WatchStream::from_changes(self.device.watch_commits()).map(drop).boxed())
+    }
+}

@@ -1,0 +1,91 @@
+//! The record of what the model has read in this session.
+//!
+//! A read is never dropped. It is replaced only when the model reads the same key or prefix again,
+//! or when everything that changed under it is what the model itself wrote.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::Result;
+use homestate_api::{Changes, Get, Item, MAX_PAGE_ITEMS};
+use homestate_core::{
+    Version,
+    token::{ReadToken, Selector},
+};
+use serde_json::{Value, json};
+
+use crate::target::Target;
+
+/// The version of each key that the model wrote.
+pub type OwnWrites = HashMap<String, Version>;
+
+#[derive(Default)]
+pub struct ReadLog {
+    /// The declared reads, by name and by whether the name is a prefix.
+    declared: BTreeMap<(String, bool), ReadToken>,
+    /// The latest read of each key, by any tool. A write supersedes exactly that.
+    item_tokens: HashMap<String, ReadToken>,
+}
+
+impl ReadLog {
+    /// Declares a read in every later action.
+    pub fn declare_read(&mut self, token: ReadToken) {
+        let is_prefix = matches!(token.read.selector, Selector::Prefix(_));
+        self.declared.insert((token.read.get_name().to_owned(), is_prefix), token);
+    }
+
+    /// Notes that the model knows `item`.
+    pub fn record_item(&mut self, item: &Item) {
+        self.item_tokens.insert(item.key.clone(), item.token.clone());
+        if let Some(token) = self.declared.get_mut(&(item.key.clone(), false)) {
+            *token = item.token.clone();
+        }
+    }
+
+    pub fn get_item_token(&self, key: &str) -> Option<ReadToken> {
+        self.item_tokens.get(key).cloned()
+    }
+
+    pub fn iter_tokens(&self) -> impl Iterator<Item = &ReadToken> {
+        self.declared.values()
+    }
+
+    /// Returns the arguments of the `recall` calls that renew the reads which cover `keys`.
+    pub fn find_covering_reads(&self, keys: &[String]) -> Vec<Value> {
+        let covers =
+            |name: &String, is_prefix| keys.iter().any(|key| key == name || (is_prefix && key.starts_with(name)));
+        let reads = self.declared.keys().filter(|(name, is_prefix)| covers(name, *is_prefix));
+        reads.map(|(name, is_prefix)| json!({ if *is_prefix { "prefix" } else { "key" }: name })).collect()
+    }
+
+    /// Renews the reads that only `writes` made stale.
+    pub async fn absorb_own_writes(&mut self, target: &Target, writes: &OwnWrites) -> Result<()> {
+        let is_own = |item: &Item| match (&item.token.read.selector, writes.get(&item.key)) {
+            (Selector::Key { versions, .. }, Some(version)) => !item.conflict && versions.contains(version),
+            _ => false,
+        };
+        for key in writes.keys() {
+            let item = target.call(Get { key: key.clone() }).await?;
+            if is_own(&item) {
+                self.record_item(&item);
+            }
+        }
+        for ((prefix, is_prefix), token) in &mut self.declared {
+            if !is_prefix || !writes.keys().any(|key| key.starts_with(prefix)) {
+                continue;
+            }
+            // The list comes first, so that the changes cover everything that its token covers.
+            let renewed = target.list_all_items(prefix).await?.token;
+            let request =
+                Changes { prefix: prefix.clone(), after: Some(token.to_string()), limit: Some(MAX_PAGE_ITEMS) };
+            let changes = target.call(request).await?;
+            if let Some(renewed) = renewed
+                && !changes.reset
+                && !changes.has_more
+                && changes.items.iter().all(is_own)
+            {
+                *token = renewed;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! One progress line on standard error, shown only on a terminal and only for a slow command.
+
+use std::{
+    io::{IsTerminal, stderr},
+    time::{Duration, Instant},
+};
+
+pub const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Erases its line when dropped.
+pub struct ProgressLine {
+    updated_at: Instant,
+    is_visible: bool,
+}
+
+impl ProgressLine {
+    pub fn start() -> Self {
+        Self { updated_at: Instant::now(), is_visible: false }
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        stderr().is_terminal()
+    }
+
+    pub fn update(&mut self, text: &str) {
+        if self.updated_at.elapsed() >= UPDATE_INTERVAL && self.is_enabled() {
+            eprint!("\r\x1b[K{text}");
+            (self.updated_at, self.is_visible) = (Instant::now(), true);
+        }
+    }
+}
+
+impl Drop for ProgressLine {
+    fn drop(&mut self) {
+        if self.is_visible {
+            eprint!("\r\x1b[K");
+        }
+    }
+}

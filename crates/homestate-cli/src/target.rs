@@ -1,0 +1,125 @@
+//! Where a device command executes: in the store's daemon if one runs, otherwise in this process.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, CommandFactory, error::ErrorKind};
+use futures::StreamExt;
+use homestate_api::{Backend, FinishEffect, ItemPage, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects};
+use homestate_core::DeviceId;
+use tokio::task::JoinSet;
+
+use crate::{
+    daemon::{DaemonClient, Endpoint},
+    exec::EffectCommand,
+    local::LocalBackend,
+};
+
+#[derive(Args, Clone)]
+pub struct DirectoryArgs {
+    /// The device's store directory
+    #[arg(long = "dir", env = "HOMESTATE_DIR", value_name = "DIRECTORY", global = true)]
+    path: Option<PathBuf>,
+}
+
+impl DirectoryArgs {
+    /// Exits with a usage error if there is none. A global argument cannot be declared as required.
+    pub fn get_path(&self) -> &Path {
+        self.path.as_deref().unwrap_or_else(|| {
+            let message = "no store directory: pass --dir <DIRECTORY> or set HOMESTATE_DIR";
+            crate::Cli::command().error(ErrorKind::MissingRequiredArgument, message).exit()
+        })
+    }
+}
+
+pub enum Target {
+    Local(LocalBackend),
+    Daemon(Box<DaemonClient>),
+}
+
+impl Target {
+    pub fn open(directory: &DirectoryArgs) -> Result<Self> {
+        match Endpoint::find(directory.get_path())? {
+            Some(endpoint) => Ok(Self::Daemon(DaemonClient::new(&endpoint).into())),
+            None => Ok(Self::Local(LocalBackend::open(directory.get_path())?)),
+        }
+    }
+
+    pub async fn call<O: Operation>(&self, operation: O) -> homestate_api::Result<O::Response> {
+        match self {
+            Self::Local(backend) => backend.call(operation).await,
+            Self::Daemon(client) => client.call(operation).await,
+        }
+    }
+
+    /// Calls `operation` while `command` is the handler of the effects that match `filter`. The
+    /// command runs in this process, with its environment, even if a daemon holds the store.
+    pub async fn call_with_handler<O: Operation>(
+        &self,
+        operation: O,
+        command: Option<EffectCommand>,
+        filter: StreamEffects,
+    ) -> Result<O::Response> {
+        let (client, command) = match (self, command) {
+            (Self::Daemon(client), Some(command)) => (client, command),
+            (Self::Local(backend), Some(command)) => {
+                backend.set_effect_command(command);
+                return Ok(self.call(operation).await?);
+            }
+            (_, None) => return Ok(self.call(operation).await?),
+        };
+        let mut effects = client.stream_effects(&filter).await?;
+        let mut call = std::pin::pin!(client.call(operation));
+        let mut running = JoinSet::new();
+        let response = loop {
+            tokio::select! {
+                response = &mut call => break response,
+                effect = effects.next() => {
+                    let effect = effect.context("the daemon stopped")??;
+                    let (client, command) = (client.clone(), command.clone());
+                    running.spawn(async move {
+                        let outcome = command.run_effect(&effect.action).await;
+                        let effect_id = effect.effect_id;
+                        client.call(FinishEffect { effect_id, outcome, charged: None, result: None }).await
+                    });
+                }
+            }
+        };
+        for result in running.join_all().await {
+            result?;
+        }
+        Ok(response?)
+    }
+
+    /// Accepts a device id, or a name that exactly one enrolled device has.
+    pub async fn resolve_device(&self, text: &str) -> Result<DeviceId> {
+        if let Ok(device) = text.parse() {
+            return Ok(device);
+        }
+        let mut devices = self.call(ListDevices {}).await?.devices;
+        if !devices.iter().any(|info| info.name == text) {
+            bail!("no known device has the id or name {text:?}; run `homestate sync`, then `homestate device list`");
+        }
+        devices.retain(|info| info.name == text);
+        if devices.iter().any(|info| !info.removed) {
+            devices.retain(|info| !info.removed);
+        }
+        match devices.as_slice() {
+            [info] => Ok(info.device),
+            _ => bail!("{} devices have the name {text:?}; pass an id from `homestate device list`", devices.len()),
+        }
+    }
+
+    /// Reads every page. The result has the token of the whole prefix.
+    pub async fn list_all_items(&self, prefix: &str) -> Result<ItemPage> {
+        let (mut items, mut page) = (Vec::new(), None);
+        loop {
+            let response = self.call(List { prefix: prefix.to_owned(), limit: Some(MAX_PAGE_ITEMS), page }).await?;
+            items.extend(response.items);
+            page = response.next_page;
+            if page.is_none() {
+                return Ok(ItemPage { items, token: response.token, next_page: None });
+            }
+        }
+    }
+}

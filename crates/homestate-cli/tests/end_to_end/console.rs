@@ -1,0 +1,137 @@
+//! The household console in headless Chromium, through WebDriver.
+//!
+//! It needs `chromedriver` on `PATH`: `cargo test -p homestate-cli console -- --ignored`. With
+//! `SCREENSHOT_DIRECTORY` set, it saves a screenshot at each width.
+
+use std::{
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use serde_json::{Value, json};
+
+use crate::{http::HttpClient, support::*};
+
+struct Browser {
+    session: HttpClient,
+    _driver: Process,
+}
+
+impl Browser {
+    fn start() -> Self {
+        let mut driver = Process(Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let line = lines.find(|line| line.contains("started successfully")).unwrap();
+        let port = line.trim_end_matches('.').rsplit(' ').next().unwrap();
+        let mut arguments = vec!["--headless", "--disable-background-networking", "--disable-component-update"];
+        // SAFETY: `geteuid` has no preconditions.
+        arguments.extend((unsafe { libc::geteuid() } == 0).then_some("--no-sandbox"));
+        let client = HttpClient { base_url: format!("http://127.0.0.1:{port}"), headers: Vec::new() };
+        let capabilities = json!({ "alwaysMatch": { "goog:chromeOptions": { "args": arguments } } });
+        let created = client.post("session", json!({ "capabilities": capabilities }));
+        let base_url = format!("{}/session/{}", client.base_url, created["value"]["sessionId"].as_str().unwrap());
+        Self { session: HttpClient { base_url, ..client }, _driver: driver }
+    }
+
+    fn evaluate(&self, expression: &str) -> Value {
+        self.session.post("execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))["value"]
+            .take()
+    }
+
+    #[track_caller]
+    fn wait_for_text(&self, id: &str, expected: &str) {
+        wait_until(&format!("#{id} shows {expected:?}"), || {
+            self.evaluate(&format!("document.getElementById('{id}').innerText")).as_str().unwrap().contains(expected)
+        });
+    }
+
+    fn click_element(&self, xpath: &str) {
+        let found = self.session.post("element", json!({ "using": "xpath", "value": xpath }));
+        let element = found["value"].as_object().unwrap().values().next().unwrap().as_str().unwrap();
+        self.session.post(&format!("element/{element}/click"), json!({}));
+    }
+
+    fn check_layout(&self, name: &str, width: u64) {
+        let resize = |height| {
+            let metrics = json!({ "width": width, "height": height, "deviceScaleFactor": 1, "mobile": false });
+            self.session
+                .post("goog/cdp/execute", json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": metrics }));
+        };
+        resize(json!(4_000));
+        resize(self.evaluate("document.body.offsetHeight + 1"));
+        assert!(self.evaluate("document.documentElement.scrollWidth").as_u64().unwrap() <= width);
+        if let Some(directory) = std::env::var_os("SCREENSHOT_DIRECTORY") {
+            let (_, screenshot) = self.session.fetch("GET", "screenshot", Value::Null);
+            let image = STANDARD.decode(screenshot["value"].as_str().unwrap()).unwrap();
+            std::fs::write(Path::new(&directory).join(format!("{name}.png")), image).unwrap();
+        }
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        self.session.fetch("DELETE", "window", Value::Null);
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_the_household_live_and_resolves_with_a_click() {
+    let fixture = Fixture::start();
+    let [phone, laptop, watch] = fixture.join_owners(["phone", "laptop", "watch"]);
+    laptop.set_up_contracts();
+    laptop.call(&["budget", "split", "weekly", "watch=5000", "laptop=3000"]);
+    let red_eye = laptop.plan_booking("red-eye-to-lisbon");
+    laptop.submit_action(&laptop.plan_booking("train-to-basel"), &["--exec=exit 1"]).expect_json(0);
+    phone.call(&["put", "rule/no-red-eye", "No red-eye flights"]);
+    phone.call(&["put", "plan/friday", "Dinner with Anna at 19:00"]);
+    laptop.call(&["put", "plan/friday", "Concert at the town hall, 20:00"]);
+    sync_devices(&[&phone, &watch, &laptop]);
+    laptop.submit_action(&red_eye, &["--exec=true"]).expect_json(4);
+    laptop.submit_action(&laptop.plan_booking("morning-to-lisbon"), &["--offline", "--exec=true"]).expect_json(3);
+    laptop.call(&["put", "list/shopping", "Oat milk, lemons, batteries"]);
+    let _daemon = laptop.start_daemon(&["--offline", "--exec=true"]);
+
+    let browser = Browser::start();
+    let url = laptop.call(&["console"])["url"].as_str().unwrap().to_owned();
+    browser.session.post("url", json!({ "url": url.split('#').next() }));
+    browser.wait_for_text("error", "homestate console");
+    browser.session.post("url", json!({ "url": url }));
+    for (id, expected) in [
+        ("connection", "Offline"),
+        ("conflicts", "Dinner with Anna"),
+        ("actions", "changed after it was planned"),
+        ("actions", "waits for the cloud"),
+        ("actions", "is not known"),
+        ("budgets", "100.00 spent"),
+        ("budgets", "80.00 escrowed"),
+        ("devices", "synced "),
+        ("unsynced", "Oat milk"),
+    ] {
+        browser.wait_for_text(id, expected);
+    }
+    assert_eq!(browser.evaluate("location.hash"), "");
+    browser.check_layout("console-phone", 360);
+    browser.check_layout("console", 1_100);
+
+    let markup = "<img src=x onerror=\"document.title='ran'\"><b>bold</b>";
+    laptop.call(&["put", markup, &format!("{markup}{}", "x".repeat(500))]);
+    browser.wait_for_text("unsynced", markup);
+    assert_eq!(
+        browser.evaluate("[document.title, document.querySelectorAll('img, #unsynced b').length]"),
+        json!(["homestate", 0])
+    );
+    browser.check_layout("console-markup", 360);
+
+    browser.click_element("//div[pre[contains(., 'Dinner')]]/button");
+    browser.wait_for_text("conflicts", "No conflicts");
+    assert_eq!(laptop.get_values("plan/friday"), ["Dinner with Anna at 19:00"]);
+    browser.click_element("//button[. = 'Cancel']");
+    browser.wait_for_text("actions", "It was cancelled");
+    browser.click_element("//button[. = 'It happened']");
+    wait_until("the outcome is reported", || {
+        laptop.call(&["action", "status", "train-to-basel"])["outcome"] == "succeeded"
+    });
+}

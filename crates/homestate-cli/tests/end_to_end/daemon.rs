@@ -1,0 +1,97 @@
+//! `serve`: live synchronization, commands that go through it, peers, and its HTTP API.
+
+use serde_json::{Value, json};
+
+use crate::{
+    http::{self, HttpClient},
+    support::*,
+};
+
+#[test]
+fn commands_go_through_the_daemon_and_work_after_its_crash() {
+    let fixture = Fixture::start();
+    let [phone, hub] = fixture.join_owners(["phone", "hub"]);
+    let daemon = hub.start_daemon(&[]);
+    phone.call(&["put", "pushed", "live"]);
+    phone.call(&["sync"]);
+    wait_until("the write is pushed", || hub.get_values("pushed") == ["live"]);
+    hub.run_with_input(&["import", "-"], r#"{"key": "imported", "value": "1"}"#).expect_json(0);
+    assert_eq!(hub.run(&["export"]).stdout.lines().count(), 2);
+    hub.run(&["put", "", "value"]).expect_error("key is empty");
+    hub.call(&["sync"]);
+    assert_eq!(hub.call(&["status"])["unsynced_writes"], 0);
+
+    hub.call(&["put", "saved", "before the crash"]);
+    drop(daemon);
+    assert_eq!(hub.get_values("saved"), ["before the crash"]);
+    let _daemon = hub.start_daemon(&[]);
+    assert_eq!(hub.get_values("imported"), ["1"]);
+}
+
+#[test]
+fn effect_goes_to_the_submitters_handler_before_the_daemons() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    hub.submit_action(&hub.plan_booking("held"), &["--offline"]).expect_json(3);
+    let _daemon = hub.start_daemon(&["--exec", RECORDING_HANDLER]);
+    wait_until("the held action has run", || hub.run(&["action", "status", "held"]).stdout.contains("succeeded"));
+    assert_eq!(hub.submit_action(&hub.plan_booking("own"), &["--exec", "exit 10"]).expect_json(0)["outcome"], "failed");
+    assert_eq!(hub.submit_action(&hub.plan_booking("default"), &[]).expect_json(0)["outcome"], "succeeded");
+    assert_eq!(fixture.read_effects(), ["held", "default"]);
+}
+
+#[test]
+fn http_client_handles_effects_and_a_disconnect_is_unknown() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let get_status = |request_id| client.post("action/status", json!({ "request_id": request_id }));
+    assert_eq!(client.post("action/submit", json!({ "action": hub.plan_booking("first") }))["reason"], "no_handler");
+    let mut effects = client.open_stream("effect/stream?kind=book_flight");
+    let effect = effects.read_event("effect").data;
+    assert_eq!(effect["action"]["request_id"], "first");
+    client.post("effect/finish", json!({ "effect_id": effect["effect_id"], "outcome": "succeeded", "charged": 900 }));
+    wait_until("the outcome is recorded", || get_status("first")["charged"] == 900);
+
+    client.post("action/submit", json!({ "action": hub.plan_booking("second"), "timeout_s": 0 }));
+    effects.read_event("effect");
+    drop(effects);
+    wait_until("the outcome is unknown", || get_status("second")["outcome"] == "unknown");
+}
+
+#[test]
+fn offline_hub_relays_between_peers() {
+    let fixture = Fixture::start();
+    let [phone, laptop, hub] = fixture.join_owners(["phone", "laptop", "hub"]);
+    let daemon = hub.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
+    phone.call(&["put", "note", "relayed"]);
+    assert_eq!(phone.call(&["sync", "--peer", daemon.get_field("listen_address")])["sent_writes"], 1);
+    assert_eq!(laptop.call(&["sync"])["received_writes"], 0);
+    laptop.call(&["sync", "--peer", daemon.get_field("listen_address")]);
+    assert_eq!(laptop.get_values("note"), ["relayed"]);
+    hub.run(&["sync"]).expect_error("--offline");
+    hub.submit_action(&json!({ "request_id": "1", "kind": "gated" }), &[]).expect_json(3);
+}
+
+#[test]
+fn daemon_serves_the_http_api_only_to_its_own_origin() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.run(&["serve", "--http=0.0.0.0:0"]).expect_error("loopback");
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    http::check_paged_list(&client);
+    http::check_change_stream(&client);
+    http::check_errors(&client);
+    let origin = format!("http://{}", daemon.get_field("http_address"));
+    for (name, value, status) in
+        [("host", "page.example", 403), ("origin", "http://page.example", 403), ("origin", &origin, 200)]
+    {
+        assert_eq!(client.with_header(name, value).fetch("GET", "status", Value::Null).0, status);
+    }
+    let (_, document) = HttpClient::new(origin, "").fetch("GET", "openapi.json", Value::Null);
+    assert!(document["paths"]["/v1/action/submit"]["post"]["requestBody"].is_object());
+}

@@ -1,0 +1,13 @@
+//! Drives the real binary against real clusters on loopback.
+
+mod actions;
+mod bad_input;
+mod console;
+mod daemon;
+mod demo;
+mod failures;
+mod http;
+mod items;
+mod mcp;
+mod service_api;
+mod support;

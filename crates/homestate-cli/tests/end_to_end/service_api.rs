@@ -1,0 +1,65 @@
+//! The cloud service's HTTP API, through leaders and followers.
+
+use serde_json::{Value, json};
+
+use crate::{
+    http::{self, HttpClient},
+    support::*,
+};
+
+fn build_client(fixture: &Fixture, node_index: usize, household: &str) -> HttpClient {
+    let directory = fixture.cluster.get_directory();
+    let base_url = format!("http://{}/v1/households/{household}", directory.get_nodes()[node_index].http_address);
+    HttpClient::new(base_url, &directory.read_service_token().unwrap())
+}
+
+#[test]
+fn every_node_serves_the_same_api_as_the_daemon() {
+    let fixture = Fixture::start();
+    for node_index in 0..3 {
+        let client = build_client(&fixture, node_index, &fixture.create_household());
+        http::check_paged_list(&client);
+        http::check_change_stream(&client);
+        http::check_errors(&client);
+        assert_eq!(client.fetch("POST", "policy/set", json!({ "policy": {} })).0, 404);
+        let unknown = build_client(&fixture, node_index, "0-0000000000000001");
+        assert_eq!(unknown.fetch("GET", "get?key=a", Value::Null).0, 404);
+        assert_eq!(unknown.fetch("POST", "put", json!({ "key": "a", "value": "b" })).0, 404);
+    }
+}
+
+#[test]
+fn service_shares_state_and_the_gate_with_devices() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.set_up_contracts();
+    let client = build_client(&fixture, 0, &fixture.household);
+    let plan_booking = |request_id| {
+        let mut action = build_booking(request_id);
+        action["executor"] = "none".into();
+        action["reads"] = json!([client.post("list", json!({ "prefix": "rule/" }))["token"]]);
+        json!({ "action": action })
+    };
+    let stale = plan_booking("stale");
+    client.post("put", json!({ "key": "seat", "value": "aisle" }));
+    phone.call(&["put", "seat", "window"]);
+    phone.call(&["put", "rule/no-red-eye", "true"]);
+    phone.call(&["sync"]);
+    for operation in ["action/explain", "action/submit"] {
+        assert_eq!(client.post(operation, stale.clone())["changed_keys"], json!(["rule/no-red-eye"]));
+    }
+    let current = plan_booking("current");
+    assert_ne!(client.post("action/explain", current.clone())["state"], "refused");
+    for _ in 0..2 {
+        assert_eq!(client.post("action/submit", current.clone())["state"], "committed");
+    }
+    client.post("action/refund", json!({ "request_id": "current", "refund_id": "r1", "amount": 4_000 }));
+    assert_eq!(client.post("budget/show", json!({ "name": "weekly" }))["spent"], 6_000);
+    assert_eq!(client.fetch("POST", "put", json!({ "key": "grant/travel", "value": "yes" })).0, 403);
+
+    let seat = client.post("get", json!({ "key": "seat" }));
+    assert_eq!(seat["conflict"], true);
+    client.post("put", json!({ "key": "seat", "value": "middle", "replaces": seat["token"] }));
+    phone.call(&["sync"]);
+    assert_eq!([phone.get_values("seat"), phone.get_values("trip/current")], [["middle"], ["booked"]]);
+}

@@ -1,0 +1,152 @@
+//! The gate benchmark on three homestate nodes, with one device of the real library per client.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use homestate::action::{Action, ActionState, ActionStatus, MemoryGuard, Reason, Spend};
+use homestate::{Device, Options, ReadToken, Role, Write};
+use homestate_server::admin::{AdminClient, CreateHousehold, InitialBudget};
+use homestate_server::launcher::{ClusterDirectory, ClusterOptions};
+use homestate_sim::fleet::os;
+use tokio::process::{Child, Command};
+
+use super::find_program;
+use crate::gate::{self, AMOUNT, BUDGET_LIMIT, ITEM_COUNT, Servers};
+use crate::report::Measurements;
+use crate::{Environment, SERVER_COUNT};
+
+const BUDGET_NAME: &str = "monthly";
+const STATE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Cluster {
+    directory: ClusterDirectory,
+    admin: AdminClient,
+    processes: Vec<Child>,
+}
+
+impl Cluster {
+    async fn start(environment: &Environment, path: &Path) -> Result<Self> {
+        let directory = ClusterDirectory::create(path, ClusterOptions::for_loopback(SERVER_COUNT, None)?)?;
+        let program = find_program(environment, "homestate")?;
+        let mut processes = Vec::new();
+        for (node, cores) in directory.get_nodes().iter().zip(&environment.cores.servers) {
+            let arguments = directory.build_command(&program, node.id);
+            let mut command = Command::new(&arguments[0]);
+            command.args(&arguments[1..]).stdin(Stdio::null()).stdout(Stdio::null());
+            if std::env::var_os("HOMESTATE_LOG").is_none() {
+                command.env("HOMESTATE_LOG", "error");
+            }
+            os::confine_child(&mut command, cores, None)?;
+            processes.push(command.spawn()?);
+        }
+        let admin = directory.build_admin_client()?;
+        admin.wait_until_healthy(STATE_TIMEOUT).await?;
+        Ok(Self { directory, admin, processes })
+    }
+
+    async fn stop(mut self) -> Result<()> {
+        try_join_all(self.processes.iter_mut().map(Child::kill)).await?;
+        Ok(())
+    }
+}
+
+impl Servers for Cluster {
+    async fn read_settled_cpu_s(&self) -> Result<f64> {
+        let start = Instant::now();
+        for node in self.directory.get_nodes() {
+            while !self.admin.get_node_status(node.id).await?.background_idle {
+                ensure!(start.elapsed() < STATE_TIMEOUT, "node {} is not idle after {STATE_TIMEOUT:?}", node.id);
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        self.processes
+            .iter()
+            .map(|process| process.id().and_then(os::read_cpu_time_s).context("a node has exited"))
+            .sum()
+    }
+}
+
+struct GateClient {
+    device: Device,
+    /// By key index. Like PostgreSQL's clients, a client reads each item once, before the run.
+    tokens: Vec<ReadToken>,
+    commit_count: u64,
+}
+
+impl GateClient {
+    async fn create(environment: &Environment, admin: &AdminClient, directory: &Path, index: usize) -> Result<Self> {
+        let budget = InitialBudget {
+            name: BUDGET_NAME.into(),
+            limit: BUDGET_LIMIT,
+            currency: "EUR".into(),
+            period: "month".into(),
+            escrow: 0,
+        };
+        let request =
+            CreateHousehold { name: format!("gate-{index}"), budgets: vec![budget], ..CreateHousehold::default() };
+        let invite = admin.create_invite(admin.create_household(&request).await?, "owner", Role::Owner).await?;
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let device = Device::join(directory.join(index.to_string()), "client", &invite, options).await?;
+        let work = &environment.work;
+        let writes: Vec<_> = work
+            .generate_preload(index, ITEM_COUNT)
+            .into_iter()
+            .map(|put| Write::put(work.format_key(put.key_index), put.value))
+            .collect();
+        device.save_transaction(&writes)?;
+        device.start_background_sync();
+        device.sync().await?;
+        let tokens = writes.iter().map(|write| Ok(device.get(&write.key)?.token)).collect::<Result<_>>()?;
+        Ok(Self { device, tokens, commit_count: 0 })
+    }
+
+    async fn run_action(&self, key_indexes: &[usize]) -> Result<ActionStatus> {
+        let request_id = self.commit_count.to_string();
+        self.device.submit_action(Action {
+            reads: key_indexes.iter().map(|&index| self.tokens[index].clone()).collect(),
+            spend: Some(Spend { budget: BUDGET_NAME.into(), amount: AMOUNT }),
+            ..Action::new(&request_id, "booking")
+        })?;
+        Ok(tokio::time::timeout(STATE_TIMEOUT, self.device.wait_for_decision(&request_id)).await??)
+    }
+
+    /// Checks that a stale read is refused and that the budget was debited once per commit.
+    async fn verify_state(self, first_key: &str) -> Result<()> {
+        self.device.put(first_key, "changed")?;
+        let status = self.run_action(&[0]).await?;
+        ensure!(status.reason == Some(Reason::StaleRead), "an action with a stale read was decided as {status:?}");
+        self.device.sync().await?;
+        let (spent, commit_count) = (self.device.get_budget(BUDGET_NAME)?.spent, self.commit_count);
+        ensure!(spent == commit_count * AMOUNT, "a household spent {spent} in {commit_count} commits");
+        self.device.close().await;
+        Ok(())
+    }
+}
+
+impl gate::Client for GateClient {
+    async fn commit_action(&mut self, key_indexes: &[usize]) -> Result<()> {
+        let status = self.run_action(key_indexes).await?;
+        ensure!(status.state == ActionState::Committed, "an action with current reads was decided as {status:?}");
+        self.commit_count += 1;
+        Ok(())
+    }
+}
+
+pub async fn run_gate(environment: &Environment) -> Result<Measurements> {
+    let data_directory = environment.create_data_directory()?;
+    // Device stores are memory-backed, so that they do not compete for the servers' disk.
+    let device_directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
+    let cluster = Cluster::start(environment, &data_directory.path().join("cluster")).await?;
+    let create_client = |index| GateClient::create(environment, &cluster.admin, device_directory.path(), index);
+    let mut clients = try_join_all((0..environment.arguments.client_count).map(create_client)).await?;
+    let measurements = gate::measure_commits(environment, &cluster, &mut clients).await?;
+    let first_key = environment.work.format_key(0);
+    try_join_all(clients.into_iter().map(|client| client.verify_state(&first_key))).await?;
+    cluster.stop().await?;
+    Ok(measurements)
+}

@@ -19,6 +19,8 @@ use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSess
 /// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
 /// ends even while the application keeps submitting.
 const MAX_SYNC_PINGS: u32 = 16;
+/// Only a ping resets the copy's staleness, so even a connection that is never silent sends one.
+const MAX_PING_INTERVAL_MS: u64 = 300_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -82,6 +84,7 @@ pub struct Exchange {
     sync_ping_id: Option<u64>,
     needs_sync_ping: bool,
     needs_probe: bool,
+    last_ping_at: Option<BootTime>,
     sync_ping_count: u32,
     /// The actions' revision after the last step, and when the requested sync began.
     action_revision: Option<u64>,
@@ -117,6 +120,7 @@ impl Exchange {
             sync_ping_id: None,
             needs_sync_ping: false,
             needs_probe: false,
+            last_ping_at: None,
             sync_ping_count: 0,
             action_revision: None,
             sync_revision: None,
@@ -321,9 +325,12 @@ impl Exchange {
         // A ping that is in flight covers what happened before it. The next one waits for its answer.
         let needs_sync_ping =
             self.sync_ping_id.is_none() && std::mem::take(&mut self.needs_sync_ping) && self.is_sync_requested;
+        let ping_age_ms = self.last_ping_at.or(self.started_at).and_then(|time| now.get_elapsed_ms(time));
+        self.needs_probe |= self.get_actions().is_some() && ping_age_ms > Some(MAX_PING_INTERVAL_MS);
         if std::mem::take(&mut self.needs_probe) || needs_sync_ping {
             let id = self.session.send_ping();
             self.ping_times.insert(id, now);
+            self.last_ping_at = Some(now);
             self.sync_ping_id = needs_sync_ping.then_some(id).or(self.sync_ping_id);
             self.sync_ping_count += u32::from(needs_sync_ping);
         }

@@ -257,3 +257,17 @@ fn only_the_cloud_resets_staleness_and_a_reboot_makes_it_unknown() {
     world.reboot_device(WATCH);
     assert_held(&explain(&world), Reason::StaleCopy);
 }
+
+#[test]
+fn busy_connection_keeps_the_copy_fresh() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    world.set_policy(STALENESS_POLICY);
+    world.connect(WATCH);
+    for minute in 0..120 {
+        world.advance_time(60_000);
+        world.put_from_cloud(&format!("memory/{minute}"), "x");
+        world.deliver_messages();
+    }
+    world.restart_device(WATCH);
+    assert_committed(&world.submit(WATCH, build_purchase("milk", 1)));
+}

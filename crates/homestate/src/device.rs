@@ -40,8 +40,8 @@ impl Device {
         let directory = directory.as_ref().to_owned();
         // An invite works once, so a directory that cannot take the store must fail first.
         Store::prepare_directory(&directory)?;
-        let enrollment = network::enroll(&invite, name, &options).await?;
-        network::run_blocking(move || Self::create_enrolled(&directory, &enrollment, options)).await
+        let Enrollment { credentials, addresses } = network::enroll(&invite, name, &options).await?;
+        network::run_blocking(move || Self::create(directory, credentials, addresses, options)).await
     }
 
     /// Creates the store of a device that already has its credentials. `addresses` name cloud nodes.
@@ -51,12 +51,10 @@ impl Device {
         addresses: Vec<String>,
         options: Options,
     ) -> Result<Self> {
-        Self::create_enrolled(directory.as_ref(), &Enrollment::new(credentials, addresses), options)
-    }
-
-    fn create_enrolled(directory: &Path, enrollment: &Enrollment, options: Options) -> Result<Self> {
+        let enrollment = Enrollment { credentials, addresses };
         let principal = enrollment.parse_identity()?.principal;
-        let store = Store::create_with_document(directory, principal, &options, Enrollment::DOCUMENT, enrollment)?;
+        let store =
+            Store::create_with_document(directory.as_ref(), principal, &options, Enrollment::DOCUMENT, &enrollment)?;
         Self::from_store(store, options)
     }
 

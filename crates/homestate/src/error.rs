@@ -31,8 +31,10 @@ pub enum Error {
     /// The other side failed authentication, or refused this device's credentials or protocol version.
     #[error("{address} refused the connection or is not trusted: {cause}")]
     Untrusted { address: String, cause: String },
-    #[error("{address} reports that this device's certificate has expired; sync with the cloud to renew it")]
-    CertificateExpired { address: String },
+    #[error("the device's certificate has expired and must be renewed")]
+    CertificateExpired,
+    #[error("the device was closed")]
+    DeviceClosed,
     /// The other side ended the session.
     #[error(transparent)]
     Closed(#[from] CloseReason),
@@ -41,30 +43,34 @@ pub enum Error {
 }
 
 impl Error {
-    /// Reports whether the same call may succeed later with no change on this device.
+    /// Reports whether the same network operation may succeed if it is retried.
     pub fn is_transient(&self) -> bool {
-        use CloseReason::{Overloaded, Unavailable, UnknownHousehold};
-        matches!(
-            self,
-            Self::Connection { .. }
-                | Self::Timeout { .. }
-                | Self::Closed(Overloaded { .. } | Unavailable | UnknownHousehold)
-        )
+        use homestate_core::Error as Core;
+        match self {
+            Self::Connection { .. } | Self::Timeout { .. } | Self::CertificateExpired => true,
+            // Two sessions that stage a catch-up at once end one of them with a protocol error.
+            Self::Core(Core::Protocol(_)) | Self::Closed(CloseReason::Failed(Core::Protocol(_) | Core::Storage(_))) => {
+                true
+            }
+            // A household is unknown while its cloud is being restored.
+            Self::Closed(reason) => !matches!(reason, CloseReason::DeviceRemoved | CloseReason::Failed(_)),
+            _ => false,
+        }
     }
 
-    pub(crate) fn is_permanent(&self) -> bool {
-        matches!(self, Self::Closed(CloseReason::DeviceRemoved) | Self::DiskFull)
-    }
-
-    /// Returns a copy for one of several callers that a failed connection concerns.
+    /// Copies the error for another caller. A source that cannot be cloned becomes its message.
     pub(crate) fn duplicate(&self) -> Self {
         match self {
             Self::Core(error) => Self::Core(error.clone()),
             Self::Closed(reason) => Self::Closed(reason.clone()),
-            Self::DiskFull => Self::DiskFull,
             Self::Untrusted { address, cause } => Self::Untrusted { address: address.clone(), cause: cause.clone() },
-            other => io::Error::other(other.to_string()).into(),
+            Self::DiskFull => Self::DiskFull,
+            other => homestate_core::Error::Storage(other.to_string()).into(),
         }
+    }
+
+    pub(crate) fn from_timeout(operation: &'static str, timeout: std::time::Duration, cause: String) -> Self {
+        Self::Timeout { operation, timeout_ms: timeout.as_millis() as u64, cause }
     }
 
     pub(crate) fn from_invalid_input(cause: impl Into<String>) -> Self {

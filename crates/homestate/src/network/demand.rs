@@ -1,115 +1,161 @@
-//! Runs the cloud connection while a caller, a guard or background sync needs it.
+//! What keeps the cloud connection open, and the calls that wait on it.
+//!
+//! The connection's task runs exactly while background sync is on or a [`ConnectionGuard`] exists.
 
 use std::{sync::Arc, time::Duration};
 
-use homestate_core::request::{Request, Response};
-use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio_util::sync::DropGuard;
-
-use super::{
-    Context, SyncReport, build_timeout_error,
-    supervisor::{Call, Supervisor},
+use homestate_core::{
+    self as core,
+    request::{Request, Response},
 };
-use crate::Result;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio_util::sync::CancellationToken;
 
-/// Bounds the calls that the supervisor has not taken. Further callers wait.
-const MAX_QUEUED_CALLS: usize = 64;
+use super::{ConnectionPhase, Context, SyncReport, cloud};
+use crate::{Error, Result};
 
-#[derive(Default)]
-struct Holders {
-    guard_count: usize,
-    is_background_sync: bool,
-    /// Stops the supervisor when dropped.
-    supervisor: Option<DropGuard>,
+/// A caller that waits for a complete exchange, and for the answer to its request if it has one.
+#[derive(Debug)]
+pub(super) struct Call {
+    pub request: Option<Request>,
+    /// The id of the request in the current session.
+    pub request_id: Option<u64>,
+    pub response: Option<core::Result<Response>>,
+    pub report: SyncReport,
+    pub reply: oneshot::Sender<Result<(SyncReport, Option<Response>)>>,
 }
 
-pub(super) struct Demand {
-    holders: Mutex<Holders>,
-    call_sender: mpsc::Sender<Call>,
-    /// Locked by the running supervisor, so that a new one starts only after the last has ended.
-    call_receiver: Arc<tokio::sync::Mutex<mpsc::Receiver<Call>>>,
-}
-
-impl Default for Demand {
-    fn default() -> Self {
-        let (call_sender, call_receiver) = mpsc::channel(MAX_QUEUED_CALLS);
-        Self { holders: Mutex::default(), call_sender, call_receiver: Arc::new(call_receiver.into()) }
+impl Call {
+    /// An answered request has taken effect, so it succeeds even if the exchange then fails.
+    pub fn finish(self, result: Result<()>) {
+        let result = match self.response {
+            Some(response) => response.map(Some).map_err(Error::from),
+            None => result.map(|()| None),
+        };
+        // The caller may have timed out.
+        let _ = self.reply.send(result.map(|response| (self.report, response)));
     }
+}
+
+#[derive(Debug, Default)]
+struct DemandState {
+    guard_count: usize,
+    is_background: bool,
+    /// Ends the task that serves the present demand.
+    cancellation: Option<CancellationToken>,
+    new_calls: Vec<Call>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Demand {
+    state: Mutex<DemandState>,
+    pub call_added: Notify,
+    /// Held by the running task, so that its successor starts only after it has ended.
+    task_lock: tokio::sync::Mutex<()>,
 }
 
 impl Demand {
-    pub fn requeue_call(&self, call: Call) {
-        // If the queue is full, dropping the call fails it.
-        drop(self.call_sender.try_send(call));
+    /// Returns the new calls, unless the task that `cancellation` belongs to is ending.
+    pub fn take_calls(&self, cancellation: &CancellationToken) -> Vec<Call> {
+        let mut state = self.state.lock();
+        if cancellation.is_cancelled() { Vec::new() } else { std::mem::take(&mut state.new_calls) }
+    }
+
+    fn release(&self, update: impl FnOnce(&mut DemandState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        if state.guard_count == 0 && !state.is_background {
+            state.new_calls.clear();
+            state.cancellation.take().inspect(|cancellation| cancellation.cancel());
+        }
     }
 }
 
-fn update_holders(context: &Arc<Context>, update: impl FnOnce(&mut Holders)) {
-    let mut holders = context.demand.holders.lock();
-    update(&mut holders);
-    if holders.guard_count == 0 && !holders.is_background_sync {
-        holders.supervisor = None;
-    } else if holders.supervisor.is_none() {
-        let stop = context.shutdown.child_token();
-        holders.supervisor = Some(stop.clone().drop_guard());
-        let (owned_context, calls) = (context.clone(), context.demand.call_receiver.clone());
-        context.tasks.spawn(async move { Supervisor::new(owned_context, calls.lock_owned().await, stop).run().await });
+fn acquire(context: &Arc<Context>, update: impl FnOnce(&mut DemandState)) {
+    let mut state = context.demand.state.lock();
+    update(&mut state);
+    if state.cancellation.is_none() {
+        let cancellation = state.cancellation.insert(context.shutdown.child_token()).clone();
+        context.tasks.spawn(run_task(context.clone(), cancellation));
     }
 }
 
-pub(crate) fn set_background_sync(context: &Arc<Context>, is_enabled: bool) {
-    update_holders(context, |holders| holders.is_background_sync = is_enabled);
+async fn run_task(context: Arc<Context>, cancellation: CancellationToken) {
+    let _exclusive = context.demand.task_lock.lock().await;
+    tokio::select! {
+        biased;
+        () = cancellation.cancelled() => {}
+        never = cloud::stay_connected(&context, &cancellation) => match never {},
+    }
+    // A step of the cancelled connection may still be running, and must not overlap the next one's.
+    drop(context.step_lock.lock().await);
+    context.update_sync_state(|state| {
+        state.address = None;
+        if state.phase != ConnectionPhase::Removed {
+            state.phase = ConnectionPhase::Offline;
+        }
+    });
 }
 
-/// Keeps the device connected to the cloud until it is dropped.
-pub struct ConnectionGuard(Arc<Context>);
+/// Keeps the device connected to the cloud. It does not keep the store open.
+#[must_use = "dropping the guard releases the connection"]
+#[derive(Debug)]
+pub struct ConnectionGuard(Arc<Demand>);
 
 impl ConnectionGuard {
     pub(crate) fn new(context: &Arc<Context>) -> Self {
-        update_holders(context, |holders| holders.guard_count += 1);
-        Self(context.clone())
+        acquire(context, |state| state.guard_count += 1);
+        Self(context.demand.clone())
     }
 }
 
 impl Drop for ConnectionGuard {
     fn drop(&mut self) {
-        update_holders(&self.0, |holders| holders.guard_count -= 1);
+        self.0.release(|state| state.guard_count -= 1);
+    }
+}
+
+pub(crate) fn set_background_sync(context: &Arc<Context>, is_enabled: bool) {
+    if is_enabled {
+        acquire(context, |state| state.is_background = true);
+    } else {
+        context.demand.release(|state| state.is_background = false);
     }
 }
 
 pub(crate) async fn sync_cloud(context: &Arc<Context>, timeout: Duration) -> Result<SyncReport> {
-    let initial_traffic = *context.cloud_traffic.lock();
-    run_connected(context, "sync", timeout, send_call(context, Call::Sync)).await?;
-    Ok(context.cloud_traffic.lock().combine(initial_traffic, u64::saturating_sub))
+    Ok(run_call(context, "sync", None, timeout).await?.0)
 }
 
 pub(crate) async fn send_request(context: &Arc<Context>, request: Request) -> Result<Response> {
-    run_connected(context, "the request", context.options.request_timeout, async {
-        let response = send_call(context, |reply| Call::Request(Box::new(request), reply)).await?;
-        send_call(context, Call::Sync).await?;
-        Ok(response)
-    })
-    .await
+    let (_, response) = run_call(context, "the request", Some(request), context.options.request_timeout).await?;
+    response.ok_or_else(|| core::Error::Protocol("the cloud did not answer the request".to_owned()).into())
 }
 
-async fn run_connected<T>(
+async fn run_call(
     context: &Arc<Context>,
     operation: &'static str,
+    request: Option<Request>,
     timeout: Duration,
-    work: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let _guard = ConnectionGuard::new(context);
-    let result = tokio::time::timeout(timeout, work).await;
-    result.map_err(|_| build_timeout_error(operation, timeout, context.sync_state.borrow().last_error.clone()))?
-}
-
-async fn send_call<T>(context: &Context, build_call: impl FnOnce(oneshot::Sender<Result<T>>) -> Call) -> Result<T> {
+) -> Result<(SyncReport, Option<Response>)> {
     let (reply, receiver) = oneshot::channel();
-    let exchange_call = async {
-        context.demand.call_sender.send(build_call(reply)).await.ok()?;
-        receiver.await.ok()
-    };
-    let result = context.shutdown.run_until_cancelled(exchange_call).await.flatten();
-    result.ok_or_else(|| crate::Error::from_invalid_input("the device was closed"))?
+    acquire(context, |state| {
+        state.guard_count += 1;
+        state.new_calls.push(Call { request, request_id: None, response: None, report: SyncReport::default(), reply });
+    });
+    let _guard = ConnectionGuard(context.demand.clone());
+    context.demand.call_added.notify_one();
+    match context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, receiver)).await {
+        Some(Ok(Ok(result))) => result,
+        None | Some(Ok(Err(_))) => Err(Error::DeviceClosed),
+        Some(Err(_)) => {
+            let cause = context.sync_state.borrow().last_error.clone();
+            Err(Error::from_timeout(
+                operation,
+                timeout,
+                cause.unwrap_or_else(|| "the cloud has not finished answering".to_owned()),
+            ))
+        }
+    }
 }

@@ -1,132 +1,127 @@
-//! The device's credentials and node addresses: getting, storing and renewing them.
+//! Obtaining and renewing the device's certificate.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use homestate_core::wire::CloseReason;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use homestate_core as core;
 use homestate_net::{
-    Connector, Credentials, DeviceIdentity, DeviceKey, Invite, Protocol,
+    Connector, Credentials, DeviceIdentity, DeviceKey, Identity, Invite, Protocol,
     enrollment::{self, Issued, Refusal, Request},
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::Duration;
 
-use super::{Context, build_timeout_error, convert_error, routing::race_attempts};
+use super::{Context, backoff::Backoff, transport::run_handshake};
 use crate::{Error, Options, Result, Store};
 
-const ATTEMPT_STAGGER: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long a node may be silent before the request also goes to the next one.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Enrollment {
     pub credentials: Credentials,
+    /// The nodes that the cloud named at enrollment or at the last renewal.
     pub addresses: Vec<String>,
-    /// The node that last led the household's shard. It is tried first.
-    pub leader_address: Option<String>,
 }
 
 impl Enrollment {
     pub const DOCUMENT: &str = "enrollment";
 
-    pub fn new(credentials: Credentials, addresses: Vec<String>) -> Self {
-        Self { credentials, leader_address: addresses.first().cloned(), addresses }
-    }
-
     pub(super) fn load(store: &Store) -> Result<Self> {
         let enrollment = store.read(|transaction| transaction.read_document(Self::DOCUMENT))?;
-        enrollment.ok_or_else(|| Error::from_corruption("it holds no credentials"))
+        enrollment
+            .ok_or_else(|| Error::NotJoined { directory: store.get_directory().map(Into::into).unwrap_or_default() })
     }
 
     pub fn parse_identity(&self) -> Result<DeviceIdentity> {
-        let identity =
-            self.credentials.parse_identity().map_err(|error| Error::from_invalid_input(error.to_string()))?;
-        identity.as_device().cloned().ok_or_else(|| Error::from_invalid_input("the certificate is not a device's"))
+        match self.credentials.parse_identity().map_err(build_credentials_error)? {
+            Identity::Device(identity) => Ok(identity),
+            node => Err(Error::from_invalid_input(format!("expected a device certificate, found {node}"))),
+        }
+    }
+
+    fn accept_issued(&mut self, issued: Issued) {
+        self.credentials.certificate = issued.certificate;
+        if !issued.addresses.is_empty() {
+            self.addresses = issued.addresses;
+        }
     }
 }
 
-/// Redeems `invite`, retrying within the request timeout. Every retry uses the same key, so a lost
-/// reply does not spend the invite.
-pub(crate) async fn enroll(invite: &Invite, name: &str, options: &Options) -> Result<Enrollment> {
-    let convert = |error| convert_error("the cloud", error);
-    let private_key = DeviceKey::generate().map_err(convert)?;
-    let connector = Connector::for_enrollment(&invite.trust_root).map_err(convert)?;
+pub(super) fn build_credentials_error(error: homestate_net::Error) -> Error {
+    Error::from_invalid_input(error.to_string())
+}
+
+/// Redeems `invite`. Every retry uses the same key, so a lost response does not waste the invite.
+pub(crate) async fn enroll(invite: &Invite, device_name: &str, options: &Options) -> Result<Enrollment> {
+    let private_key = DeviceKey::generate().map_err(build_credentials_error)?;
     let request = Request::Enroll {
         household: invite.household,
         secret: invite.secret,
-        device_name: name.to_owned(),
-        signing_request: private_key.build_signing_request().map_err(convert)?,
+        device_name: device_name.to_owned(),
+        signing_request: private_key.build_signing_request().map_err(build_credentials_error)?,
     };
-    let mut last_error = None;
-    let retry = async {
+    let connector = Connector::for_enrollment(&invite.trust_root).map_err(build_credentials_error)?;
+    let credentials = Credentials { trust_root: invite.trust_root.clone(), certificate: Vec::new(), private_key };
+    let mut enrollment = Enrollment { credentials, addresses: invite.addresses.clone() };
+    let (mut cause, mut backoff) = ("no node answered".to_owned(), Backoff::new(options.max_backoff));
+    let attempts = async {
         loop {
-            match request_certificate(&connector, invite.addresses.clone(), &request, options).await {
-                Err(error) if error.is_transient() => last_error = Some(error.to_string()),
+            let delay = match send_request(&connector, &invite.addresses, &request, options).await {
+                Err(error) if error.is_transient() => {
+                    cause = error.to_string();
+                    backoff.take_delay(&error, &*options.random)
+                }
                 result => return result,
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+            };
+            tokio::time::sleep(delay).await;
         }
     };
-    let result = tokio::time::timeout(options.request_timeout, retry).await;
-    let issued = result.map_err(|_| build_timeout_error("join", options.request_timeout, last_error))??;
-    let credentials =
-        Credentials { trust_root: invite.trust_root.clone(), certificate: issued.certificate, private_key };
-    Ok(Enrollment::new(credentials, merge_addresses(issued.addresses, &invite.addresses)))
+    let result = tokio::time::timeout(options.request_timeout, attempts).await;
+    enrollment.accept_issued(result.map_err(|_| Error::from_timeout("join", options.request_timeout, cause))??);
+    Ok(enrollment)
 }
 
+/// Replaces the certificate. The cloud accepts the old one for this even if it has expired.
 pub(super) async fn renew_certificate(context: &Arc<Context>) -> Result<()> {
-    let connector = Connector::for_node(&context.enrollment.lock().credentials, Protocol::Enroll);
-    let connector = connector.map_err(|error| convert_error("the cloud", error))?;
-    let issued =
-        request_certificate(&connector, context.list_candidates(None), &Request::Renew, &context.options).await?;
-    update_enrollment(context, |enrollment| {
-        enrollment.credentials.certificate = issued.certificate;
-        enrollment.addresses = merge_addresses(issued.addresses, &enrollment.addresses);
-    })
-    .await
+    let mut enrollment = context.enrollment.lock().clone();
+    let connector = Connector::for_node(&enrollment.credentials, Protocol::Enroll).map_err(build_credentials_error)?;
+    let addresses = context.list_addresses();
+    enrollment.accept_issued(send_request(&connector, &addresses, &Request::Renew, &context.options).await?);
+    enrollment.parse_identity()?;
+    let save = context.spawn_blocking(move |context| {
+        *context.enrollment.lock() = enrollment.clone();
+        context.store.write(|transaction| transaction.write_document(Enrollment::DOCUMENT, &enrollment))
+    });
+    save.await
 }
 
-/// The address is only a hint, so a failure to store it is logged and ignored.
-pub(super) async fn save_leader_address(context: &Arc<Context>, address: &str) {
-    if context.enrollment.lock().leader_address.as_deref() != Some(address)
-        && let Err(error) =
-            update_enrollment(context, |enrollment| enrollment.leader_address = Some(address.to_owned())).await
-    {
-        tracing::warn!(%error, "the leader's address was not saved");
-    }
-}
-
-async fn update_enrollment(context: &Arc<Context>, update: impl FnOnce(&mut Enrollment)) -> Result<()> {
-    update(&mut context.enrollment.lock());
-    let shared_context = context.clone();
-    context
-        .run_on_store(move |store| {
-            store.write_without_maintenance(|transaction| {
-                transaction.write_document(Enrollment::DOCUMENT, &*shared_context.enrollment.lock())
-            })
-        })
-        .await
-}
-
-async fn request_certificate(
+/// Tries `addresses` in order, until one issues a certificate or rejects the request.
+async fn send_request(
     connector: &Connector,
-    addresses: Vec<String>,
+    addresses: &[String],
     request: &Request,
     options: &Options,
 ) -> Result<Issued> {
-    let response = race_attempts(addresses, ATTEMPT_STAGGER, |address| async move {
-        let stream = options.dialer.dial(&address).await.map_err(|error| convert_error(&address, error))?;
-        match enrollment::send_request(connector, stream, request)
-            .await
-            .map_err(|error| convert_error(&address, error))?
-        {
-            Err(Refusal::Unavailable(_)) => Err(CloseReason::Unavailable.into()),
-            response => Ok(response),
+    let (mut remaining, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+    let mut last_error = Error::from_invalid_input("the device knows no node address");
+    loop {
+        if let Some(address) = remaining.next() {
+            attempts.push(send_to_node(connector, address, request, options).boxed());
         }
-    });
-    response.await?.map_err(|refusal| homestate_core::Error::InvalidInput(refusal.to_string()).into())
+        match tokio::time::timeout(HEDGE_DELAY, attempts.next()).await {
+            Ok(Some(result @ (Ok(_) | Err(Error::Core(_))))) => return result,
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
 }
 
-/// Retains a few of the known addresses, since one of them may be the only reachable one.
-fn merge_addresses(mut current: Vec<String>, known: &[String]) -> Vec<String> {
-    let retained: Vec<_> = known.iter().rev().filter(|address| !current.contains(address)).take(4).cloned().collect();
-    current.extend(retained.into_iter().rev());
-    current
+async fn send_to_node(connector: &Connector, address: &str, request: &Request, options: &Options) -> Result<Issued> {
+    let exchange = async { enrollment::send_request(connector, options.dialer.dial(address).await?, request).await };
+    run_handshake(address, exchange.boxed()).await?.map_err(|refusal| match refusal {
+        Refusal::Rejected(cause) => core::Error::PermissionDenied(cause).into(),
+        unavailable => Error::Connection { address: address.to_owned(), cause: unavailable.to_string() },
+    })
 }

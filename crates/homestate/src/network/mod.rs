@@ -1,27 +1,20 @@
-//! The connections of a device. Each drives one [`crate::Exchange`] over mutual TLS.
+//! The drivers that run an [`Exchange`](crate::Exchange) over TLS, on the caller's tokio runtime.
 //!
-//! | Module | Job |
-//! |---|---|
-//! | [`connection`] | moves messages between a stream and an exchange |
-//! | [`routing`] | chooses a node, and races attempts past a silent one |
-//! | [`supervisor`] | keeps one cloud connection: backoff, hedging, callers' requests |
-//! | [`demand`] | runs the supervisor while something needs the cloud |
-//! | [`peer`] | device-to-device sessions |
-//! | [`enrollment`] | joining, and certificate renewal |
+//! Each connection is one task, and store work runs on the blocking pool, so a device owns no thread.
 
-mod connection;
+mod backoff;
+mod cloud;
 mod demand;
-mod dialer;
 mod enrollment;
+mod link;
+mod liveness;
 mod peer;
 mod routing;
+mod standby;
 mod state;
-mod supervisor;
+mod transport;
 
-use std::{
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
-};
+use std::sync::Arc;
 
 use homestate_core::HouseholdId;
 use parking_lot::Mutex;
@@ -30,34 +23,30 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub use self::{
     demand::ConnectionGuard,
-    dialer::{BoxedStream, ByteStream, Dialer, TcpDialer},
-    peer::{PeerListener, TaskGuard},
+    peer::PeerListener,
     state::{ConnectionPhase, SyncReport, SyncState},
+    transport::{BoxedStream, ByteStream, Dialer, TcpDialer},
 };
 pub(crate) use self::{
     demand::{send_request, set_background_sync, sync_cloud},
     enrollment::{Enrollment, enroll},
 };
-use crate::{Error, Options, Result, Store};
+use crate::{Options, Result, Store};
 
-/// Assumed until the first connection has been timed.
-const INITIAL_ROUND_TRIP_US: u64 = 50_000;
-
-/// What the handles and the tasks of one device share.
+/// What a device's handles and tasks share.
 pub(crate) struct Context {
     pub store: Store,
     pub options: Options,
     pub household: HouseholdId,
+    pub sync_state: watch::Sender<SyncState>,
+    pub network_changes: watch::Sender<()>,
     pub shutdown: CancellationToken,
     pub tasks: TaskTracker,
-    pub network_changes: watch::Sender<()>,
-    pub sync_state: watch::Sender<SyncState>,
     enrollment: Mutex<Enrollment>,
-    demand: demand::Demand,
-    /// The duration of the last successful dial to the cloud.
-    round_trip_us: AtomicU64,
-    /// The traffic of all cloud connections so far.
-    cloud_traffic: Mutex<SyncReport>,
+    routing: Mutex<routing::Routing>,
+    demand: Arc<demand::Demand>,
+    /// Held by each running step, so that sessions wait for their turn without occupying a thread.
+    step_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Context {
@@ -65,67 +54,65 @@ impl Context {
         let enrollment = Enrollment::load(&store)?;
         Ok(Self {
             household: enrollment.parse_identity()?.household,
+            enrollment: Mutex::new(enrollment),
+            routing: Mutex::new(routing::Routing::load(&store)?),
             store,
             options,
+            sync_state: watch::Sender::default(),
+            network_changes: watch::Sender::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),
-            network_changes: watch::Sender::new(()),
-            sync_state: watch::Sender::default(),
-            enrollment: Mutex::new(enrollment),
-            demand: demand::Demand::default(),
-            round_trip_us: AtomicU64::new(INITIAL_ROUND_TRIP_US),
-            cloud_traffic: Mutex::default(),
+            demand: Arc::default(),
+            step_lock: Arc::default(),
         })
     }
 
-    /// Runs `work` on the blocking pool. [`crate::Device::close`] waits for it.
-    async fn run_on_store<T: Send + 'static>(self: &Arc<Self>, work: impl FnOnce(&Store) -> T + Send + 'static) -> T {
-        let (task_token, context) = (self.tasks.token(), self.clone());
-        run_blocking(move || {
-            let result = work(&context.store);
-            drop((context, task_token));
-            result
-        })
-        .await
+    /// Runs `task` until it ends, the returned token is cancelled or the device closes.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> CancellationToken {
+        let cancellation = self.shutdown.child_token();
+        self.tasks.spawn(cancellation.clone().run_until_cancelled_owned(task));
+        cancellation
     }
 
-    /// Returns a random duration in `[0, limit)`.
-    fn draw_delay(&self, limit: Duration) -> Duration {
-        limit.mul_f64((self.options.random.generate_u64() >> 11) as f64 / (1u64 << 53) as f64)
+    /// Starts `work` on the blocking pool. It runs to its end even if the future is dropped.
+    pub fn spawn_blocking<T: Send + 'static, F: FnOnce(&Self) -> T + Send + 'static>(
+        self: &Arc<Self>,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let context = self.clone();
+        join_blocking(self.tasks.spawn_blocking(move || work(&context)))
     }
 
-    /// Returns the jittered delay after `failure_count` consecutive failures.
-    fn draw_backoff(&self, failure_count: u32) -> Duration {
-        let limit = (Duration::from_millis(20) * 2u32.pow(failure_count.min(20))).min(self.options.max_backoff);
-        limit / 4 + self.draw_delay(limit * 3 / 4)
+    fn update_sync_state(&self, update: impl FnOnce(&mut SyncState)) {
+        self.sync_state.send_if_modified(|state| {
+            let previous = state.clone();
+            update(state);
+            *state != previous
+        });
+    }
+}
+
+/// Ends a background activity when dropped.
+#[must_use = "dropping the guard ends the activity"]
+#[derive(Debug)]
+pub struct TaskGuard {
+    _cancellation: tokio_util::sync::DropGuard,
+}
+
+impl From<CancellationToken> for TaskGuard {
+    fn from(cancellation: CancellationToken) -> Self {
+        Self { _cancellation: cancellation.drop_guard() }
     }
 }
 
 pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) => match error.try_into_panic() {
-            Ok(panic) => std::panic::resume_unwind(panic),
-            // The runtime is shutting down, and drops the calling task next.
-            Err(_) => std::future::pending().await,
-        },
-    }
+    join_blocking(tokio::task::spawn_blocking(work)).await
 }
 
-fn convert_error(address: &str, error: impl Into<homestate_net::Error>) -> Error {
-    use homestate_net::Error as Net;
-    let (address, error) = (address.to_owned(), error.into());
-    let cause = error.to_string();
-    match error {
-        Net::CertificateExpired => Error::CertificateExpired { address },
-        Net::ProtocolMismatch | Net::UntrustedCertificate(_) | Net::CertificateRejected(_) => {
-            Error::Untrusted { address, cause }
-        }
-        _ => Error::Connection { address, cause },
+async fn join_blocking<T>(handle: tokio::task::JoinHandle<T>) -> T {
+    if let Ok(result) = handle.await.map_err(|error| error.try_into_panic().map(std::panic::resume_unwind)) {
+        return result;
     }
-}
-
-fn build_timeout_error(operation: &'static str, timeout: Duration, cause: Option<String>) -> Error {
-    let cause = cause.unwrap_or_else(|| "the other side has not answered".to_owned());
-    Error::Timeout { operation, timeout_ms: timeout.as_millis() as u64, cause }
+    // The runtime is shutting down, and is about to drop this future.
+    std::future::pending().await
 }

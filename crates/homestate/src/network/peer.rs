@@ -1,185 +1,217 @@
-//! Sessions between two devices of one household, with no cloud involved.
+//! Sync between two devices of one household, without the cloud.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 
+use futures::FutureExt;
 use homestate_net::{Acceptor, Connector, Identity, TlsStream};
-use tokio::{net::TcpListener, sync::Semaphore};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::{
+    net::TcpListener,
+    sync::Semaphore,
+    time::{Duration, Instant},
+};
 
-use super::{BoxedStream, Context, SyncReport, build_timeout_error, connection::Connection, convert_error};
+use super::{
+    BoxedStream, Context, SyncReport, TaskGuard,
+    backoff::Backoff,
+    enrollment::build_credentials_error,
+    link::{Link, Work},
+    transport::run_handshake,
+};
 use crate::{Device, Error, Exchange, Result, exchange::Event};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Two connections for each device of a full household.
-const MAX_INBOUND_CONNECTIONS: usize = 2 * homestate_core::limits::MAX_DEVICES_PER_HOUSEHOLD;
+/// Twice the devices of a household, so that each can reconnect before its old session times out.
+const MAX_ACCEPTED_CONNECTIONS: usize = 2 * homestate_core::limits::MAX_DEVICES_PER_HOUSEHOLD;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const STREAM_ADDRESS: &str = "the peer";
+/// Names a stream that the caller supplied, in errors.
+const SUPPLIED_STREAM_NAME: &str = "the peer";
 
-/// Stops a background task when it is dropped.
-#[must_use = "the task stops when the guard is dropped"]
-pub struct TaskGuard {
-    _stop: DropGuard,
-}
-
-/// Accepts peers until it is dropped.
+/// Accepts peers until it is dropped, which also ends their sessions.
+#[derive(Debug)]
 pub struct PeerListener {
-    address: SocketAddr,
+    local_address: SocketAddr,
     _task: TaskGuard,
 }
 
 impl PeerListener {
     pub fn get_address(&self) -> SocketAddr {
-        self.address
+        self.local_address
     }
 }
 
 impl Device {
-    /// Exchanges history with the device at `address`, within [`crate::Options::request_timeout`].
+    /// Exchanges history once with the device that listens on `address`, within
+    /// [`crate::Options::request_timeout`]. It makes one attempt.
     pub async fn sync_peer(&self, address: &str) -> Result<SyncReport> {
         self.sync_peer_with_timeout(address, self.context.options.request_timeout).await
     }
 
     /// As [`Self::sync_peer`]. Progress made before the timeout is kept.
     pub async fn sync_peer_with_timeout(&self, address: &str, timeout: Duration) -> Result<SyncReport> {
-        let sync = async { run_one_sync(dial_peer(&self.context, address).await?).await };
-        tokio::time::timeout(timeout, sync).await.map_err(|_| build_timeout_error("peer sync", timeout, None))?
+        sync_once(&self.context, address, None, timeout).await
     }
 
-    /// As [`Self::sync_peer`], over a stream whose other end is in [`Self::serve_peer_stream`].
+    /// As [`Self::sync_peer`], on a stream whose other end goes to [`Self::serve_peer_stream`].
     pub async fn sync_peer_stream(&self, stream: BoxedStream) -> Result<SyncReport> {
-        run_one_sync(connect_peer(&self.context, STREAM_ADDRESS, stream).await?).await
+        sync_once(&self.context, SUPPLIED_STREAM_NAME, Some(stream), self.context.options.request_timeout).await
     }
 
-    /// Serves the peer at the other end of `stream` until it disconnects.
-    pub async fn serve_peer_stream(&self, stream: BoxedStream) -> Result<()> {
-        serve_peer(&self.context, STREAM_ADDRESS, stream).await
-    }
-
-    /// Accepts peers on `address`, and keeps each in sync for as long as it stays connected.
-    pub async fn listen_for_peers(&self, address: &str) -> Result<PeerListener> {
-        let listener = TcpListener::bind(address).await.map_err(|error| convert_error(address, error))?;
-        let (address, context) = (listener.local_addr()?, self.context.clone());
-        let task = self.context.spawn_task(|stop| accept_peers(context, listener, stop));
-        Ok(PeerListener { address, _task: task })
-    }
-
-    /// Stays connected to the device at `address`, reconnecting as needed.
+    /// Stays connected to the device that listens on `address`, until the guard is dropped.
     pub fn follow_peer(&self, address: &str) -> TaskGuard {
-        let (context, address) = (self.context.clone(), address.to_owned());
-        self.context.spawn_task(|_| follow_peer(context, address))
+        self.context.spawn_task(stay_connected(self.context.clone(), vec![address.to_owned()])).into()
+    }
+
+    /// Authenticates the device at the other end of `stream`, and syncs with it until it disconnects.
+    pub async fn serve_peer_stream(&self, stream: BoxedStream) -> Result<()> {
+        let session = serve_stream(&self.context, SUPPLIED_STREAM_NAME, stream);
+        self.context.shutdown.run_until_cancelled(session).await.unwrap_or(Err(Error::DeviceClosed))
+    }
+
+    /// Accepts the household's other devices on `address`. A hub is a device that does this.
+    pub async fn listen_for_peers(&self, address: &str) -> Result<PeerListener> {
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(|error| std::io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+        let local_address = listener.local_addr()?;
+        Ok(PeerListener {
+            local_address,
+            _task: self.context.spawn_task(accept_peers(self.context.clone(), listener)).into(),
+        })
     }
 }
 
-impl Context {
-    /// Runs a task until its guard is dropped or the device is closed.
-    pub(super) fn spawn_task<F>(&self, build_task: impl FnOnce(CancellationToken) -> F) -> TaskGuard
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let stop = self.shutdown.child_token();
-        self.tasks.spawn(stop.clone().run_until_cancelled_owned(build_task(stop.clone())));
-        TaskGuard { _stop: stop.drop_guard() }
+/// Stays connected to one peer, trying its `addresses` in turn.
+pub(super) async fn stay_connected(context: Arc<Context>, addresses: Vec<String>) {
+    let (mut backoff, mut network_changes) =
+        (Backoff::new(context.options.max_backoff), context.network_changes.subscribe());
+    for address in addresses.iter().cycle() {
+        let session =
+            async { stay_synchronized(&context, connect_peer(&context, address, None).await?, &mut backoff).await };
+        let error = tokio::select! {
+            Err(error) = session => error,
+            _ = network_changes.changed() => continue,
+        };
+        tracing::debug!(%error, "the peer connection failed");
+        let delay = backoff.take_delay(&error, &*context.options.random);
+        if tokio::time::timeout(delay, network_changes.changed()).await.is_ok() {
+            backoff.reset();
+        }
     }
 }
 
-async fn accept_peers(context: Arc<Context>, listener: TcpListener, stop: CancellationToken) {
-    let permits = Arc::new(Semaphore::new(MAX_INBOUND_CONNECTIONS));
+async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
+    let (permits, cancellation) = (Arc::new(Semaphore::new(MAX_ACCEPTED_CONNECTIONS)), context.shutdown.child_token());
+    let _sessions = TaskGuard::from(cancellation.clone());
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        let Ok((stream, address)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        let session_context = context.clone();
-        context.tasks.spawn(stop.clone().run_until_cancelled_owned(async move {
-            drop(stream.set_nodelay(true));
-            if let Err(error) = serve_peer(&session_context, &address.to_string(), Box::new(stream)).await {
-                tracing::debug!(%error, "a peer session failed");
+        match listener.accept().await.and_then(|(stream, address)| stream.set_nodelay(true).map(|()| (stream, address)))
+        {
+            Ok((stream, address)) => {
+                let session_context = context.clone();
+                context.tasks.spawn(cancellation.clone().run_until_cancelled_owned(async move {
+                    if let Err(error) = serve_stream(&session_context, &address.to_string(), Box::new(stream)).await {
+                        tracing::info!(%error, "a peer session failed");
+                    }
+                    drop(permit);
+                }));
             }
-            drop(permit);
-        }));
+            Err(error) => {
+                tracing::warn!(%error, "accepting a peer failed");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
     }
 }
 
-pub(super) async fn follow_peer(context: Arc<Context>, address: String) {
-    let (mut network_changes, mut failure_count) = (context.network_changes.subscribe(), 0);
-    loop {
-        let session = async {
-            let mut connection = dial_peer(&context, &address).await?;
-            run_until_event(&mut connection, Some(Event::Synchronized)).await?;
-            failure_count = 0;
-            run_until_event(&mut connection, None).await
+async fn connect_peer(context: &Arc<Context>, address: &str, stream: Option<BoxedStream>) -> Result<Link> {
+    let connector = Connector::for_peer(&context.enrollment.lock().credentials).map_err(build_credentials_error)?;
+    let start = Instant::now();
+    let handshake = async {
+        let stream = match stream {
+            Some(stream) => stream,
+            None => context.options.dialer.dial(address).await?,
         };
-        if let Err(error) = session.await {
-            tracing::debug!(%error, "a peer session failed");
-        }
-        failure_count += 1;
-        tokio::select! {
-            () = tokio::time::sleep(context.draw_backoff(failure_count)) => {}
-            _ = network_changes.changed() => failure_count = 0,
-        }
-    }
+        connector.connect(stream).await
+    };
+    let connected = run_handshake(address, handshake.boxed()).await?;
+    build_link(context, address, connected.stream, Some(connected.identity), start.elapsed())
 }
 
-async fn dial_peer(context: &Arc<Context>, address: &str) -> Result<Connection> {
-    let stream = run_handshake(address, async { Ok(context.options.dialer.dial(address).await?) }).await?;
-    connect_peer(context, address, stream).await
-}
-
-async fn connect_peer(context: &Arc<Context>, address: &str, stream: BoxedStream) -> Result<Connection> {
-    let connector = Connector::for_peer(&context.enrollment.lock().credentials);
-    let connected = run_handshake(address, async { connector?.connect(stream).await }).await?;
-    start_connection(context, address, connected.stream, Some(connected.identity))
-}
-
-async fn serve_peer(context: &Arc<Context>, address: &str, stream: BoxedStream) -> Result<()> {
-    let acceptor = Acceptor::for_peer(&context.enrollment.lock().credentials);
-    let accepted = run_handshake(address, async { acceptor?.accept(stream).await }).await?;
-    let mut connection = start_connection(context, address, accepted.stream, accepted.identity)?;
-    match run_until_event(&mut connection, None).await {
+async fn serve_stream(context: &Arc<Context>, address: &str, stream: BoxedStream) -> Result<()> {
+    let acceptor = Acceptor::for_peer(&context.enrollment.lock().credentials).map_err(build_credentials_error)?;
+    let start = Instant::now();
+    let accepted = run_handshake(address, acceptor.accept(stream).boxed()).await?;
+    let link = build_link(context, address, accepted.stream, accepted.identity, start.elapsed())?;
+    match stay_synchronized(context, link, &mut Backoff::new(Duration::ZERO)).await {
+        // A peer ends its session by disconnecting.
         Err(Error::Connection { .. }) => Ok(()),
-        result => result,
+        Err(error) => Err(error),
     }
 }
 
-async fn run_handshake<T>(address: &str, handshake: impl Future<Output = homestate_net::Result<T>>) -> Result<T> {
-    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
-    let result = result.map_err(|_| build_timeout_error("the peer handshake", HANDSHAKE_TIMEOUT, None))?;
-    result.map_err(|error| convert_error(address, error))
-}
-
-fn start_connection(
+fn build_link(
     context: &Arc<Context>,
     address: &str,
     stream: TlsStream<BoxedStream>,
     identity: Option<Identity>,
-) -> Result<Connection> {
-    let peer = identity.as_ref().and_then(Identity::as_device).filter(|peer| peer.household == context.household);
-    let peer = peer.ok_or_else(|| Error::Untrusted {
-        address: address.to_owned(),
-        cause: "it is not a device of this household".to_owned(),
-    })?;
-    Ok(Connection::new(context.clone(), address.to_owned(), stream, Exchange::for_peer(peer.principal.device)))
-}
-
-async fn run_one_sync(mut connection: Connection) -> Result<SyncReport> {
-    connection.get_exchange().request_sync();
-    run_until_event(&mut connection, Some(Event::SyncCompleted)).await?;
-    let report = connection.take_traffic();
-    connection.run_maintenance().await;
-    // Both sides have confirmed the exchange, so a failure to close loses nothing.
-    drop(connection.shut_down().await);
-    Ok(report)
-}
-
-/// Runs the session until `expected` happens or, with `None`, until it fails.
-async fn run_until_event(connection: &mut Connection, expected: Option<Event>) -> Result<()> {
-    loop {
-        let result = connection.run_step().await;
-        if std::mem::take(&mut connection.events).iter().any(|event| Some(event) == expected.as_ref()) {
-            return result;
+    round_trip: Duration,
+) -> Result<Link> {
+    match identity {
+        Some(Identity::Device(peer)) if peer.household == context.household => {
+            Ok(Link::new(context, address, stream, Exchange::for_peer(peer.principal.device), round_trip))
         }
-        result?;
-        connection.run_maintenance().await;
-        connection.wait_for_input().await;
+        _ => Err(Error::Untrusted {
+            address: address.to_owned(),
+            cause: "it is not a device of this household".to_owned(),
+        }),
+    }
+}
+
+async fn run_until_event(link: &mut Link, expected: &Event) -> Result<()> {
+    while link.wait_for_work().await? != Work::Step || !link.run_step().await.contains(expected) {}
+    Ok(())
+}
+
+async fn sync_once(
+    context: &Arc<Context>,
+    address: &str,
+    stream: Option<BoxedStream>,
+    timeout: Duration,
+) -> Result<SyncReport> {
+    let exchange = async {
+        let mut link = connect_peer(context, address, stream).await?;
+        link.modify_exchange().request_sync();
+        let result = run_until_event(&mut link, &Event::SyncCompleted).await;
+        Ok::<_, Error>((link, result))
+    };
+    let build_error = |_| Error::from_timeout("peer sync", timeout, "the peer has not finished answering".to_owned());
+    let (mut link, result) = tokio::time::timeout(timeout, exchange).await.map_err(build_error)??;
+    let report = link.take_report();
+    link.close(result.as_ref().err()).await;
+    result.map(|()| report)
+}
+
+async fn stay_synchronized(context: &Arc<Context>, mut link: Link, backoff: &mut Backoff) -> Result<Infallible> {
+    let _count = PeerCount::new(context);
+    loop {
+        if let Err(error) = run_until_event(&mut link, &Event::Synchronized).await {
+            link.close(Some(&error)).await;
+            return Err(error);
+        }
+        backoff.reset();
+    }
+}
+
+/// Counts one session in [`crate::SyncState::peer_count`].
+struct PeerCount<'a>(&'a Context);
+
+impl<'a> PeerCount<'a> {
+    fn new(context: &'a Context) -> Self {
+        context.update_sync_state(|state| state.peer_count += 1);
+        Self(context)
+    }
+}
+
+impl Drop for PeerCount<'_> {
+    fn drop(&mut self) {
+        self.0.update_sync_state(|state| state.peer_count -= 1);
     }
 }

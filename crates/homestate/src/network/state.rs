@@ -1,4 +1,4 @@
-//! What applications can observe of a device's connections.
+//! What the connections report to the application.
 
 use homestate_core::Position;
 use serde::{Deserialize, Serialize};
@@ -6,15 +6,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ConnectionPhase {
-    /// Nothing needs the cloud, or the device waits before its next attempt.
+    /// Nothing needs a connection.
     #[default]
     Offline,
+    /// Connecting, or waiting to retry.
     Connecting,
-    /// The cloud has accepted the session, and history is being exchanged.
+    /// The cloud accepted the session, and the backlogs are in transfer.
     Syncing,
-    /// The exchange is complete, and changes flow in both directions as they happen.
+    /// Each side has what the other held when the session started. New writes flow as they happen.
     Synced,
-    /// The device was removed from its household, and does not retry.
+    /// The device was removed from its household.
     Removed,
 }
 
@@ -22,12 +23,16 @@ pub enum ConnectionPhase {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncState {
     pub phase: ConnectionPhase,
-    /// The end of the received log, a staged catch-up included.
+    /// The node of the current session.
+    pub address: Option<String>,
+    /// How much of the log has arrived, whether visible or staged.
     pub position: Position,
-    /// The end of the cloud's log when the session began.
+    /// The end of the cloud's log when the session started.
     pub target_position: Position,
-    /// Why the last attempt or session failed. Cleared by a complete exchange.
+    /// Why the last attempt or session failed. Cleared on catching up.
     pub last_error: Option<String>,
+    /// The open sessions with other devices.
+    pub peer_count: usize,
 }
 
 impl SyncState {
@@ -37,7 +42,7 @@ impl SyncState {
     }
 }
 
-/// The traffic of one sync. Bytes are frames, without TLS overhead.
+/// The user writes and the frame bytes, without TLS overhead, that one sync exchanged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncReport {
     pub sent_writes: u64,

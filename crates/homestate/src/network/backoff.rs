@@ -1,0 +1,64 @@
+//! Exponential backoff with jitter.
+
+use std::time::Duration;
+
+use crate::{CloseReason, Error, RandomSource};
+
+/// Short, and growing slowly, because the usual cause is an election that ends within half a second.
+const INITIAL_DELAY: Duration = Duration::from_millis(25);
+const GROWTH_FACTOR: f64 = 1.5;
+
+#[derive(Debug)]
+pub(super) struct Backoff {
+    max_delay: Duration,
+    next_delay: Duration,
+}
+
+impl Backoff {
+    pub fn new(max_delay: Duration) -> Self {
+        Self { max_delay, next_delay: INITIAL_DELAY }
+    }
+
+    pub fn reset(&mut self) {
+        self.next_delay = INITIAL_DELAY;
+    }
+
+    /// Returns how long to wait after `error`.
+    pub fn take_delay(&mut self, error: &Error, random: &dyn RandomSource) -> Duration {
+        let delay = if error.is_transient() { self.next_delay.min(self.max_delay) } else { self.max_delay };
+        self.next_delay = delay.mul_f64(GROWTH_FACTOR);
+        get_retry_after(error) + apply_jitter(delay, random)
+    }
+}
+
+/// Returns the delay that the server asked for.
+pub(super) fn get_retry_after(error: &Error) -> Duration {
+    match error {
+        Error::Closed(CloseReason::Overloaded { retry_after_ms }) => Duration::from_millis(*retry_after_ms),
+        _ => Duration::ZERO,
+    }
+}
+
+/// Returns a uniform duration between half of `duration` and all of it.
+pub(super) fn apply_jitter(duration: Duration, random: &dyn RandomSource) -> Duration {
+    duration.mul_f64(0.5 + (random.generate_u64() % 1024) as f64 / 2048.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SeededRandom;
+
+    #[test]
+    fn delays_grow_to_the_limit_with_jitter_and_respect_retry_after() {
+        let (max_delay, random) = (Duration::from_secs(15), SeededRandom::new(1));
+        let mut backoff = Backoff::new(max_delay);
+        let delays: Vec<_> = (0..40).map(|_| backoff.take_delay(&CloseReason::Unavailable.into(), &random)).collect();
+        assert!(delays[0] <= INITIAL_DELAY);
+        assert!(delays[20..].iter().all(|delay| (max_delay / 2..=max_delay).contains(delay)));
+        assert!(delays[20..].windows(2).any(|pair| pair[0] != pair[1]));
+        backoff.reset();
+        let delay = backoff.take_delay(&CloseReason::Overloaded { retry_after_ms: 700 }.into(), &random);
+        assert!((700..=725).contains(&delay.as_millis()));
+    }
+}

@@ -1,0 +1,284 @@
+//! One authenticated connection and its exchange.
+//!
+//! The socket is read and written while a step runs on the blocking pool, so the next step finds
+//! all that arrived meanwhile and applies it under one disk sync.
+
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::Arc,
+    task::{self, Poll},
+};
+
+use homestate_core::{Position, limits::MAX_MESSAGE_BYTES, wire::Message};
+use homestate_net::{Framed, TlsStream, decode_frame};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::watch,
+    time::{Duration, Instant},
+};
+
+use super::{
+    BoxedStream, Context, SyncReport,
+    backoff::apply_jitter,
+    liveness::{Alarm, Liveness},
+    transport::translate_error,
+};
+use crate::{CloseReason, Error, Exchange, Result, exchange::Event};
+
+/// Bounds the input of one step, and so its memory and the time for which it blocks local writes.
+const MAX_INBOX_BYTES: usize = 1 << 20;
+const MAX_OUTPUT_BYTES: usize = 512 << 10;
+/// A catch-up is checkpointed after this much input, and otherwise at its end.
+const MAINTENANCE_INPUT_BYTES: u64 = 8 << 20;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Why [`Link::wait_for_work`] returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Work {
+    Step,
+    /// The other side is silent, and another connection should be tried.
+    Hedge,
+}
+
+pub(super) struct Link {
+    context: Arc<Context>,
+    pub address: String,
+    framed: Framed<TlsStream<BoxedStream>>,
+    /// `None` only while a step runs.
+    exchange: Option<Exchange>,
+    pub liveness: Liveness,
+    commits: watch::Receiver<u64>,
+    action_changes: watch::Receiver<()>,
+    inbox: Vec<Message>,
+    inbox_bytes: usize,
+    /// Reported after the messages that preceded it.
+    failure: Option<Error>,
+    is_write_failed: bool,
+    /// The last step stopped at its output limit.
+    has_more_output: bool,
+    is_step_due: bool,
+    maintained_input_bytes: u64,
+    reported: SyncReport,
+    pub position: Position,
+}
+
+impl Link {
+    pub fn new(
+        context: &Arc<Context>,
+        address: &str,
+        stream: TlsStream<BoxedStream>,
+        exchange: Exchange,
+        round_trip: Duration,
+    ) -> Self {
+        let keepalive_interval = apply_jitter(context.options.keepalive_interval, &*context.options.random);
+        Self {
+            context: context.clone(),
+            address: address.to_owned(),
+            framed: Framed::new(stream, MAX_MESSAGE_BYTES),
+            exchange: Some(exchange),
+            liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
+            commits: context.store.watch_commits(),
+            action_changes: context.store.watch_actions(),
+            inbox: Vec::new(),
+            inbox_bytes: 0,
+            failure: None,
+            is_write_failed: false,
+            has_more_output: false,
+            is_step_due: true,
+            maintained_input_bytes: 0,
+            reported: SyncReport::default(),
+            position: 0,
+        }
+    }
+
+    /// Returns the exchange for queueing something, and schedules the step that sends it.
+    pub fn modify_exchange(&mut self) -> &mut Exchange {
+        self.is_step_due = true;
+        self.exchange.as_mut().expect("no step is running")
+    }
+
+    fn get_exchange(&self) -> &Exchange {
+        self.exchange.as_ref().expect("no step is running")
+    }
+
+    pub fn is_awaiting_reply(&self) -> bool {
+        self.get_exchange().is_awaiting_reply()
+    }
+
+    pub fn get_received_bytes(&self) -> u64 {
+        self.framed.received_bytes()
+    }
+
+    /// Returns the traffic since the last call.
+    pub fn take_report(&mut self) -> SyncReport {
+        let statistics = self.get_exchange().get_statistics();
+        let total = SyncReport {
+            sent_writes: statistics.sent_writes,
+            received_writes: statistics.received_writes,
+            sent_bytes: self.framed.sent_bytes() + self.framed.queued_bytes() as u64,
+            received_bytes: self.framed.received_bytes(),
+        };
+        total.combine(std::mem::replace(&mut self.reported, total), u64::saturating_sub)
+    }
+
+    /// Writes queued frames and reads into the inbox, as far as the socket allows.
+    fn poll_socket(&mut self, task_context: &mut task::Context<'_>) {
+        // After a failed write, the input still has the reason for the close.
+        if !self.is_write_failed {
+            self.is_write_failed = matches!(self.framed.poll_flush(task_context), Poll::Ready(Err(_)));
+        }
+        let initial_bytes = self.framed.received_bytes();
+        while self.failure.is_none() && self.inbox_bytes < MAX_INBOX_BYTES {
+            let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
+            match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
+                Ok((message, frame_bytes)) => {
+                    self.inbox.push(message);
+                    self.inbox_bytes += frame_bytes + size_of::<Message>();
+                }
+                Err(error) => self.failure = Some(translate_error(&self.address, error)),
+            }
+        }
+        if self.framed.received_bytes() != initial_bytes {
+            self.liveness.record_input(Instant::now());
+        }
+    }
+
+    /// Waits until a step is due or the other side is suspected. It is cancel safe.
+    pub async fn wait_for_work(&mut self) -> Result<Work> {
+        let store = &self.context.store;
+        let deadline = self.get_exchange().get_deadline_ms(store).map(|deadline_ms| {
+            let delay_ms = deadline_ms.saturating_sub(store.get_clock().get_boot_time().uptime_ms);
+            Instant::now() + Duration::from_millis(delay_ms).min(self.context.options.keepalive_interval)
+        });
+        let (mut commits, mut action_changes) = (self.commits.clone(), self.action_changes.clone());
+        let mut commit = pin!(async {
+            tokio::select! {
+                _ = commits.changed() => {}
+                _ = action_changes.changed() => {}
+            }
+        });
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        poll_fn(|task_context| {
+            self.poll_socket(task_context);
+            if self.inbox.is_empty()
+                && let Some(error) = self.failure.take()
+            {
+                return Poll::Ready(Err(error));
+            }
+            let can_continue = self.has_more_output && self.framed.queued_bytes() < MAX_OUTPUT_BYTES / 2;
+            if self.is_step_due
+                || !self.inbox.is_empty()
+                || can_continue
+                || commit.as_mut().poll(task_context).is_ready()
+            {
+                return Poll::Ready(Ok(Work::Step));
+            }
+            let (alarm_time, alarm) = self.liveness.get_alarm();
+            timer.as_mut().reset(deadline.map_or(alarm_time, |deadline| deadline.min(alarm_time)));
+            task::ready!(timer.as_mut().poll(task_context));
+            Poll::Ready(if Instant::now() < alarm_time { Ok(Work::Step) } else { self.handle_alarm(alarm) })
+        })
+        .await
+    }
+
+    fn handle_alarm(&mut self, alarm: Alarm) -> Result<Work> {
+        self.liveness.acknowledge_alarm(Instant::now());
+        match alarm {
+            Alarm::Probe => {
+                self.modify_exchange().send_probe();
+                Ok(Work::Step)
+            }
+            Alarm::Hedge => Ok(Work::Hedge),
+            Alarm::Abandon => {
+                Err(Error::Connection { address: self.address.clone(), cause: "it stopped answering".to_owned() })
+            }
+        }
+    }
+
+    /// Runs one step of the exchange and queues its messages. If the step fails, its events are
+    /// returned and the next [`Self::wait_for_work`] fails. Drop the link if this is cancelled.
+    pub async fn run_step(&mut self) -> Vec<Event> {
+        let step_lock = self.context.step_lock.clone().lock_owned().await;
+        let mut exchange = self.exchange.take().expect("no step is running");
+        let incoming = std::mem::take(&mut self.inbox);
+        let has_input = !incoming.is_empty();
+        let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
+        (self.inbox_bytes, self.is_step_due) = (0, false);
+        self.commits.mark_unchanged();
+        self.action_changes.mark_unchanged();
+        let mut work = pin!(self.context.spawn_blocking(move |context| {
+            let step = exchange.run_step(&context.store, incoming, max_output_bytes);
+            drop(step_lock);
+            (exchange, step)
+        }));
+        let (exchange, step) = poll_fn(|task_context| {
+            self.poll_socket(task_context);
+            work.as_mut().poll(task_context)
+        })
+        .await;
+
+        let initial_bytes = self.framed.queued_bytes();
+        let queued = step.messages.iter().try_for_each(|message| self.framed.queue(message));
+        if !exchange.has_unacknowledged_writes() {
+            self.liveness.record_upload_acknowledged(Instant::now());
+        }
+        if has_input || self.framed.sent_bytes() == 0 {
+            // The time of this side's own work is not silence.
+            self.liveness.record_input(Instant::now());
+        }
+        self.liveness.record_step(
+            self.framed.queued_bytes() - initial_bytes,
+            exchange.is_awaiting_reply(),
+            Instant::now(),
+        );
+        (self.exchange, self.has_more_output) = (Some(exchange), step.has_more);
+        match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
+            Some(error) => {
+                self.failure = Some(error);
+                self.inbox.clear();
+            }
+            None => self.position = step.position,
+        }
+        self.schedule_maintenance();
+        step.events
+    }
+
+    /// Sends `Hello` and waits for the cloud's verdict on it, without applying anything.
+    pub async fn wait_for_welcome(&mut self) -> Result<()> {
+        self.run_step().await;
+        poll_fn(|task_context| {
+            self.poll_socket(task_context);
+            match self.inbox.iter().find(|message| !matches!(message, Message::LeaderHint { .. })) {
+                Some(Message::Close(reason)) => Poll::Ready(Err(reason.clone().into())),
+                Some(_) => Poll::Ready(Ok(())),
+                None => self.failure.take().map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
+            }
+        })
+        .await
+    }
+
+    /// Sends what is queued and the cause of `error`, and waits briefly for the other side to close.
+    /// Closing with unread input would reset the connection and could discard those last frames.
+    pub async fn close(mut self, error: Option<&Error>) {
+        let _timeout = tokio::time::timeout(CLOSE_TIMEOUT, async {
+            if let Some(Error::Core(cause)) = error {
+                self.framed.queue(&Message::Close(CloseReason::Failed(cause.clone())))?;
+            }
+            self.framed.flush().await?;
+            let (mut stream, _) = self.framed.into_parts();
+            stream.shutdown().await?;
+            Ok::<_, homestate_net::Error>(tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?)
+        })
+        .await;
+    }
+
+    fn schedule_maintenance(&mut self) {
+        let input_bytes = self.framed.received_bytes() - self.maintained_input_bytes;
+        let is_idle = !self.is_awaiting_reply() && self.inbox.is_empty();
+        if (is_idle && input_bytes > 0) || input_bytes > MAINTENANCE_INPUT_BYTES {
+            self.maintained_input_bytes += input_bytes;
+            drop(self.context.spawn_blocking(|context| while context.store.run_maintenance_step() {}));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Connections that may replace a silent or proxied cloud session.
+//!
+//! A standby takes over once the cloud has welcomed it. Until then the old session keeps running,
+//! and any answer on it cancels a hedge.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Duration, Instant};
+
+use super::{Context, backoff::apply_jitter, cloud::connect_node, link::Link};
+use crate::{Error, Exchange, Result};
+
+const MAX_STANDBY_COUNT: usize = 2;
+/// How long a proxied session waits before it moves to the leader, at most.
+const MOVE_DELAY: Duration = Duration::from_secs(4);
+
+pub(super) type Attempts = FuturesUnordered<BoxFuture<'static, Result<Link>>>;
+
+pub(super) struct Standbys<'a> {
+    context: &'a Arc<Context>,
+    pub attempts: Attempts,
+    /// The nodes to hedge to, in turn.
+    addresses: Vec<String>,
+    /// The active session's input when the attempts started.
+    received_bytes: u64,
+    pub leader_hint: Option<String>,
+    pub move_time: Option<Instant>,
+    is_moving: bool,
+}
+
+impl<'a> Standbys<'a> {
+    pub fn new(context: &'a Arc<Context>, active_address: &str) -> Self {
+        let mut addresses = context.list_addresses();
+        addresses.sort_by_key(|address| address == active_address);
+        Self {
+            context,
+            attempts: Attempts::new(),
+            addresses,
+            received_bytes: 0,
+            leader_hint: None,
+            move_time: None,
+            is_moving: false,
+        }
+    }
+
+    pub fn start_attempt(&mut self, address: String, active: &Link, is_moving: bool) {
+        if self.attempts.len() >= MAX_STANDBY_COUNT {
+            self.attempts.clear();
+        }
+        (self.received_bytes, self.is_moving) = (active.get_received_bytes(), is_moving);
+        let connect = connect_node(self.context.clone(), address, Exchange::for_standby_cloud());
+        let attempt = async move {
+            let mut link = connect.await?;
+            link.wait_for_welcome().await?;
+            Ok(link)
+        };
+        self.attempts.push(attempt.boxed());
+    }
+
+    pub fn start_hedge(&mut self, active: &Link) {
+        // The hinted leader may be the silent node behind the proxy.
+        if self.addresses.len() > 2 && self.addresses.first() == self.leader_hint.as_ref() {
+            self.addresses.rotate_left(1);
+        }
+        if let Some(address) = self.addresses.first().cloned() {
+            self.addresses.rotate_left(1);
+            self.start_attempt(address, active, false);
+        }
+    }
+
+    pub fn schedule_move(&mut self, leader_address: String, active: &Link) {
+        let delay = apply_jitter(MOVE_DELAY, &*self.context.options.random);
+        self.move_time = (leader_address != active.address).then(|| Instant::now() + delay);
+        self.leader_hint = Some(leader_address);
+    }
+
+    pub fn start_move(&mut self, active: &Link) {
+        let Some(address) = self.leader_hint.clone() else { return };
+        self.schedule_move(address.clone(), active);
+        if !active.is_awaiting_reply() && self.attempts.is_empty() {
+            self.start_attempt(address, active, true);
+        }
+    }
+
+    /// A hedge is needless once the active session answers, and a move waits until it is idle.
+    pub fn cancel_if_needless(&mut self, active: &Link) {
+        let has_answered = active.get_received_bytes() != self.received_bytes;
+        if !self.attempts.is_empty() && if self.is_moving { active.is_awaiting_reply() } else { has_answered } {
+            self.attempts.clear();
+        }
+    }
+
+    pub fn handle_failure(&mut self, error: &Error, active: &Link) {
+        tracing::debug!(%error, "a standby connection failed");
+        if std::mem::take(&mut self.is_moving) {
+            // Behind a load balancer, the nodes' own addresses may be unreachable.
+            (self.move_time, self.leader_hint) = (None, None);
+            self.context.routing.lock().leader_address = Some(active.address.clone());
+        }
+    }
+}

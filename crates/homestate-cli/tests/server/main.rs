@@ -1,6 +1,7 @@
 //! The cloud node and the operator's commands, on clusters of real processes.
 
 mod admin;
+mod devices;
 mod fixture;
 mod measurements;
 mod operations;

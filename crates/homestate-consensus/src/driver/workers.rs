@@ -1,7 +1,10 @@
 //! The threads that block: one for the WAL, and two for the state machine.
 
 use std::{
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -14,6 +17,8 @@ use crate::{
     node::{Task, TaskRunner, WalOperation},
 };
 
+/// The time without writes after which the WAL deletes its surplus files.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The channels need no bound: the node has one write, one checkpoint and one task per transfer outstanding.
@@ -98,24 +103,39 @@ fn run_writes(
     writes: mpsc::Receiver<Vec<WalOperation>>,
     events: &UnboundedSender<Event>,
 ) {
-    for operations in writes {
-        let mut has_failed = false;
-        while let Err(error) = wal.write_operations(&operations) {
-            if !std::mem::replace(&mut has_failed, true) {
-                tracing::error!(%error, "cannot write the WAL; retrying");
-            }
-            if events.is_closed() {
-                return;
-            }
-            thread::sleep(WRITE_RETRY_INTERVAL);
+    let mut is_idle = false;
+    loop {
+        let received = match (wal.has_surplus_files(), is_idle) {
+            (false, _) => writes.recv().map_err(RecvTimeoutError::from),
+            (true, false) => writes.recv_timeout(IDLE_DELAY),
+            (true, true) => writes.recv_timeout(Duration::ZERO),
+        };
+        is_idle = received.is_err();
+        match received {
+            Ok(operations) => write_until_durable(&mut wal, &operations, shared, events),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
         }
-        let sync_delay = shared.faults.read().sync_delay;
-        if !sync_delay.is_zero() {
-            thread::sleep(sync_delay);
-        }
-        let _ = events.send(Event::WriteCompleted);
-        if let Err(error) = wal.reclaim_space() {
+        if let Err(error) = wal.reclaim_space(is_idle) {
             tracing::warn!(%error, "cannot reclaim WAL space");
         }
     }
+}
+
+fn write_until_durable(wal: &mut Wal, operations: &[WalOperation], shared: &Shared, events: &UnboundedSender<Event>) {
+    let mut has_failed = false;
+    while let Err(error) = wal.write_operations(operations) {
+        if !std::mem::replace(&mut has_failed, true) {
+            tracing::error!(%error, "cannot write the WAL; retrying");
+        }
+        if events.is_closed() {
+            return;
+        }
+        thread::sleep(WRITE_RETRY_INTERVAL);
+    }
+    let sync_delay = shared.faults.read().sync_delay;
+    if !sync_delay.is_zero() {
+        thread::sleep(sync_delay);
+    }
+    let _ = events.send(Event::WriteCompleted);
 }

@@ -18,7 +18,7 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
-    pub fn from_raft(entry: Entry) -> Self {
+    pub(super) fn from_raft(entry: Entry) -> Self {
         Self {
             position: LogPosition { term: entry.term, index: entry.index },
             is_membership: entry.entry_type != EntryType::EntryNormal,
@@ -26,7 +26,7 @@ impl LogEntry {
         }
     }
 
-    pub fn into_raft(self) -> Entry {
+    pub(super) fn into_raft(self) -> Entry {
         Entry {
             entry_type: if self.is_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal },
             term: self.position.term,

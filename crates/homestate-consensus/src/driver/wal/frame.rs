@@ -1,0 +1,104 @@
+//! The WAL's format. A frame is one group commit, and is atomic.
+//!
+//! ```text
+//! frame  = crc32 (of the rest) | body length u32 | segment id u64 | number u64 | oldest number u64 | body
+//! body   = record*
+//! record = postcard(Record), followed by the payload if it is an entry
+//! ```
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterMap, ShardId,
+    node::{LogEntry, LogPosition, ReplicaRecord, Tombstone, WalOperation},
+};
+
+pub(super) const HEADER_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FrameHeader {
+    /// Random for each use of a segment file, so that frames of its previous use are not replayed.
+    pub segment_id: u64,
+    /// Consecutive over all segments.
+    pub number: u64,
+    /// Replay starts at the segment that begins with this frame number. Older segments are free.
+    pub oldest_number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Record {
+    Replica {
+        shard: ShardId,
+        is_reset: bool,
+        record: ReplicaRecord,
+    },
+    /// An appended entry replaces those from its index on. A relocated one is a copy from an old segment.
+    Entry {
+        shard: ShardId,
+        position: LogPosition,
+        is_membership: bool,
+        is_relocated: bool,
+        length: u32,
+    },
+    Tombstone {
+        shard: ShardId,
+        tombstone: Tombstone,
+    },
+    Map(Arc<ClusterMap>),
+}
+
+pub(super) fn encode_record(record: &Record, output: &mut Vec<u8>) {
+    postcard::to_io(record, output).expect("records are serializable");
+}
+
+pub(super) fn encode_entry(shard: ShardId, entry: &LogEntry, is_relocated: bool, output: &mut Vec<u8>) {
+    let LogEntry { position, is_membership, ref data } = *entry;
+    encode_record(&Record::Entry { shard, position, is_membership, is_relocated, length: data.len() as u32 }, output);
+    output.extend_from_slice(data);
+}
+
+pub(super) fn encode_operation(operation: &WalOperation, output: &mut Vec<u8>) {
+    match *operation {
+        WalOperation::Update { shard, is_reset, ref record, ref entries } => {
+            encode_record(&Record::Replica { shard, is_reset, record: record.clone() }, output);
+            entries.iter().for_each(|entry| encode_entry(shard, entry, false, output));
+        }
+        WalOperation::Remove { shard, ref tombstone } => {
+            encode_record(&Record::Tombstone { shard, tombstone: tombstone.clone() }, output);
+        }
+        WalOperation::SetMap(ref map) => encode_record(&Record::Map(map.clone()), output),
+    }
+}
+
+/// Returns the first record of `body`, its payload, and the rest.
+pub(super) fn decode_record(body: &[u8]) -> Option<(Record, &[u8], &[u8])> {
+    let (record, rest) = postcard::take_from_bytes(body).ok()?;
+    let length = if let Record::Entry { length, .. } = record { length as usize } else { 0 };
+    let (payload, rest) = rest.split_at_checked(length)?;
+    Some((record, payload, rest))
+}
+
+/// Fills the first `HEADER_BYTES` of `frame`.
+pub(super) fn write_header(header: FrameHeader, frame: &mut [u8]) {
+    let body_length = u32::try_from(frame.len() - HEADER_BYTES).expect("the WAL queue is bounded");
+    frame[4..8].copy_from_slice(&body_length.to_le_bytes());
+    let fields = [header.segment_id, header.number, header.oldest_number].map(u64::to_le_bytes);
+    frame[8..HEADER_BYTES].copy_from_slice(fields.as_flattened());
+    let checksum = crc32fast::hash(&frame[4..]);
+    frame[..4].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The length of the frame that `data` starts with, not yet verified.
+pub(super) fn peek_frame_length(data: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + u32::from_le_bytes(*data.get(4..)?.first_chunk()?) as usize)
+}
+
+/// Returns the header and the body of the frame that `data` starts with, if it is intact.
+pub(super) fn decode_frame(data: &[u8]) -> Option<(FrameHeader, &[u8])> {
+    let frame = data.get(..peek_frame_length(data)?)?;
+    let read_field = |index: usize| u64::from_le_bytes(frame.as_chunks().0[index]);
+    let header = FrameHeader { segment_id: read_field(1), number: read_field(2), oldest_number: read_field(3) };
+    (frame[..4] == crc32fast::hash(&frame[4..]).to_le_bytes()).then(|| (header, &frame[HEADER_BYTES..]))
+}

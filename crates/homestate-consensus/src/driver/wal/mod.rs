@@ -1,0 +1,232 @@
+//! The write-ahead log of all groups: one `pwrite` and one `fdatasync` per group commit.
+//!
+//! Frames are appended to segments. Segments are freed oldest first, and their files are overwritten by later
+//! segments, because syncing an overwrite needs no file system journal commit. Whatever is still live in a freed
+//! segment is first copied to the end of the log. See `journal/consensus.md` for the comparison with `raft-engine`.
+
+mod frame;
+mod index;
+mod replay;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use self::{
+    frame::{FrameHeader, HEADER_BYTES},
+    index::{EntryLocation, FileId, Index},
+    replay::{Replayed, get_file_path},
+};
+use crate::{
+    Error, Result, ShardId,
+    node::{LogEntry, LogPosition, LogReader, StoredState, WalOperation},
+};
+
+const SEGMENT_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 4 << 20 };
+/// Writes cover whole pages, so that overwriting a page that is not cached needs no read.
+const PAGE_BYTES: usize = 4 << 10;
+/// Live entries are relocated only when the segments exceed twice their bytes by this much.
+const SLACK_BYTES: u64 = 8 * SEGMENT_BYTES;
+/// Free files beyond this count are deleted when they stay unused for `FREE_FILE_LIFETIME`, or the WAL is idle.
+const MIN_FREE_FILE_COUNT: usize = 2;
+const FREE_FILE_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+struct Segment {
+    file: FileId,
+    first_number: u64,
+    length: u64,
+}
+
+struct Reader {
+    directory: PathBuf,
+    index: RwLock<Index>,
+}
+
+impl Reader {
+    fn read_location(&self, location: EntryLocation) -> io::Result<Bytes> {
+        let mut data = vec![0; location.summary.length as usize];
+        File::open(get_file_path(&self.directory, location.file))?.read_exact_at(&mut data, location.offset)?;
+        match crc32fast::hash(&data) == location.checksum {
+            true => Ok(data.into()),
+            false => Err(io::Error::new(io::ErrorKind::InvalidData, "an entry has the wrong checksum")),
+        }
+    }
+
+    fn convert_error(&self, error: io::Error) -> Error {
+        Error::Wal(format!("{}: {error}", self.directory.display()))
+    }
+}
+
+impl LogReader for Reader {
+    fn read_payload(&self, shard: ShardId, index: u64) -> Result<Bytes> {
+        // Held during the read, so that the file is not reused meanwhile.
+        let guard = self.index.read();
+        let location = guard.find_entry(shard, index);
+        let location = location.ok_or_else(|| Error::Wal(format!("shard {shard} has no entry {index}")))?;
+        self.read_location(location).map_err(|error| self.convert_error(error))
+    }
+}
+
+pub(super) struct Wal {
+    reader: Arc<Reader>,
+    /// Oldest first.
+    segments: VecDeque<Segment>,
+    /// The file and the id of the last segment. Each start begins a new segment.
+    active: Option<(File, u64)>,
+    /// Between writes: the last, partial page of the active segment.
+    buffer: Vec<u8>,
+    next_number: u64,
+    /// With the time at which each was freed, oldest first.
+    free_files: VecDeque<(FileId, Instant)>,
+    next_file: FileId,
+    _lock: File,
+}
+
+impl Wal {
+    pub fn open(directory: &Path) -> Result<(Self, StoredState)> {
+        let reader = Arc::new(Reader { directory: directory.to_owned(), index: RwLock::default() });
+        Self::load(reader.clone()).map_err(|error| reader.convert_error(error))
+    }
+
+    fn load(reader: Arc<Reader>) -> io::Result<(Self, StoredState)> {
+        let lock = replay::lock_directory(&reader.directory)?;
+        let mut files = replay::list_files(&reader.directory)?;
+        let replayed = replay::replay_files(&reader.directory, &files)?;
+        if replayed.is_none() {
+            replay::quarantine_files(&reader.directory, &std::mem::take(&mut files))?;
+        }
+        // A crash may have left a file whose name is not durable.
+        replay::sync_directory(&reader.directory)?;
+        let Replayed { index, stored, segments, next_number } = replayed.unwrap_or_default();
+        *reader.index.write() = index;
+        let next_file = files.iter().max().map_or(0, |file| file + 1);
+        files.retain(|file| segments.iter().all(|segment| segment.file != *file));
+        let free_files = files.into_iter().map(|file| (file, Instant::now())).collect();
+        let wal = Self {
+            reader,
+            segments,
+            active: None,
+            buffer: Vec::new(),
+            next_number,
+            free_files,
+            next_file,
+            _lock: lock,
+        };
+        Ok((wal, stored))
+    }
+
+    pub fn get_reader(&self) -> Arc<dyn LogReader> {
+        self.reader.clone()
+    }
+
+    /// After an error, the same operations may be written again.
+    pub fn write_operations(&mut self, operations: &[WalOperation]) -> Result<()> {
+        let encode =
+            |output: &mut Vec<u8>| operations.iter().for_each(|operation| frame::encode_operation(operation, output));
+        self.write_frame(0, encode).map_err(|error| self.reader.convert_error(error))
+    }
+
+    /// The frame declares the first `freed_count` segments free.
+    fn write_frame(&mut self, freed_count: usize, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        if self.active.is_none() || self.segments.back().is_some_and(|segment| segment.length >= SEGMENT_BYTES) {
+            self.start_segment()?;
+        }
+        let (file, segment_id) = self.active.as_ref().expect("started above");
+        let oldest_number = self.segments[freed_count].first_number;
+        let segment = self.segments.back_mut().expect("started above");
+        let (start, buffer) = (self.buffer.len(), &mut self.buffer);
+        buffer.resize(start + HEADER_BYTES, 0);
+        encode(buffer);
+        let end = buffer.len();
+        let header = FrameHeader { segment_id: *segment_id, number: self.next_number, oldest_number };
+        frame::write_header(header, &mut buffer[start..]);
+        buffer.resize(end.next_multiple_of(PAGE_BYTES), 0);
+        // A failed sync may drop the dirty pages. The retry writes all of them again.
+        if let Err(error) = file.write_all_at(buffer, segment.length - start as u64).and_then(|()| file.sync_data()) {
+            buffer.truncate(start);
+            return Err(error);
+        }
+        let (body_offset, body) = (segment.length + HEADER_BYTES as u64, &buffer[start + HEADER_BYTES..end]);
+        self.reader.index.write().apply_frame(segment.file, body_offset, body).expect("the frame was encoded here");
+        segment.length += (end - start) as u64;
+        self.next_number += 1;
+        buffer.truncate(end);
+        buffer.drain(..end - end % PAGE_BYTES);
+        buffer.shrink_to(SEGMENT_BYTES as usize);
+        self.free_files.extend(self.segments.drain(..freed_count).map(|segment| (segment.file, Instant::now())));
+        Ok(())
+    }
+
+    fn start_segment(&mut self) -> io::Result<()> {
+        let reused = self.free_files.back().map(|(file, _)| *file);
+        let file_id = reused.unwrap_or(self.next_file);
+        let path = get_file_path(&self.reader.directory, file_id);
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        if self.free_files.pop_back().is_none() {
+            replay::sync_directory(&self.reader.directory)?;
+            self.next_file += 1;
+        }
+        self.segments.push_back(Segment { file: file_id, first_number: self.next_number, length: 0 });
+        self.active = Some((file, rand::random()));
+        self.buffer.clear();
+        Ok(())
+    }
+
+    pub fn has_surplus_files(&self) -> bool {
+        self.free_files.len() > MIN_FREE_FILE_COUNT
+    }
+
+    /// Does a bounded amount of work, and usually none. Call it after each write, and repeatedly while idle.
+    pub fn reclaim_space(&mut self, is_idle: bool) -> Result<()> {
+        let (freed, deleted) = (self.free_segments(), self.delete_free_file(is_idle));
+        freed.and(deleted).map_err(|error| self.reader.convert_error(error))
+    }
+
+    fn free_segments(&mut self) -> io::Result<()> {
+        let index = self.reader.index.read();
+        let sealed = self.segments.iter().take(self.segments.len().saturating_sub(1)).map(|segment| segment.file);
+        let mut files: Vec<_> = sealed.clone().take_while(|file| !index.live_bytes.contains_key(file)).collect();
+        let mut entries = Vec::new();
+        let total_bytes: u64 = self.segments.iter().map(|segment| segment.length).sum();
+        if files.is_empty() && total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_BYTES {
+            files.extend(sealed.take(1));
+            for (shard, entry_index, location) in files.iter().flat_map(|file| index.list_entries(*file)) {
+                let position = LogPosition { term: location.summary.term, index: entry_index };
+                let data = self.reader.read_location(location)?;
+                entries.push((shard, LogEntry { position, is_membership: location.summary.is_membership, data }));
+            }
+        }
+        if files.is_empty() {
+            return Ok(());
+        }
+        let records = index.list_records(&files);
+        drop(index);
+        self.write_frame(files.len(), |output| {
+            records.iter().for_each(|record| frame::encode_record(record, output));
+            entries.iter().for_each(|(shard, entry)| frame::encode_entry(*shard, entry, true, output));
+        })
+    }
+
+    fn delete_free_file(&mut self, is_idle: bool) -> io::Result<()> {
+        let has_surplus = self.has_surplus_files();
+        match self
+            .free_files
+            .pop_front_if(|(_, freed)| has_surplus && (is_idle || freed.elapsed() > FREE_FILE_LIFETIME))
+        {
+            Some((file, _)) => fs::remove_file(get_file_path(&self.reader.directory, file)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Opening a WAL directory.
+//!
+//! A damaged frame at the end is a torn write, and ends the log; if it had been synced after all, that is an old
+//! disk, which recovery handles. Damage anywhere else makes the whole WAL unusable.
+
+use std::{
+    collections::VecDeque,
+    fs::{self, File},
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use super::{
+    Segment,
+    frame::{self, FrameHeader, HEADER_BYTES},
+    index::{FileId, Index},
+};
+use crate::node::StoredState;
+
+/// Holds the format version, and is locked while the WAL is open.
+const FORMAT_FILE: &str = "format";
+const FORMAT: &str = "homestate-wal 1\n";
+
+pub(super) fn get_file_path(directory: &Path, file: FileId) -> PathBuf {
+    directory.join(format!("{file}.wal"))
+}
+
+pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// Creates the directory if needed, checks its format version, and returns the lock.
+pub(super) fn lock_directory(directory: &Path) -> io::Result<File> {
+    fs::create_dir_all(directory)?;
+    let path = directory.join(FORMAT_FILE);
+    let lock = File::options().read(true).append(true).create(true).open(&path)?;
+    lock.try_lock().map_err(|error| io::Error::other(format!("another process may have it open: {error}")))?;
+    let format = fs::read_to_string(&path)?;
+    if format.is_empty() {
+        fs::write(&path, FORMAT)?;
+        lock.sync_all()?;
+        // The ancestors may be new too. One that cannot be opened was not created here.
+        for ancestor in fs::canonicalize(directory)?.ancestors().take(3) {
+            File::open(ancestor).map_or(Ok(()), |ancestor| ancestor.sync_all())?;
+        }
+    } else if format != FORMAT {
+        return Err(io::Error::other(format!("its format is {format:?}, and this release reads {FORMAT:?}")));
+    }
+    Ok(lock)
+}
+
+pub(super) fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
+    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    Ok(names.iter().filter_map(|name| name.to_str()?.strip_suffix(".wal")?.parse().ok()).collect())
+}
+
+fn read_first_header(path: &Path) -> io::Result<Option<FrameHeader>> {
+    let (file, mut data) = (File::open(path)?, Vec::new());
+    (&file).take(HEADER_BYTES as u64).read_to_end(&mut data)?;
+    let Some(length) = frame::peek_frame_length(&data) else { return Ok(None) };
+    (&file).take((length - HEADER_BYTES) as u64).read_to_end(&mut data)?;
+    Ok(frame::decode_frame(&data).map(|(header, _)| header))
+}
+
+/// The intact frames of the segment that starts with `first`, each with the offset of its body.
+fn iter_frames(data: &[u8], first: FrameHeader) -> impl Iterator<Item = (FrameHeader, usize, &[u8])> {
+    let mut offset = 0;
+    (first.number..).map_while(move |number| {
+        let (header, body) = frame::decode_frame(&data[offset..])?;
+        offset += HEADER_BYTES + body.len();
+        (header.segment_id == first.segment_id && header.number == number).then_some((
+            header,
+            offset - body.len(),
+            body,
+        ))
+    })
+}
+
+#[derive(Default)]
+pub(super) struct Replayed {
+    pub index: Index,
+    pub stored: StoredState,
+    pub segments: VecDeque<Segment>,
+    pub next_number: u64,
+}
+
+/// Returns `None` if the WAL is corrupt.
+pub(super) fn replay_files(directory: &Path, files: &[FileId]) -> io::Result<Option<Replayed>> {
+    let mut segments = Vec::new();
+    for &file in files {
+        segments.extend(read_first_header(&get_file_path(directory, file))?.map(|first| (file, first)));
+    }
+    segments.sort_by_key(|(_, first)| first.number);
+    let Some(&(newest_file, newest)) = segments.last() else { return Ok(Some(Replayed::default())) };
+    let data = fs::read(get_file_path(directory, newest_file))?;
+    let oldest_number = iter_frames(&data, newest).last().map_or(newest, |(header, _, _)| header).oldest_number;
+    segments.retain(|(_, first)| first.number >= oldest_number);
+
+    let mut replayed = Replayed { next_number: oldest_number, ..Replayed::default() };
+    for (segment_index, &(file, first)) in segments.iter().enumerate() {
+        if first.number != replayed.next_number {
+            return Ok(None);
+        }
+        let end_number = segments.get(segment_index + 1).map_or(u64::MAX, |(_, next)| next.number);
+        let path = get_file_path(directory, file);
+        let (data, mut length) = (fs::read(&path)?, 0);
+        for (_, offset, body) in iter_frames(&data, first).take_while(|(header, _, _)| header.number < end_number) {
+            if replayed.index.apply_frame(file, offset as u64, body).is_none() {
+                return Ok(None);
+            }
+            replayed.next_number += 1;
+            length = offset + body.len();
+        }
+        if file == newest_file {
+            // After a process crash, the last frame may be only in the page cache, and the node will act on it.
+            File::open(&path)?.sync_data()?;
+        }
+        replayed.segments.push_back(Segment { file, first_number: first.number, length: length as u64 });
+    }
+    Ok(replayed.index.build_stored_state().map(|stored| Replayed { stored, ..replayed }))
+}
+
+/// Moves corrupt files to `corrupt/`, for inspection. The node then has an empty disk, and is rebuilt.
+pub(super) fn quarantine_files(directory: &Path, files: &[FileId]) -> io::Result<()> {
+    let quarantine = directory.join("corrupt");
+    tracing::error!(?quarantine, "the WAL is corrupt; moving it aside and rebuilding all replicas from their peers");
+    if quarantine.exists() {
+        fs::remove_dir_all(&quarantine)?;
+    }
+    fs::create_dir(&quarantine)?;
+    for &file in files {
+        fs::rename(get_file_path(directory, file), get_file_path(&quarantine, file))?;
+    }
+    sync_directory(directory)
+}

@@ -1,0 +1,171 @@
+//! The WAL against its in-memory model, with segments of 16 KiB.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{
+    ReplicaId,
+    memory::MemoryWal,
+    node::{Membership, ReplicaRecord, Tombstone},
+};
+
+fn build_membership() -> Membership {
+    let voters = vec![ReplicaId::new(1, 0)];
+    Membership { version: 0, position: LogPosition::default(), voters, learners: vec![], previous_voters: vec![] }
+}
+
+fn build_update(shard: ShardId, truncated_index: u64, first_index: u64, payloads: Vec<Bytes>) -> WalOperation {
+    let record = ReplicaRecord {
+        replica: ReplicaId::new(1, 0),
+        term: 1,
+        vote: 0,
+        commit_index: truncated_index,
+        truncated: LogPosition { term: 1, index: truncated_index },
+        membership: build_membership(),
+    };
+    let build_entry = |(data, index)| LogEntry { position: LogPosition { term: 1, index }, is_membership: false, data };
+    WalOperation::Update {
+        shard,
+        is_reset: false,
+        record,
+        entries: payloads.into_iter().zip(first_index..).map(build_entry).collect(),
+    }
+}
+
+/// Shard 0 is written rarely and never truncated, so its entries are relocated.
+fn generate_operation(random: &mut SmallRng, model: &StoredState) -> WalOperation {
+    let shard = if random.random_bool(0.01) { 0 } else { random.random_range(1..4) };
+    let replica = model.replicas.get(&shard);
+    let first = replica.map_or(0, |replica| replica.record.truncated.index);
+    let last = first + replica.map_or(0, |replica| replica.entries.len() as u64);
+    let payloads = (0..3).map(|_| Bytes::from(vec![random.random(); random.random_range(0..1_500)])).collect();
+    match random.random_range(if shard == 0 { 0..10 } else { 0..20 }) {
+        0 => build_update(shard, first, random.random_range(first..=last) + 1, payloads),
+        10..17 => build_update(shard, random.random_range(first..=last), 0, vec![]),
+        17 => WalOperation::Remove { shard, tombstone: Tombstone { term: last, membership: build_membership() } },
+        18 => {
+            let mut operation = build_update(shard, random.random_range(0..100), 0, vec![]);
+            if let WalOperation::Update { is_reset, .. } = &mut operation {
+                *is_reset = true;
+            }
+            operation
+        }
+        _ => build_update(shard, first, last + 1, payloads),
+    }
+}
+
+fn measure_directory_bytes(directory: &Path) -> u64 {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn replay_matches_the_model_and_space_is_bounded() {
+    let (directory, model, mut random) = (TempDir::new().unwrap(), MemoryWal::default(), SmallRng::seed_from_u64(1));
+    for _ in 0..30 {
+        let (mut wal, stored) = Wal::open(directory.path()).unwrap();
+        assert_eq!(stored, model.load_state());
+        for _ in 0..random.random_range(0..150) {
+            let operation = generate_operation(&mut random, &model.load_state());
+            wal.write_operations(std::slice::from_ref(&operation)).unwrap();
+            wal.reclaim_space(true).unwrap();
+            model.apply_operation(operation);
+        }
+        let mut live_bytes = 0;
+        for (shard, replica) in model.load_state().replicas {
+            for (summary, index) in replica.entries.iter().zip(replica.record.truncated.index + 1..) {
+                assert_eq!(wal.get_reader().read_payload(shard, index), model.read_payload(shard, index));
+                live_bytes += u64::from(summary.length);
+            }
+        }
+        assert!(measure_directory_bytes(directory.path()) < 3 * live_bytes + 3 * SLACK_BYTES);
+    }
+}
+
+/// Writes one entry per frame. Each is 5,000 bytes of its index, so 4 fill a segment.
+fn write_entries(directory: &Path, indexes: std::ops::RangeInclusive<u64>) -> Wal {
+    let (mut wal, _) = Wal::open(directory).unwrap();
+    for index in indexes {
+        wal.write_operations(&[build_update(0, 0, index, vec![vec![index as u8; 5_000].into()])]).unwrap();
+    }
+    wal
+}
+
+fn damage_file(directory: &Path, file: FileId, offset: u64) {
+    File::options().write(true).open(get_file_path(directory, file)).unwrap().write_all_at(b"damage", offset).unwrap();
+}
+
+fn count_entries(directory: &Path) -> Option<usize> {
+    Wal::open(directory).unwrap().1.replicas.get(&0).map(|replica| replica.entries.len())
+}
+
+#[test]
+fn torn_last_frame_is_dropped() {
+    for (entry_count, offset) in [(5, 100), (6, 6_000)] {
+        let directory = TempDir::new().unwrap();
+        drop(write_entries(directory.path(), 1..=entry_count));
+        damage_file(directory.path(), 1, offset);
+        assert_eq!(count_entries(directory.path()), Some(entry_count as usize - 1));
+        drop(write_entries(directory.path(), entry_count..=12));
+        assert_eq!(count_entries(directory.path()), Some(12));
+    }
+}
+
+#[test]
+fn damage_before_the_end_fails_the_read_and_quarantines_the_wal() {
+    for (file, offset, index) in [(0, 100, 1), (1, 100, 5), (1, 6_000, 6)] {
+        let directory = TempDir::new().unwrap();
+        let wal = write_entries(directory.path(), 1..=10);
+        damage_file(directory.path(), file, offset);
+        assert!(wal.get_reader().read_payload(0, index).unwrap_err().to_string().contains("checksum"));
+        drop(wal);
+        assert_eq!(count_entries(directory.path()), None);
+        assert_eq!(replay::list_files(&directory.path().join("corrupt")).unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn failed_write_can_be_retried() {
+    let directory = TempDir::new().unwrap();
+    let mut wal = write_entries(directory.path(), 1..=2);
+    let read_only = File::open(get_file_path(directory.path(), 0)).unwrap();
+    let writable = std::mem::replace(&mut wal.active.as_mut().unwrap().0, read_only);
+    let operations = [build_update(0, 0, 3, vec!["third".into()])];
+    assert!(wal.write_operations(&operations).is_err());
+    wal.active.as_mut().unwrap().0 = writable;
+    wal.write_operations(&operations).unwrap();
+    drop(wal);
+    assert_eq!(count_entries(directory.path()), Some(3));
+}
+
+#[test]
+fn truncated_log_shrinks_to_three_files() {
+    let directory = TempDir::new().unwrap();
+    let mut wal = write_entries(directory.path(), 1..=101);
+    wal.write_operations(&[build_update(0, 101, 0, vec![])]).unwrap();
+    (0..30).for_each(|_| wal.reclaim_space(true).unwrap());
+    assert_eq!(replay::list_files(directory.path()).unwrap().len(), 3);
+}
+
+#[test]
+fn second_process_and_newer_format_are_refused() {
+    let directory = TempDir::new().unwrap();
+    let get_error = || Wal::open(directory.path()).err().unwrap().to_string();
+    let wal = write_entries(directory.path(), 1..=1);
+    assert!(get_error().contains("another process"));
+    drop(wal);
+    fs::write(directory.path().join("format"), "homestate-wal 2\n").unwrap();
+    assert!(get_error().contains("homestate-wal 2"));
+    assert_eq!(replay::list_files(directory.path()).unwrap(), [0]);
+}
+
+#[test]
+fn format_1_is_stable() {
+    let mut data = vec![0; HEADER_BYTES];
+    frame::encode_operation(&build_update(7, 2, 3, vec!["abc".into()]), &mut data);
+    frame::write_header(FrameHeader { segment_id: 9, number: 5, oldest_number: 4 }, &mut data);
+    let hexadecimal: String = data.iter().map(|byte| format!("{byte:02x}")).collect();
+    let (header, body) = hexadecimal.split_at(2 * HEADER_BYTES);
+    assert_eq!(header, "210e1e311a000000090000000000000005000000000000000400000000000000");
+    assert_eq!(body, "0007000101000201020000000101000001070103000003616263");
+}

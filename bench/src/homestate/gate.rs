@@ -73,8 +73,7 @@ impl Servers for Cluster {
 
 struct GateClient {
     device: Device,
-    /// By key index. Like PostgreSQL's clients, a client reads each item once, before the run.
-    tokens: Vec<ReadToken>,
+    keys: Vec<String>,
     commit_count: u64,
 }
 
@@ -101,14 +100,17 @@ impl GateClient {
         device.save_transaction(&writes)?;
         device.start_background_sync();
         device.sync().await?;
-        let tokens = writes.iter().map(|write| Ok(device.get(&write.key)?.token)).collect::<Result<_>>()?;
-        Ok(Self { device, tokens, commit_count: 0 })
+        Ok(Self { device, keys: writes.into_iter().map(|write| write.key).collect(), commit_count: 0 })
     }
 
-    async fn run_action(&self, key_indexes: &[usize]) -> Result<ActionStatus> {
+    fn read_tokens(&self, key_indexes: &[usize]) -> Result<Vec<ReadToken>> {
+        key_indexes.iter().map(|&index| Ok(self.device.get(&self.keys[index])?.token)).collect()
+    }
+
+    async fn run_action(&self, reads: Vec<ReadToken>) -> Result<ActionStatus> {
         let request_id = self.commit_count.to_string();
         self.device.submit_action(Action {
-            reads: key_indexes.iter().map(|&index| self.tokens[index].clone()).collect(),
+            reads,
             spend: Some(Spend { budget: BUDGET_NAME.into(), amount: AMOUNT }),
             ..Action::new(&request_id, "booking")
         })?;
@@ -116,9 +118,10 @@ impl GateClient {
     }
 
     /// Checks that a stale read is refused and that the budget was debited once per commit.
-    async fn verify_state(self, first_key: &str) -> Result<()> {
-        self.device.put(first_key, "changed")?;
-        let status = self.run_action(&[0]).await?;
+    async fn verify_state(self) -> Result<()> {
+        let reads = self.read_tokens(&[0])?;
+        self.device.put(&self.keys[0], "changed")?;
+        let status = self.run_action(reads).await?;
         ensure!(status.reason == Some(Reason::StaleRead), "an action with a stale read was decided as {status:?}");
         self.device.sync().await?;
         let (spent, commit_count) = (self.device.get_budget(BUDGET_NAME)?.spent, self.commit_count);
@@ -130,7 +133,7 @@ impl GateClient {
 
 impl gate::Client for GateClient {
     async fn commit_action(&mut self, key_indexes: &[usize]) -> Result<()> {
-        let status = self.run_action(key_indexes).await?;
+        let status = self.run_action(self.read_tokens(key_indexes)?).await?;
         ensure!(status.state == ActionState::Committed, "an action with current reads was decided as {status:?}");
         self.commit_count += 1;
         Ok(())
@@ -145,8 +148,7 @@ pub async fn run_gate(environment: &Environment) -> Result<Measurements> {
     let create_client = |index| GateClient::create(environment, &cluster.admin, device_directory.path(), index);
     let mut clients = try_join_all((0..environment.arguments.client_count).map(create_client)).await?;
     let measurements = gate::measure_commits(environment, &cluster, &mut clients).await?;
-    let first_key = environment.work.format_key(0);
-    try_join_all(clients.into_iter().map(|client| client.verify_state(&first_key))).await?;
+    try_join_all(clients.into_iter().map(GateClient::verify_state)).await?;
     cluster.stop().await?;
     Ok(measurements)
 }

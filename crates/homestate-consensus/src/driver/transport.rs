@@ -3,7 +3,13 @@
 //! A connection carries one lane in one direction, and is opened by the first packet. Delivery is best effort: a
 //! packet is dropped if the queue is full or the connection fails, and the node retransmits what matters.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use homestate_net::{Acceptor, Connector, Credentials, Framed, Identity, Protocol, TlsStream, connect_tcp};
 use serde::{Deserialize, Serialize};
@@ -11,7 +17,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::{AbortHandle, spawn_local},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{sleep, timeout},
 };
 
 use super::{event_loop::Event, shared::Shared};
@@ -47,9 +53,21 @@ struct Hello {
 
 struct QueuedPacket {
     packet: Packet,
-    /// Set by an injected delay.
-    due: Option<Instant>,
     _permit: OwnedSemaphorePermit,
+}
+
+type DelayedPacket = (Instant, mpsc::UnboundedSender<QueuedPacket>, QueuedPacket);
+
+/// Implements the injected send delay. Tokio's timers round up to milliseconds, which would triple a typical one.
+fn start_delay_thread() -> std::sync::mpsc::Sender<DelayedPacket> {
+    let (sender, receiver) = std::sync::mpsc::channel::<DelayedPacket>();
+    std::thread::spawn(move || {
+        for (due, queue, packet) in receiver {
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let _ = queue.send(packet);
+        }
+    });
+    sender
 }
 
 struct Outbound {
@@ -72,6 +90,7 @@ pub(super) struct Transport {
     /// Includes removed nodes, whose last replicas may still be moving.
     addresses: BTreeMap<NodeId, String>,
     outbound: BTreeMap<(NodeId, Lane), Outbound>,
+    delayed: Option<std::sync::mpsc::Sender<DelayedPacket>>,
 }
 
 impl Transport {
@@ -87,6 +106,7 @@ impl Transport {
             acceptor: Acceptor::for_node(credentials).map_err(convert_error)?,
             addresses: BTreeMap::new(),
             outbound: BTreeMap::new(),
+            delayed: None,
         })
     }
 
@@ -120,9 +140,13 @@ impl Transport {
         outbound.last_use_ms = now_ms;
         let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
         if let Ok(permit) = outbound.capacity.clone().try_acquire_many_owned(length) {
-            let delay = self.shared.faults.read().send_delay;
-            let due = (!delay.is_zero()).then(|| Instant::now() + delay);
-            let _ = outbound.queue.send(QueuedPacket { packet, due, _permit: permit });
+            let (queued, delay) = (QueuedPacket { packet, _permit: permit }, self.shared.faults.read().send_delay);
+            if delay.is_zero() {
+                let _ = outbound.queue.send(queued);
+            } else {
+                let delayed = (Instant::now() + delay, outbound.queue.clone(), queued);
+                let _ = self.delayed.get_or_insert_with(start_delay_thread).send(delayed);
+            }
         }
     }
 
@@ -190,10 +214,6 @@ async fn write_packets(
     queue: &mut mpsc::UnboundedReceiver<QueuedPacket>,
 ) -> Result<(), ConnectionError> {
     loop {
-        if let Some(due) = next.due.filter(|due| *due > Instant::now()) {
-            timeout(WRITE_TIMEOUT, connection.flush()).await??;
-            sleep_until(due).await;
-        }
         connection.queue(&next.packet)?;
         drop(next);
         if queue.is_empty() || connection.queued_bytes() >= MAX_WRITE_BYTES {

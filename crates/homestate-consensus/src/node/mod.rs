@@ -190,9 +190,6 @@ impl Node {
         }
         self.process_pending_work();
         self.context.peers.table.values_mut().for_each(|peer| peer.has_sent_since_tick = false);
-        if std::mem::take(&mut self.context.peers.has_clock_change) {
-            self.publish_clocks();
-        }
     }
 
     fn update_health(&mut self, state_machine: &dyn StateMachine) {
@@ -281,6 +278,9 @@ impl Node {
         let has_leadership_change = std::mem::take(&mut self.context.has_leadership_change);
         if std::mem::take(&mut self.context.has_membership_change) || has_leadership_change {
             self.update_needed_peers();
+            self.context.peers.has_clock_change = true;
+        }
+        if std::mem::take(&mut self.context.peers.has_clock_change) {
             self.publish_clocks();
         }
         if has_leadership_change {

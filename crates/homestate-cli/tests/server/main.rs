@@ -2,7 +2,9 @@
 
 mod admin;
 mod devices;
+mod effects;
 mod fixture;
 mod measurements;
 mod operations;
+mod revocation;
 mod sessions;

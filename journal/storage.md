@@ -1,0 +1,77 @@
+# Server storage
+
+All figures are from `bench/storage` on a 32-core AMD EPYC VM with ext4, shared with builds (load average 5 to 40
+unless stated), so CPU times vary by up to a third between runs. `docs/storage.md` describes the workloads.
+
+## Problem
+
+A reconnect may cost 4 ms of server CPU over three replicas, and storage was given about 1 ms of it. The design's own
+figures for fjall were 0.9 ms for the batches and 10 to 17 ms for a per-write index. A node holds about 20,000
+households, most of them cold, and deleted values have to leave the files.
+
+## Engine and index
+
+CPU ms per reconnect on three replicas, mean of eight storms, three alternating runs:
+
+| Option | Runs | KB written per replica |
+|---|---|---|
+| Segment files, index built in bulk (chosen) | 2.06, 2.94, 3.04 | 173 |
+| fjall, per-write index | 14.80, 15.71, 15.52 | 467 |
+| SQLite, per-write index | 16.75, 16.20, 15.72 | 918 |
+| fjall, no index | 1.20, 1.24, 1.41 | 277 |
+| SQLite, no index | 1.11, 1.19, 1.31 | 160 |
+| Segment files, first storm only (no index is built) | 0.61, 0.69, 0.61 | 140 |
+
+The index decides the result: about 14 ms per write against about 2 ms in bulk. The files themselves save only about
+0.6 ms over either library. Their other advantages are that a household can be compacted, moved and deleted alone, and
+that a follower appends without a read. The price is a cold read of a user key: 3.5 to 4.9 ms, because it scans the
+tail's key columns, against 0.2 ms for SQLite's row (which has no value).
+
+The comparison favours the libraries in that they keep only one version per key and never compact the log. It counts
+against fjall that each storm ends with a memtable flush. "Beyond memory" is emulated by evicting the page cache before
+each storm, not by a memory limit. RocksDB was not built, because it needs libclang.
+
+Three later runs of the chosen design, at a load average of up to 159, gave 3.71, 2.31 and 3.73 (first storm 0.84, 1.18
+and 0.61). One first storm beside another sync-heavy job gave 1.71.
+
+**The 1 ms budget is met only by a storm that does not trigger indexing.** Amortized, it is missed by a factor of two
+to three. From 180,000 items the mean is 4.23, 4.38 and 4.12, and from 7,000 it is 2.37, 3.11 and 2.75, so the cost
+does grow with the household. Each index build looks up the tail's keys in the older runs, and random keys touch every
+block. Not tried: runs that keep their superseded versions unresolved until a merge. That removes the lookups, but the
+live bitmap and the counts that drive compaction would no longer be exact.
+
+## Changes, each by itself
+
+| Change | Before | After |
+|---|---|---|
+| Write back 512 KiB at a time before `fdatasync`: p99 of a concurrent synced append, four alternating runs | 20.6, 22.4, 21.1, 21.5 ms | 1.3, 1.3, 1.1, 1.2 ms |
+| The same: duration of the checkpoint | 605, 234, 216, 261 ms | 343, 333, 260, 295 ms |
+| Compress user index blocks and key columns in the weekly erase: stored bytes after a year | 36.0 MB | 30.9 MB |
+| The same: metadata / state | 25.9% | 19.0% |
+| Touch 64 sorted writes ahead while indexing: mean CPU per reconnect | 3.24, 3.36 ms | 3.09, 2.77 ms |
+| Replace that by sorting compact rows, and inline the core's helpers | 2.26, 2.64, 2.37 ms | 2.41, 2.36, 2.24 ms |
+
+Indexing also waits for a burst of writes to end, so that an import builds one run and not several. Its effect was not
+measured alone.
+
+## Wrong guesses
+
+- I first started writeback of 128 files at once, to share journal commits. That filled the disk queue and would have
+  put 20 ms into the gate's p99 at every checkpoint of a storm.
+- I expected 350 ns per indexed write, and then blamed cache misses for the roughly 550 ns that I measured. Compact
+  rows gained nothing beyond the noise. The profile is flat: the sort is a tenth of the deferred work, and the kernel a
+  third. They were kept because they are simpler than the prefetch.
+- After compressing key columns, the metadata benchmark showed 15.7%. It subtracted uncompressed live keys from
+  compressed columns. Counted properly it is 19.0%, or 22.3% with the columns uncompressed.
+- I expected metadata to level off within the year. A household keeps as many tombstones as items, which this one
+  reaches after almost three years, and a tombstone holds its 32-byte key twice, in the log and in the index.
+
+## Decisions without a benchmark
+
+- **One catalog for the node** is the commit point, so a checkpoint is one rename whatever it covers, and recovery
+  reads no household. It is rewritten whole, which a node with millions of households could not afford.
+- **An index entry holds all live versions of its key**, and compaction reads only the index's bitmap. Replaying the
+  held writes would revive w1 once w2, its only successor, had been dropped.
+- **Backups are logical, by log position.** Replicas compact independently, so a backup of files would start over at
+  each change of leader and upload every compaction again. A restore goes through the Raft log and publishes a
+  household in the same entry as its hold; a separate request for the hold would leave a window with an open gate.

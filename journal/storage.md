@@ -22,7 +22,7 @@ CPU ms per reconnect on three replicas, mean of eight storms, three alternating 
 | SQLite, no index | 1.11, 1.19, 1.31 | 160 |
 | Segment files, first storm only (no index is built) | 0.61, 0.69, 0.61 | 140 |
 
-The index decides the result: about 14 ms per write against about 2 ms in bulk. The files themselves save only about
+The index decides the result: a per-write index adds about 14 ms, and the bulk one about 2 ms. The files themselves save only about
 0.6 ms over either library. Their other advantages are that a household can be compacted, moved and deleted alone, and
 that a follower appends without a read. The price is a cold read of a user key: 3.5 to 4.9 ms, because it scans the
 tail's key columns, against 0.2 ms for SQLite's row (which has no value).

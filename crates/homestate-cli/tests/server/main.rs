@@ -1,6 +1,7 @@
 //! The cloud node and the operator's commands, on clusters of real processes.
 
 mod admin;
+mod backup;
 mod devices;
 mod effects;
 mod fixture;

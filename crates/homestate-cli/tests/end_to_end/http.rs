@@ -1,10 +1,24 @@
 //! A blocking client of the HTTP API, and the checks that the daemon and a cloud node both pass.
 
-use std::io::{BufRead, BufReader};
+use std::{
+    io::{BufRead, BufReader},
+    sync::LazyLock,
+};
 
 use serde_json::{Value, json};
 
 use crate::support::{Daemon, TIMEOUT};
+
+/// Keeps connections open between requests.
+static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
+    ureq::Agent::config_builder()
+        .http_status_as_error(false)
+        .proxy(None)
+        .timeout_recv_response(Some(TIMEOUT))
+        .timeout_recv_body(Some(TIMEOUT))
+        .build()
+        .new_agent()
+});
 
 pub struct HttpClient {
     pub base_url: String,
@@ -34,20 +48,15 @@ impl HttpClient {
     }
 
     fn send_request(&self, method: &str, path: &str, body: String) -> ureq::http::Response<ureq::Body> {
-        let config =
-            ureq::config::Config::builder().http_status_as_error(false).proxy(None).timeout_global(Some(TIMEOUT));
         let request = ureq::http::Request::builder().method(method).uri(format!("{}/{path}", self.base_url));
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
-        config.build().new_agent().run(request.body(body).unwrap()).unwrap()
+        AGENT.run(request.body(body).unwrap()).unwrap()
     }
 
     /// Returns the status and the JSON body.
     pub fn fetch(&self, method: &str, path: &str, body: Value) -> (u16, Value) {
         let response = self.send_request(method, path, if body.is_null() { String::new() } else { body.to_string() });
-        (
-            response.status().as_u16(),
-            serde_json::from_reader(BufReader::new(response.into_body().into_reader())).unwrap(),
-        )
+        (response.status().as_u16(), serde_json::from_slice(&response.into_body().read_to_vec().unwrap()).unwrap())
     }
 
     #[track_caller]

@@ -8,6 +8,7 @@ mod demo;
 mod failures;
 mod http;
 mod items;
+mod latency;
 mod mcp;
 mod service_api;
 mod support;

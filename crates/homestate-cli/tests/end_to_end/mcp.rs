@@ -8,13 +8,13 @@ use tokio::runtime::Runtime;
 
 use crate::support::*;
 
-struct Agent {
+pub struct Agent {
     client: Option<RunningService<RoleClient, ()>>,
     runtime: Runtime,
 }
 
 impl Agent {
-    fn connect(device: &Device) -> Self {
+    pub fn connect(device: &Device) -> Self {
         let runtime = Runtime::new().unwrap();
         let mut command = tokio::process::Command::from(device.build_command(PROGRAM));
         command.args(["mcp", "--exec", RECORDING_HANDLER]);
@@ -22,7 +22,7 @@ impl Agent {
         Self { client: Some(client), runtime }
     }
 
-    fn call_tool(&self, name: &'static str, arguments: Value) -> Value {
+    pub fn call_tool(&self, name: &'static str, arguments: Value) -> Value {
         let request = CallToolRequestParams::new(name).with_arguments(arguments.as_object().unwrap().clone());
         let result = self.runtime.block_on(self.client.as_ref().unwrap().call_tool(request)).unwrap();
         let document = result.structured_content.unwrap();

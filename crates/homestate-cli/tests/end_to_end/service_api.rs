@@ -7,7 +7,7 @@ use crate::{
     support::*,
 };
 
-fn build_client(fixture: &Fixture, node_index: usize, household: &str) -> HttpClient {
+pub fn build_client(fixture: &Fixture, node_index: usize, household: &str) -> HttpClient {
     let directory = fixture.cluster.get_directory();
     let base_url = format!("http://{}/v1/households/{household}", directory.get_nodes()[node_index].http_address);
     HttpClient::new(base_url, &directory.read_service_token().unwrap())

@@ -96,8 +96,9 @@ impl Fixture {
     }
 
     pub fn create_invite(&self, household: &str, role: &str) -> String {
+        let member = if role == "owner" { "gisela" } else { "jonas" };
         self.run_admin_command(
-            &["household", "invite", "--household", household, "--member", role, "--role", role],
+            &["household", "invite", "--household", household, "--member", member, "--role", role],
             "invite",
         )
     }

@@ -22,8 +22,10 @@ use crate::{Node, NodeError, NodeResult, http::JsonBody, node::build_not_found, 
 
 const DEFAULT_INVITE_LIFETIME_S: u32 = 7 * 86_400;
 const DIGEST_PAGE_ITEMS: usize = 25_000;
-/// Bounds the values that are in memory at once while a digest is computed.
-const DIGEST_READ_ITEMS: usize = 500;
+/// One read of a digest decompresses most of the log, so reads are large. The first read's values
+/// give the number of items that later reads can hold in `DIGEST_READ_BYTES`.
+const DIGEST_FIRST_READ_ITEMS: usize = 200;
+const DIGEST_READ_BYTES: usize = 32 << 20;
 
 pub async fn create_household(
     State(node): State<Arc<Node>>,
@@ -182,10 +184,13 @@ pub async fn get_replica_digest(
 ) -> NodeResult<Vec<u8>> {
     node.read_replica(household, |log| {
         let mut digest = ReplicaDigest { head: log.get_head()?, items: Vec::new(), truncated: true };
+        let mut limit = DIGEST_FIRST_READ_ITEMS;
         while digest.truncated && digest.items.len() < DIGEST_PAGE_ITEMS {
             let after_key = digest.items.last().map(|item| item.key.as_str()).or(query.after_key.as_deref());
-            let items = log.list_items("", after_key, DIGEST_READ_ITEMS)?;
-            digest.truncated = items.len() == DIGEST_READ_ITEMS;
+            let items = log.list_items("", after_key, limit)?;
+            digest.truncated = items.len() == limit;
+            let value_bytes: usize = items.iter().flat_map(Item::iter_values).map(|value| value.len()).sum();
+            limit = (DIGEST_READ_BYTES / (value_bytes / limit + 1)).clamp(1, DIGEST_PAGE_ITEMS);
             digest.items.extend(items.into_iter().map(build_item_digest));
         }
         Ok(postcard::to_stdvec(&digest)?)

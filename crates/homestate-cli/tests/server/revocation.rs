@@ -1,8 +1,9 @@
 //! Measures a fleet-wide revocation and re-split while a quarter of the devices spend offline:
 //! `cargo test --release -p homestate-cli --test server -- --ignored --nocapture measure_revocation`
 //!
-//! The devices run in worker processes, because each needs four descriptors.
-//! `HOMESTATE_WORKER_COUNT` sets how many, at 4,000 devices each.
+//! The devices run in worker processes, because each needs up to six descriptors. Their stores are in
+//! memory (`/dev/shm`), so that they do not share the servers' disk.
+//! `HOMESTATE_WORKER_COUNT` sets how many, at 2,500 devices each.
 
 use std::{
     path::Path,
@@ -31,13 +32,13 @@ use tokio::{
 use crate::{effects::join_device, fixture::Cluster};
 
 const CLUSTER_VARIABLE: &str = "HOMESTATE_REVOCATION_CLUSTER";
-const HOUSEHOLDS_PER_WORKER: usize = 800;
+const HOUSEHOLDS_PER_WORKER: usize = 500;
 const DEVICES_PER_HOUSEHOLD: usize = 5;
 const BUDGET: &str = "weekly";
 const SHARE: u64 = 2000;
 const SPEND_AMOUNT: u64 = 900;
 /// Each worker submits one gated action and one offline spend in this time.
-const ACTION_INTERVAL: Duration = Duration::from_millis(10);
+const ACTION_INTERVAL: Duration = Duration::from_millis(20);
 const PHASE_DURATION: Duration = Duration::from_secs(10);
 
 /// Times are seconds since 1970, which all processes of the machine share.
@@ -87,7 +88,7 @@ async fn watch_share(device: Device) -> [f64; 2] {
 /// Runs until its standard input closes.
 async fn run_worker(cluster: &Path) {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
-    let (cluster, root) = (ClusterDirectory::open(cluster).unwrap(), tempfile::tempdir().unwrap());
+    let (cluster, root) = (ClusterDirectory::open(cluster).unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
     let create_household = |index: usize| {
         tokio::spawn(create_devices(cluster.build_admin_client().unwrap(), root.path().join(index.to_string())))
     };
@@ -163,7 +164,7 @@ async fn measure_revocation() {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
         (BufReader::new(child.stdout.take().unwrap()).lines(), child)
     };
-    let worker_count = std::env::var("HOMESTATE_WORKER_COUNT").map_or(5, |text| text.parse().unwrap());
+    let worker_count = std::env::var("HOMESTATE_WORKER_COUNT").map_or(8, |text| text.parse().unwrap());
     let mut workers: Vec<_> = (0..worker_count).map(spawn_worker).collect();
     for (lines, _) in &mut workers {
         while lines.next_line().await.unwrap().unwrap() != "ready" {}

@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod devices;
 mod effects;
+mod escrow;
 mod fixture;
 mod measurements;
 mod operations;

@@ -1,10 +1,14 @@
 //! Measurements that print figures. Run them one at a time, on Linux:
 //! `cargo test --release -p homestate-cli --test server -- --ignored --nocapture --test-threads 1`
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::{StreamExt, stream};
-use homestate_core::{contract::ActionState, wire::Message};
+use homestate_core::{DeviceId, contract::ActionState, item::PreparedWrite, request::Request, wire::Message};
+use homestate_net::Credentials;
 use serde_json::json;
 
 use crate::fixture::{Client, Cluster, wait_until};
@@ -96,4 +100,102 @@ async fn measure_gate_commits() {
         latencies[count / 2],
         latencies[count * 99 / 100]
     );
+}
+
+/// A household of 4,000 writes, which a new device downloads in about 500 KB.
+struct CatchUp {
+    address: String,
+    credentials: Vec<Credentials>,
+    head: u64,
+}
+
+impl CatchUp {
+    async fn create(cluster: &Cluster) -> Self {
+        let household = cluster.create_household().await;
+        let (leader, _) = cluster.find_leader_and_follower(household).await;
+        let mut client = cluster.connect(leader, household, 1).await;
+        for batch in 0..4 {
+            let writes = (0..1000).map(|index| {
+                let value = Vec::from_iter(rand::random_iter().take(100).chain([0; 150]));
+                PreparedWrite {
+                    key: format!("memory/{batch}/{index}"),
+                    value: Some(value.into()),
+                    basis: Default::default(),
+                }
+            });
+            client.send_request(Request::Write(writes.collect())).await.unwrap();
+        }
+        let credentials = (1..=64).map(|device| cluster.issue_credentials(household, DeviceId(device), 0)).collect();
+        let (address, head) =
+            (cluster.get_node(leader).device_address.clone(), cluster.inspect_household(household).await.head);
+        Self { address, credentials, head }
+    }
+
+    /// Returns whether the download finished, and was not refused.
+    async fn download(&self, device_index: usize) -> bool {
+        let mut client = Client::connect(&self.address, &self.credentials[device_index % 64]).await;
+        while let Ok(message) = client.framed.receive().await {
+            match message {
+                Message::Log(chunk) if chunk.through.position >= self.head => return true,
+                Message::Close(_) => break,
+                _ => {}
+            }
+        }
+        false
+    }
+}
+
+/// Offers catch-ups at fixed rates to one node on one core, while an online device uses the gate.
+#[tokio::test(flavor = "multi_thread", worker_threads = 12)]
+#[ignore = "a measurement"]
+async fn measure_overload() {
+    const DURATION: Duration = Duration::from_secs(3);
+    const HOUSEHOLD_COUNT: usize = 1000;
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let cluster =
+        Cluster::start_with(|options| (options.shard_count, options.worker_thread_count) = (Some(1), Some(1))).await;
+    let catch_ups: Arc<Vec<_>> = Arc::new(
+        stream::iter(0..HOUSEHOLD_COUNT).map(|_| CatchUp::create(&cluster)).buffer_unordered(8).collect().await,
+    );
+    let mut online = connect_household(&cluster, 1).await.remove(0);
+    for (core, process) in cluster.processes.list_processes().nodes.iter().enumerate() {
+        let arguments = ["-apc", &(2 * core).to_string(), &process.pid.to_string()];
+        assert!(std::process::Command::new("taskset").args(arguments).output().unwrap().status.success());
+    }
+    for rate in [500, 1000, 2000, 5000] {
+        let (started_at, catch_ups) = (tokio::time::Instant::now(), catch_ups.clone());
+        let storm = tokio::spawn(async move {
+            let mut downloads = tokio::task::JoinSet::new();
+            for index in 0..rate * DURATION.as_secs() as usize {
+                tokio::time::sleep_until(started_at + Duration::from_secs_f64(index as f64 / rate as f64)).await;
+                let catch_ups = catch_ups.clone();
+                downloads
+                    .spawn(async move { catch_ups[index % HOUSEHOLD_COUNT].download(index / HOUSEHOLD_COUNT).await });
+            }
+            let mut results = Vec::new();
+            while let Some(result) = downloads.join_next().await {
+                results.push(result.unwrap_or(false));
+            }
+            results
+        });
+        let mut latencies = Vec::new();
+        while !storm.is_finished() {
+            let (action, sent_at) =
+                (json!({ "request_id": format!("{rate}/{}", latencies.len()), "kind": "book" }), Instant::now());
+            online.submit_action(action).await.unwrap();
+            latencies.push(sent_at.elapsed());
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let (elapsed, results) = (started_at.elapsed(), storm.await.unwrap());
+        let finished_count = results.iter().filter(|is_finished| **is_finished).count();
+        latencies.sort_unstable();
+        println!(
+            "offered {rate}/s: {:.0}/s finished in {elapsed:.1?}, {} refused; gate p50 {:.1?}, p99 {:.1?}; {:.0} MB in all nodes",
+            finished_count as f64 / elapsed.as_secs_f64(),
+            results.len() - finished_count,
+            latencies[latencies.len() / 2],
+            latencies[latencies.len() * 99 / 100],
+            read_usage(&cluster).anonymous_bytes / 1e6
+        );
+    }
 }

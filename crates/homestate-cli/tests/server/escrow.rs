@@ -1,0 +1,81 @@
+//! Fleet-wide operations, as the device library sees them.
+
+use std::sync::Arc;
+
+use homestate::{Device, Options, action::MemoryGuard};
+use homestate_core::Role;
+use homestate_server::{
+    admin::{CreateHousehold, InitialBudget},
+    test_controls::TestControls,
+};
+
+use crate::fixture::{Cluster, wait_until};
+
+const ESCROW: u64 = 300;
+
+/// Joins the only device of a new household that has a weekly budget.
+async fn join_device(cluster: &Cluster, name: &str) -> Device {
+    let (currency, period) = ("EUR".to_owned(), "week".to_owned());
+    let budgets = vec![InitialBudget { name: "weekly".to_owned(), limit: 1000, currency, period, escrow: ESCROW }];
+    let request = CreateHousehold { name: name.to_owned(), budgets, ..Default::default() };
+    let household = cluster.admin.create_household(&request).await.unwrap();
+    let invite = cluster.admin.create_invite(household, "gisela", Role::Owner).await.unwrap();
+    let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+    let device = Device::join(cluster.get_path().join(name), name, &invite, options).await.unwrap();
+    device.sync().await.unwrap();
+    device
+}
+
+fn get_share(device: &Device) -> u64 {
+    device.get_budget("weekly").unwrap().local_share
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fleet_wide_revocation_reaches_connected_devices_now_and_the_others_at_their_next_sync() {
+    let cluster = Cluster::start().await;
+    let (online, offline) = (join_device(&cluster, "online").await, join_device(&cluster, "offline").await);
+    online.start_background_sync();
+    assert_eq!((get_share(&online), get_share(&offline)), (ESCROW, ESCROW));
+    let get_escrowed =
+        async |device: &Device| cluster.inspect_household(device.get_household_id()).await.budgets[0].escrowed;
+
+    assert_eq!(cluster.run_command("cluster revoke-escrow").await.0, 0);
+    wait_until("the connected device has released its share", async || get_escrowed(&online).await == 0).await;
+    assert_eq!((get_share(&online), get_escrowed(&offline).await), (0, ESCROW));
+    wait_until("the other device has released its share", async || {
+        offline.sync().await.unwrap();
+        get_escrowed(&offline).await == 0
+    })
+    .await;
+
+    assert_eq!(cluster.run_command("cluster resume-escrow").await.0, 0);
+    wait_until("the connected device has a share again", async || get_share(&online) == ESCROW).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn period_follows_the_median_clock_and_the_offset_survives_a_restart() {
+    const WEEK_MS: i64 = 7 * 86_400_000;
+    let mut cluster = Cluster::start().await;
+    let device = join_device(&cluster, "hub").await;
+    device.start_background_sync();
+    let first_end_ms = device.get_budget("weekly").unwrap().period_end_ms;
+    let get_period_count = || (device.get_budget("weekly").unwrap().period_end_ms - first_end_ms) / WEEK_MS;
+    let build_controls = |week_count| TestControls { clock_offset_ms: week_count * WEEK_MS, ..Default::default() };
+
+    let (leader, follower) = cluster.find_leader_and_follower(device.get_household_id()).await;
+    cluster.admin.set_test_controls(leader, &build_controls(500)).await.unwrap();
+    cluster.processes.kill_node(leader).unwrap();
+    cluster.processes.start_node(leader).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+    device.sync().await.unwrap();
+    // The test may run across the start of a real week.
+    assert!(get_period_count() <= 1);
+
+    cluster.admin.set_test_controls(follower, &build_controls(10)).await.unwrap();
+    wait_until("the period has advanced", async || {
+        device.sync().await.unwrap();
+        get_period_count() >= 10
+    })
+    .await;
+    assert!(get_period_count() <= 11);
+}

@@ -1,12 +1,13 @@
-//! Admission control for bulk work.
+//! Admission control for TLS handshakes and bulk work.
 //!
-//! Gate requests and live writes never wait here. Any larger step of a household first takes a
-//! [`Permit`]. Few permits exist, so the runtime's queues stay short and a gate request waits for at
-//! most those steps. A household waits for one permit at a time and queues again after each step,
-//! so households share the capacity equally, whatever their backlog.
+//! Gate requests and live writes never wait here. Any larger step first takes a [`Permit`] and then
+//! yields, so the runtime's queues hold at most one such step per permit, and a gate request waits
+//! for no more than those. A household waits for one permit at a time and queues again after each
+//! step, so households share the capacity equally, whatever their backlog.
 //!
-//! Bulk bytes in memory are counted too. Past their limit, downloads wait and new bulk sessions are
-//! refused. Consensus separately bounds the bulk bytes ahead of a gate entry.
+//! The node is overloaded when too many households wait or too many bulk bytes are in memory. It
+//! then refuses new sessions that need bulk work, and spends only a small share on new handshakes,
+//! so that throughput does not fall as the offered load rises.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -17,23 +18,40 @@ use crate::config::AdmissionConfig;
 
 /// One grant in this many serves the classes in reverse order, so that none starves.
 const REVERSE_GRANT_INTERVAL: u64 = 4;
+/// Under overload, one grant in this many starts a handshake.
+const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 8;
+/// From a longer queue the newest connection is served, because the oldest may have been abandoned.
+const MAX_FIFO_HANDSHAKES: usize = 256;
+/// A further connection closes the oldest, before any work is spent on it.
+const MAX_WAITING_HANDSHAKES: usize = 2048;
 
 /// In order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
+    HandshakeEnd,
+    HandshakeStart,
     SmallCatchUp,
     /// Held actions wait for it.
     Upload,
     Download,
 }
 
+const CLASSES: [Class; 5] =
+    [Class::HandshakeEnd, Class::HandshakeStart, Class::SmallCatchUp, Class::Upload, Class::Download];
+
 #[derive(Default)]
 struct State {
     free_permit_count: usize,
     /// Received and not yet committed, or encoded and not yet accepted by a socket.
     byte_count: usize,
-    waiters: [VecDeque<oneshot::Sender<Permit>>; 3],
+    waiters: [VecDeque<oneshot::Sender<Permit>>; CLASSES.len()],
     grant_count: u64,
+}
+
+impl State {
+    fn count_waiting_households(&self) -> usize {
+        self.waiters[Class::SmallCatchUp as usize..].iter().map(VecDeque::len).sum()
+    }
 }
 
 pub struct Admission {
@@ -41,10 +59,10 @@ pub struct Admission {
     state: Mutex<State>,
 }
 
-/// The right to run one bulk step.
+/// The right to run one step.
 pub struct Permit(Arc<Admission>);
 
-/// Counts bytes against a limit until it is dropped.
+/// Counts bytes against the node's limit until it is dropped.
 pub struct Charge {
     admission: Arc<Admission>,
     byte_count: usize,
@@ -55,16 +73,28 @@ impl Admission {
         Arc::new(Self { config, state: Mutex::new(State { free_permit_count: permit_count, ..State::default() }) })
     }
 
-    /// Returns a permit at once, or a receiver that gets one in turn.
-    pub fn request_permit(self: &Arc<Self>, class: Class) -> Result<Permit, oneshot::Receiver<Permit>> {
-        let mut state = self.state.lock();
-        if state.waiters[class as usize].is_empty() && self.has_capacity(&state, class) {
-            state.free_permit_count -= 1;
-            return Ok(Permit(self.clone()));
+    /// Queues at once. Resolves to `None` only for a [`Class::HandshakeStart`] that was displaced.
+    pub fn acquire_permit(self: &Arc<Self>, class: Class) -> impl Future<Output = Option<Permit>> + use<> {
+        let receiver = self.enqueue(class);
+        async move {
+            let permit = receiver.await.ok()?;
+            // Without this, a permit would be held only while a worker runs the step, so one would
+            // always be free and every step would go straight into the runtime's queue.
+            tokio::task::yield_now().await;
+            Some(permit)
         }
+    }
+
+    fn enqueue(self: &Arc<Self>, class: Class) -> oneshot::Receiver<Permit> {
         let (sender, receiver) = oneshot::channel();
-        state.waiters[class as usize].push_back(sender);
-        Err(receiver)
+        let mut state = self.state.lock();
+        let waiters = &mut state.waiters[class as usize];
+        if class == Class::HandshakeStart && waiters.len() >= MAX_WAITING_HANDSHAKES {
+            waiters.pop_front();
+        }
+        waiters.push_back(sender);
+        self.grant_permits(state);
+        receiver
     }
 
     /// Always succeeds. Past the limit, no download gets a permit.
@@ -75,8 +105,7 @@ impl Admission {
 
     /// Reports whether a new session that needs bulk work should be refused.
     pub fn is_overloaded(&self) -> bool {
-        self.get_waiter_count() >= self.config.max_bulk_waiter_count
-            || self.get_byte_count() >= self.config.max_bulk_bytes
+        self.exceeds_limits(&self.state.lock())
     }
 
     /// Returns a delay that is uniform between half and one and a half times the configured mean.
@@ -85,29 +114,42 @@ impl Admission {
     }
 
     pub fn get_waiter_count(&self) -> usize {
-        self.state.lock().waiters.iter().map(VecDeque::len).sum()
+        self.state.lock().count_waiting_households()
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.state.lock().byte_count
     }
 
-    fn has_capacity(&self, state: &State, class: Class) -> bool {
+    fn exceeds_limits(&self, state: &State) -> bool {
+        state.count_waiting_households() >= self.config.max_bulk_waiter_count
+            || state.byte_count >= self.config.max_bulk_bytes
+    }
+
+    fn select_class(&self, state: &State) -> Option<Class> {
+        let mut classes = CLASSES;
+        if state.grant_count % REVERSE_GRANT_INTERVAL == REVERSE_GRANT_INTERVAL - 1 {
+            classes.reverse();
+        }
+        if self.exceeds_limits(state) && !state.grant_count.is_multiple_of(OVERLOAD_HANDSHAKE_INTERVAL) {
+            classes.sort_by_key(|class| *class == Class::HandshakeStart);
+        }
         // An upload is already in memory, and running it is what frees its bytes.
-        state.free_permit_count > 0 && (class == Class::Upload || state.byte_count < self.config.max_bulk_bytes)
+        let adds_bytes = |class| matches!(class, Class::SmallCatchUp | Class::Download);
+        let has_room = state.byte_count < self.config.max_bulk_bytes;
+        classes
+            .into_iter()
+            .find(|class| !state.waiters[*class as usize].is_empty() && (has_room || !adds_bytes(*class)))
     }
 
     fn grant_permits(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        loop {
-            let mut classes = [Class::SmallCatchUp, Class::Upload, Class::Download];
-            if state.grant_count % REVERSE_GRANT_INTERVAL == REVERSE_GRANT_INTERVAL - 1 {
-                classes.reverse();
-            }
-            let is_ready =
-                |class: &Class| !state.waiters[*class as usize].is_empty() && self.has_capacity(&state, *class);
-            let Some(class) = classes.into_iter().find(is_ready) else { return };
-            let waiter = state.waiters[class as usize].pop_front().expect("checked above");
-            if !waiter.is_closed() {
+        while state.free_permit_count > 0
+            && let Some(class) = self.select_class(&state)
+        {
+            let waiters = &mut state.waiters[class as usize];
+            let is_lifo = class == Class::HandshakeStart && waiters.len() > MAX_FIFO_HANDSHAKES;
+            let waiter = if is_lifo { waiters.pop_back() } else { waiters.pop_front() };
+            if let Some(waiter) = waiter.filter(|waiter| !waiter.is_closed()) {
                 state.free_permit_count -= 1;
                 state.grant_count += 1;
                 // A permit that is not delivered is dropped, which takes the lock.
@@ -135,41 +177,50 @@ impl Drop for Charge {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
-    fn build_admission() -> Arc<Admission> {
-        let config = AdmissionConfig { max_bulk_bytes: 100, max_bulk_waiter_count: 3, ..AdmissionConfig::default() };
-        Admission::new(config, 1)
+    use super::{Class::*, *};
+
+    fn build_admission(max_bulk_waiter_count: usize) -> Arc<Admission> {
+        Admission::new(AdmissionConfig { max_bulk_bytes: 100, max_bulk_waiter_count, ..AdmissionConfig::default() }, 1)
+    }
+
+    /// Queues `classes` behind one holder, and returns the indexes of those served, in order.
+    fn list_grants(admission: &Arc<Admission>, classes: &[Class]) -> Vec<usize> {
+        let holder = admission.enqueue(Download);
+        let mut waiters: Vec<_> = classes.iter().map(|class| admission.enqueue(*class)).collect();
+        drop(holder);
+        std::iter::from_fn(|| waiters.iter_mut().position(|waiter| waiter.try_recv().is_ok())).collect()
     }
 
     #[test]
     fn permits_follow_class_priority_without_starving_downloads() {
-        let admission = build_admission();
-        let mut permit = admission.request_permit(Class::Download).ok();
-        let mut classes = vec![Class::Download, Class::Upload];
-        classes.extend([Class::SmallCatchUp; 4]);
-        let mut waiters: Vec<_> = classes.iter().map(|class| admission.request_permit(*class).err().unwrap()).collect();
-        assert!(admission.is_overloaded());
-        let mut order = Vec::new();
-        for _ in 0..classes.len() {
-            drop(permit.take());
-            let granted =
-                waiters.iter_mut().enumerate().find_map(|(index, waiter)| Some((index, waiter.try_recv().ok()?)));
-            let (index, granted_permit) = granted.unwrap();
-            order.push(index);
-            permit = Some(granted_permit);
-        }
-        assert_eq!(order, [2, 3, 4, 0, 5, 1]);
-        assert!(!admission.is_overloaded());
+        let classes = [Download, Upload, SmallCatchUp, SmallCatchUp, HandshakeStart, HandshakeEnd];
+        assert_eq!(list_grants(&build_admission(100), &classes), [5, 4, 0, 2, 3, 1]);
+    }
+
+    #[test]
+    fn overload_limits_the_share_of_new_handshakes() {
+        let classes = [[HandshakeStart; 16], [Download; 16]].concat();
+        let count_handshakes =
+            |limit| list_grants(&build_admission(limit), &classes)[..16].iter().filter(|index| **index < 16).count();
+        assert_eq!((count_handshakes(100), count_handshakes(1)), (12, 2));
+    }
+
+    #[test]
+    fn long_handshake_queue_serves_the_newest_and_drops_the_oldest() {
+        let grants = list_grants(&build_admission(100), &[HandshakeStart; MAX_WAITING_HANDSHAKES + 1]);
+        assert_eq!((grants[0], grants.len()), (MAX_WAITING_HANDSHAKES, MAX_WAITING_HANDSHAKES));
+        assert!(!grants.contains(&0));
     }
 
     #[test]
     fn byte_limit_delays_downloads_and_not_uploads() {
-        let admission = build_admission();
+        let admission = build_admission(100);
         let charge = admission.charge_bytes(100);
         assert!(admission.is_overloaded());
-        let mut download = admission.request_permit(Class::Download).err().unwrap();
-        assert!(admission.request_permit(Class::Upload).is_ok());
+        let mut download = admission.enqueue(Download);
+        assert!(admission.enqueue(Upload).try_recv().is_ok());
         assert!(download.try_recv().is_err());
         drop(charge);
         assert!(download.try_recv().is_ok());
@@ -177,10 +228,24 @@ mod tests {
 
     #[test]
     fn abandoned_waiter_does_not_consume_a_permit() {
-        let admission = build_admission();
-        let permit = admission.request_permit(Class::Upload).ok();
-        drop(admission.request_permit(Class::Upload));
-        drop(permit);
-        assert!(admission.request_permit(Class::Upload).is_ok());
+        let admission = build_admission(100);
+        let holder = admission.enqueue(Upload);
+        drop(admission.enqueue(Upload));
+        drop(holder);
+        assert!(admission.enqueue(Upload).try_recv().is_ok());
+    }
+
+    #[tokio::test]
+    async fn task_behind_many_bulk_steps_waits_for_few_of_them() {
+        let (admission, step_count) = (build_admission(1000), Arc::new(AtomicUsize::new(0)));
+        for _ in 0..500 {
+            let (admission, step_count) = (admission.clone(), step_count.clone());
+            tokio::spawn(async move {
+                let _permit = admission.acquire_permit(Download).await;
+                step_count.fetch_add(1, Ordering::Relaxed);
+            });
+        }
+        let preceding_step_count = tokio::spawn(async move { step_count.load(Ordering::Relaxed) }).await.unwrap();
+        assert!(preceding_step_count <= 1, "{preceding_step_count}");
     }
 }

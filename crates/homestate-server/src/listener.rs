@@ -1,8 +1,8 @@
 //! The listener for devices and forwarding nodes: TLS handshake, then dispatch by protocol.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, pin::pin, sync::Arc, task::Poll, time::Duration};
 
-use homestate_net::{Acceptor, Identity, Protocol};
+use homestate_net::{Accepted, Acceptor, Identity, Protocol};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -10,7 +10,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Node, connection::Connection, enrollment, forward};
+use crate::{Node, admission::Class, connection::Connection, enrollment, forward};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,8 +61,30 @@ pub(crate) async fn serve_devices(node: Arc<Node>, listener: TcpListener, accept
     }
 }
 
+/// Each step of the handshake runs under a permit.
+async fn run_handshake(
+    node: &Node,
+    acceptor: &Acceptor,
+    stream: TcpStream,
+) -> homestate_net::Result<Accepted<TcpStream>> {
+    stream.readable().await?;
+    let (mut handshake, mut class) = (pin!(acceptor.accept(stream)), Class::HandshakeStart);
+    loop {
+        let Some(permit) = node.admission.acquire_permit(class).await else {
+            return Err(io::Error::other("the handshake queue is full").into());
+        };
+        if let Poll::Ready(result) = futures::poll!(&mut handshake) {
+            return result;
+        }
+        drop(permit);
+        class = Class::HandshakeEnd;
+        // The handshake has registered the task's waker.
+        futures::pending!();
+    }
+}
+
 async fn serve_connection(node: Arc<Node>, acceptor: Acceptor, stream: TcpStream, permit: OwnedSemaphorePermit) {
-    let accepted = match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
+    let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &acceptor, stream)).await {
         Ok(Ok(accepted)) => accepted,
         failure => {
             tracing::debug!(error = ?failure.map(Result::err), "handshake failed");

@@ -49,7 +49,10 @@ impl Metrics {
             proxied_connections: Gauge::default(),
             sessions: register_counter("sessions", "Device sessions started at this node as the leader"),
             proxied_sessions: register_counter("proxied_sessions", "Device sessions relayed to another node"),
-            handshake_failures: register_counter("handshake_failures", "TLS handshakes that failed or timed out"),
+            handshake_failures: register_counter(
+                "handshake_failures",
+                "TLS handshakes that failed, timed out or were shed",
+            ),
             overload_refusals: register_counter("overload_refusals", "Sessions refused with a retry delay"),
             household_failures: register_counter("household_failures", "Households stopped by a storage error"),
             received_bytes: register_counter("session_received_bytes", "Frame bytes from devices"),

@@ -73,7 +73,7 @@ pub(super) struct Driver {
     head: Position,
     head_sender: Option<watch::Sender<Position>>,
     round: Option<PendingRound>,
-    permit_request: Option<oneshot::Receiver<Permit>>,
+    permit_request: Option<BoxFuture<'static, Option<Permit>>>,
     /// The fleet-wide directive may not have been applied to the household yet.
     is_directive_pending: bool,
     /// Armed only for the authority's deadline.
@@ -302,14 +302,11 @@ impl Driver {
                     self.sessions[index].ending = Some(Ending::Close(self.node.refuse_for_overload()));
                 }
             }
-            match self.node.admission.request_permit(best_class?) {
-                Ok(permit) => return Some(permit),
-                Err(receiver) => self.permit_request = Some(receiver),
-            }
+            self.permit_request = Some(self.node.admission.acquire_permit(best_class?).boxed());
         }
         let Poll::Ready(permit) = self.permit_request.as_mut()?.poll_unpin(context) else { return None };
         self.permit_request = None;
-        permit.ok()
+        permit
     }
 
     /// Admits one upload or sends one chunk. The session then goes last, so sessions take turns.

@@ -55,7 +55,7 @@ impl Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            tick_interval_ms: 50,
+            tick_interval_ms: 100,
             peer_timeout_ms: 350,
             repair_delay_ms: 300_000,
             leader_return_delay_ms: 1_000,

@@ -5,14 +5,14 @@ use std::{
     net::TcpListener,
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
     task::LocalSet,
-    time::MissedTickBehavior,
+    time::{Instant, MissedTickBehavior},
 };
 
 use super::{Config, shared::Shared, transport::Transport, wal::Wal, workers::Workers};
@@ -106,8 +106,11 @@ impl EventLoop {
     async fn run(mut self, listener: TcpListener, tick_interval: Duration) -> std::io::Result<()> {
         let (packet_sender, mut packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
         self.transport.start_listening(tokio::net::TcpListener::from_std(listener)?, packet_sender);
-        let mut ticks = tokio::time::interval(tick_interval);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // Ticks are aligned to the system clock, so that heartbeats from all peers arrive together and share wakeups.
+        let phase_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % tick_interval.as_nanos();
+        let first_tick = Instant::now() + tick_interval - Duration::from_nanos(phase_ns as u64);
+        let mut ticks = tokio::time::interval_at(first_tick, tick_interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             self.handle_outputs();
             let first = tokio::select! {

@@ -182,9 +182,6 @@ impl Context {
         };
         for ((to, lane), mut messages) in std::mem::take(&mut self.outbox) {
             let header = self.peers.address_header(to, header);
-            if let Some(peer) = self.peers.table.get_mut(&to).filter(|_| lane == Lane::Live) {
-                peer.has_sent_since_tick = true;
-            }
             loop {
                 let rest = messages.split_off(count_packet_messages(&messages, self.options.max_message_bytes));
                 self.outputs.push(Output::Send { to, lane, packet: Packet { header, messages } });

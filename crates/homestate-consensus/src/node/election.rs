@@ -22,6 +22,8 @@ pub(super) struct Election {
     term_count: u64,
     observed_term: u64,
     next_query_ms: u64,
+    /// A pre-vote that arrived while a leader was known. It is answered if that leader is forgotten soon after.
+    early_request: Option<(u64, RaftMessage)>,
 }
 
 impl Replica {
@@ -47,7 +49,7 @@ impl Replica {
             self.election.deadline_ms = context.get_now_ms() + context.options.peer_timeout_ms;
             self.election.next_query_ms = self.election.deadline_ms;
         } else if is_new_term {
-            let timeout_ms = (context.options.peer_timeout_ms / 2) << self.election.term_count.min(5);
+            let timeout_ms = context.options.tick_interval_ms << self.election.term_count.min(5);
             self.election.term_count += 1;
             self.election.deadline_ms =
                 context.generate_deadline_ms(timeout_ms + 2 * self.get_sync_latency_ms(context));
@@ -85,8 +87,13 @@ impl Replica {
     pub fn forget_leader(&mut self, node: NodeId, context: &mut Context) {
         if self.get_followed_node() == Some(node) {
             self.raw.raft.leader_id = raft::INVALID_ID;
-            let delay_ms = self.count_preferred_voters(Some(node), context) * 2 * context.options.tick_interval_ms;
+            let delay_ms = self.count_preferred_voters(Some(node), context) * context.options.tick_interval_ms;
             self.election.deadline_ms = context.get_now_ms() + delay_ms;
+            if let Some((expiry_ms, request)) = self.election.early_request.take()
+                && context.get_now_ms() <= expiry_ms
+            {
+                self.receive_raft_message(request, context);
+            }
             self.tick_election(context);
         }
     }
@@ -132,6 +139,9 @@ impl Replica {
             self.probe_follower(request.from, context);
         } else if request.from.0 == self.raw.raft.leader_id && request.term > self.get_term() {
             self.raw.raft.leader_id = raft::INVALID_ID;
+        } else if request.kind == RaftMessageKind::PreVote && self.get_followed_node().is_some() {
+            let expiry_ms = context.get_now_ms() + 2 * context.options.tick_interval_ms;
+            self.election.early_request = Some((expiry_ms, request.clone()));
         }
         if self.recovery.log_floor.is_some_and(|floor| request.position < floor) {
             return;
@@ -157,7 +167,7 @@ impl Replica {
                     self.step_down(self.get_term(), context);
                 }
                 self.election.attempt_count += 1;
-                self.election.deadline_ms = context.generate_deadline_ms(2 * context.options.tick_interval_ms);
+                self.election.deadline_ms = context.generate_deadline_ms(context.options.tick_interval_ms);
             }
         }
         self.step_raft(request, context);

@@ -50,7 +50,7 @@ use self::{context::Context, peers::Peers, replica::Replica};
 use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, ShardId, StateMachine};
 
 /// Leader lists, truncation and automatic map changes run once in this many ticks.
-const MAINTENANCE_TICK_COUNT: u64 = 10;
+const MAINTENANCE_TICK_COUNT: u64 = 5;
 /// Each node also monitors this many successors by id, so that a node with no replicas gets the map.
 const RING_NEIGHBOR_COUNT: usize = 2;
 
@@ -157,7 +157,7 @@ impl Node {
     pub fn tick(&mut self, state_machine: &dyn StateMachine) {
         let (now_ms, interval_ms) = (self.context.get_now_ms(), self.context.options.tick_interval_ms);
         // A late tick means that this node was paused or starved, which says nothing about its peers.
-        let elapsed_ms = (now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms)).min(interval_ms * 3 / 2);
+        let elapsed_ms = (now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms)).min(interval_ms);
         for node in self.context.peers.advance_silence(elapsed_ms) {
             self.handle_peer_change(node, false);
         }
@@ -183,13 +183,9 @@ impl Node {
             self.request_automatic_changes();
         }
         self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));
-        for (node, peer) in &mut self.context.peers.table {
-            if !std::mem::take(&mut peer.has_sent_since_tick) && peer.is_monitored() {
-                self.context.outbox.entry((*node, Lane::Live)).or_default();
-            }
+        for (node, _) in self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored()) {
+            self.context.outbox.entry((*node, Lane::Live)).or_default();
         }
-        self.process_pending_work();
-        self.context.peers.table.values_mut().for_each(|peer| peer.has_sent_since_tick = false);
     }
 
     fn update_health(&mut self, state_machine: &dyn StateMachine) {

@@ -23,7 +23,6 @@ pub(super) struct Peer {
     pub silence_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
     pub clock_offset_ms: Option<i64>,
-    pub has_sent_since_tick: bool,
     is_needed: bool,
     /// A peer is presumed reachable when monitoring begins.
     is_unreachable: bool,

@@ -151,7 +151,7 @@ impl Replica {
         }
         // A leader with a stalled disk never finishes applying, so the wait for that is limited.
         let is_drained = self.applied_index == self.raw.raft.raft_log.last_index();
-        if is_drained || elapsed_ms >= 2 * context.options.tick_interval_ms {
+        if is_drained || elapsed_ms >= context.options.tick_interval_ms {
             self.raw.transfer_leader(transfer.target.0);
         }
         true

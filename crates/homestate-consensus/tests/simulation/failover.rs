@@ -145,7 +145,7 @@ fn idle_groups_send_no_packets_and_write_nothing() {
         world.run_for(10_000);
         (world.machines[&1].sent_packet_count, world.machines[&1].write_count)
     };
-    assert_eq!([measure(1), measure(500)], [(400, 0); 2]);
+    assert_eq!([measure(1), measure(500)], [(200, 0); 2]);
 }
 
 #[test]

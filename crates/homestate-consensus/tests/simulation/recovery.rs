@@ -1,7 +1,7 @@
 //! The rule for an old or empty disk. Each test has three nodes and one shard.
 
 use homestate_consensus::{
-    NodeId, Options, ReplicaRole,
+    Error, NodeId, Options, Priority, ReplicaRole,
     node::{Message, RaftMessageKind, Reply, Request},
 };
 
@@ -62,6 +62,24 @@ fn recovered_replica_supports_no_candidate_below_the_log_floor() {
     world.start_node(leader);
     world.commit_entry(0, 8);
     world.check_convergence();
+}
+
+#[test]
+fn recovered_replica_adopts_the_term_that_deposed_the_old_leader() {
+    let (mut world, [_, first, second]) = start_world();
+    let deposed = world.get_leader(0);
+    let disks = [first, second].map(|node| world.machines[&node].disk.copy_durable_state());
+    world.set_paused(deposed.node, true);
+    world.isolate_node(deposed.node);
+    world.commit_entry(0, 8);
+    let leader = world.get_leader(0).node;
+    let (victim, disk) = if leader == first { (second, &disks[1]) } else { (first, &disks[0]) };
+    world.network.blocked = [(leader, deposed.node), (deposed.node, leader)].into();
+    world.network.query_only.insert((leader, victim));
+    world.set_paused(deposed.node, false);
+    world.restart_with_disk(victim, disk);
+    let request_id = world.propose(0, deposed, 8, Priority::Interactive);
+    assert_eq!(world.wait_for_reply(request_id), Err(Error::OutcomeUnknown { shard: 0 }));
 }
 
 #[test]

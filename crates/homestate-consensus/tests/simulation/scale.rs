@@ -34,8 +34,8 @@ fn check_cluster(node_count: u64) {
         moved.len(),
         after.len()
     );
-    // Each of a node's replicas has 2 peers, and it has 4 ring neighbors. Each peer gets 20 packets a second.
-    assert!(mean_count <= 20 * (2 * 3 * SHARDS_PER_NODE + 4));
+    // Each of a node's replicas has 2 peers, and it has 4 ring neighbors. Each peer gets 10 packets a second.
+    assert!(mean_count <= 10 * (2 * 3 * SHARDS_PER_NODE + 4));
     assert!(moved.iter().all(|(node, _)| *node == added));
     assert!((1..=2 * 3 * SHARDS_PER_NODE as usize).contains(&moved.len()));
 }

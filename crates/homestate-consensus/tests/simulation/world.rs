@@ -66,6 +66,8 @@ pub struct Network {
     pub loss_share: f64,
     /// The share of packets of which a second copy arrives up to 3 s later.
     pub duplicate_share: f64,
+    /// Links on which only queries and their replies arrive.
+    pub query_only: BTreeSet<(NodeId, NodeId)>,
     /// Directed links.
     pub blocked: BTreeSet<(NodeId, NodeId)>,
 }
@@ -297,7 +299,7 @@ impl World {
         }
     }
 
-    fn send_packet(&mut self, from: NodeId, to: NodeId, lane: Lane, packet: Packet) {
+    fn send_packet(&mut self, from: NodeId, to: NodeId, lane: Lane, mut packet: Packet) {
         self.checker.check_packet(&packet);
         let length = postcard::experimental::serialized_size(&packet).unwrap() as u64;
         (self.now_ms, from, to, length).hash(&mut self.trace);
@@ -312,6 +314,9 @@ impl World {
         }
         if self.network.blocked.contains(&(from, to)) || self.random.random_bool(self.network.loss_share) {
             return;
+        }
+        if self.network.query_only.contains(&(from, to)) {
+            packet.messages.retain(|message| matches!(message, Message::Query { .. } | Message::QueryReply { .. }));
         }
         if self.random.random_bool(self.network.duplicate_share) {
             let delay_ms = self.random.random_range(1..3_000);

@@ -38,6 +38,7 @@ const CORES_PER_WORKER: usize = 2;
 const CONNECT_CORE_S: f64 = 0.008;
 /// Lets the workers report their own timeout, which names the unfinished households.
 const TIMEOUT_GRACE_S: f64 = 10.0;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 
 struct Worker {
     child: Child,
@@ -185,7 +186,17 @@ async fn run_phases(
         if arguments.common.multi_machine { Duration::MAX } else { Duration::from_secs_f64(timeout_s) }
     };
     let setup = async {
+        let mut last_progress = setup_start;
         while let Barrier::History { time_s } = wait_for_barrier(servers, workers).await? {
+            if last_progress.elapsed() > PROGRESS_INTERVAL {
+                eprintln!(
+                    "{}: generating day {:.1} after {:.0?}",
+                    workload.name,
+                    time_s / DAY_S,
+                    setup_start.elapsed()
+                );
+                last_progress = Instant::now();
+            }
             servers.set_clocks(get_history_clock_s(workload, time_s)).await?;
             release_barrier(workers, 0.0).await?;
         }

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
+use futures::future::try_join_all;
 use homestate_check::history::{HistoryWriter, Operation, Replica, SyncDirection, read_clock_ns};
 use homestate_core::knowledge::VersionVector;
 use homestate_server::admin::{CreateHousehold, InitialBudget};
@@ -160,21 +161,25 @@ impl Household {
         reachable.iter().for_each(|device| device.set_links(LinkState::Up, has_peers));
         offline.iter().for_each(|device| device.set_links(LinkState::Down, has_peers));
         let get_visible = |device: &FleetDevice| anyhow::Ok(device.require_handle()?.get_version_summary()?.visible);
-        let mut cloud = VersionVector::default();
+        // One connection serves all passes, which saves most of setup's handshakes.
+        let hold_connection = |device: &Arc<FleetDevice>| anyhow::Ok(device.require_handle()?.hold_connection());
+        let connections = reachable.iter().map(hold_connection).collect::<Result<Vec<_>>>()?;
         for pass in 0..MAX_SYNC_PASS_COUNT {
             for (device, peer) in &pairs {
                 if get_visible(device)? != get_visible(peer)? {
                     self.sync_with_peer(device, &device.require_handle()?, peer, &peer.require_handle()?).await?;
                 }
             }
-            for device in reachable {
-                let summary = device.require_handle()?.get_version_summary()?;
-                if pass == 0 || !contains_all(&summary.visible, &cloud) || summary.visible != summary.confirmed {
-                    self.sync_with_cloud(device).await?;
-                    cloud.extend(get_visible(device)?.iter());
-                }
-            }
+            let get_summary = |device: &Arc<FleetDevice>| anyhow::Ok(device.require_handle()?.get_version_summary()?);
+            let summaries = reachable.iter().map(get_summary).collect::<Result<Vec<_>>>()?;
+            let all_versions: VersionVector = summaries.iter().flat_map(|summary| summary.visible.iter()).collect();
+            let behind = reachable
+                .iter()
+                .zip(summaries)
+                .filter(|(_, summary)| pass == 0 || !contains_all(&summary.confirmed, &all_versions));
+            try_join_all(behind.map(|(device, _)| self.sync_with_cloud(device)).collect::<Vec<_>>()).await?;
         }
+        drop(connections);
         reachable.iter().chain(offline).for_each(|device| device.set_links(LinkState::Down, false));
         Ok(())
     }

@@ -216,27 +216,29 @@ impl BudgetCheck<'_> {
             return;
         };
         let earlier_count = self.budget.shares.partition_point(|share| share.interval.end_ns < record.submitted_ns);
-        let share = self.budget.shares[..earlier_count].iter().rfind(|share| share.device == action.device);
-        let Some(share) =
-            share.filter(|share| self.find_isolation_end(action.device, share.interval.start_ns) > replied_ns)
-        else {
-            return;
-        };
+        // The device's reports during this isolation, latest first.
+        let mut shares = (self.budget.shares[..earlier_count].iter().rev())
+            .filter(|share| share.device == action.device)
+            .take_while(|share| self.find_isolation_end(action.device, share.interval.start_ns) > replied_ns);
+        let Some(share) = shares.next() else { return };
         let others = (self.budget.spends.iter().enumerate())
             .filter(|(other, spend)| *other != spend_index && spend.record.action.device == action.device)
             .map(|(_, spend)| spend);
         if *state == ActionState::Committed {
-            let earlier = others.filter(|other| {
-                other.is_offline_commit()
-                    && other.transaction.start_ns > share.interval.end_ns
-                    && other.transaction.end_ns <= replied_ns
-            });
-            let total = spend.amount + earlier.map(SpendRecord::get_certain_charge).sum::<u128>();
-            if total > share.amount {
-                let message = format!(
-                    "action {} raised offline spending to {total}, above the share of {}",
-                    action.id, share.amount
-                );
+            // A store that forgets a debit reports too much later, so the first report binds too.
+            let overdraft =
+                [share].into_iter().chain(shares.filter(|share| share.is_usable).last()).find_map(|share| {
+                    let earlier = others.clone().filter(|other| {
+                        other.is_offline_commit()
+                            && other.transaction.start_ns > share.interval.end_ns
+                            && other.transaction.end_ns <= replied_ns
+                    });
+                    let total = spend.amount + earlier.map(SpendRecord::get_certain_charge).sum::<u128>();
+                    (total > share.amount).then_some((total, share.amount))
+                });
+            if let Some((total, share)) = overdraft {
+                let message =
+                    format!("action {} raised offline spending to {total}, above the share of {share}", action.id);
                 report.add_finding(Category::P4, message);
             } else if !share.is_usable {
                 report.add_finding(Category::P5, format!("action {} spent a share that was not usable", action.id));

@@ -40,6 +40,21 @@ fn offline_spend_commits_exactly_within_the_share() {
 }
 
 #[test]
+fn share_cannot_grow_while_offline() {
+    let run = |has_reconnected: bool| {
+        let mut scenario = create_scenario();
+        for _ in 0..2 {
+            disconnect_with_share(&mut scenario, WATCH, 10);
+            scenario.run_action(build_spend(WATCH, Escrow, 6), Committed);
+            scenario.set_online(WATCH, has_reconnected);
+        }
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P4]);
+}
+
+#[test]
 fn offline_devices_together_stay_within_the_escrow_cap() {
     let run = |has_watch_reconnected: bool| {
         let mut scenario = create_scenario();

@@ -15,7 +15,11 @@ fn write_history(directory: &Path, household: &str, events: &[Event]) {
 }
 
 fn run_checker(directory: &Path) -> Output {
-    Command::new(env!("CARGO_BIN_EXE_homestate-check")).arg(directory).arg("--json").output().unwrap()
+    Command::new(std::env::var_os("CARGO_BIN_EXE_homestate-check").unwrap())
+        .arg(directory)
+        .arg("--json")
+        .output()
+        .unwrap()
 }
 
 #[test]

@@ -50,6 +50,11 @@ live bitmap and the counts that drive compaction would no longer be exact.
 | The same: metadata / state | 25.9% | 19.0% |
 | Touch 64 sorted writes ahead while indexing: mean CPU per reconnect | 3.24, 3.36 ms | 3.09, 2.77 ms |
 | Replace that by sorting compact rows, and inline the core's helpers | 2.26, 2.64, 2.37 ms | 2.41, 2.36, 2.24 ms |
+| Weigh the superseded share by stored bytes, and filter from 15% behind the horizon: download amplification of `weeks-offline.toml` at scale 0.05, one run each | 1.72 | 1.15 |
+
+The two runs of the last row also differ by other commits to the cluster. In the second, a server's storage
+amplification was 0.87 to 0.88, with 114 MiB of household files and 13 MiB of Raft log. In the first the maximum was
+1.99; its files were not kept, and no code that decides what this crate stores changed in between.
 
 Indexing also waits for a burst of writes to end, so that an import builds one run and not several. Its effect was not
 measured alone.
@@ -63,6 +68,8 @@ measured alone.
   third. They were kept because they are simpler than the prefetch.
 - After compressing key columns, the metadata benchmark showed 15.7%. It subtracted uncompressed live keys from
   compressed columns. Counted properly it is 19.0%, or 22.3% with the columns uncompressed.
+- I weighed the superseded share of a catch-up by positions. Positions that compaction had already dropped then counted
+  as live, so the laptops that were away longest received the overwritten tail unfiltered.
 - I expected metadata to level off within the year. A household keeps as many tombstones as items, which this one
   reaches after almost three years, and a tombstone holds its 32-byte key twice, in the log and in the index.
 

@@ -165,6 +165,16 @@ fn a_tail_of_overwrites_is_mostly_superseded() {
 }
 
 #[test]
+fn compacted_positions_do_not_hide_a_superseded_tail() {
+    let fixture = Fixture::new(build_manual_options());
+    for write_count in [20_000, 1000] {
+        fixture.write_batch((0..write_count).map(|number| Write::put(format!("status/{}", number % 50), "value")));
+        let is_filtered = fixture.get_household().lock().unwrap().is_mostly_superseded(1).unwrap();
+        assert_eq!(is_filtered, write_count == 1000);
+    }
+}
+
+#[test]
 fn memory_and_descriptors_stay_bounded_after_touching_every_household() {
     for (cache_bytes, max_open_files) in [(200_000, 1000), (1 << 30, 10)] {
         let fixture = Fixture::new(StorageOptions { cache_bytes, max_open_files, ..build_manual_options() });

@@ -197,6 +197,14 @@ impl LazyRecord {
         byte_count
     }
 
+    /// Returns the stored size of the key and value columns.
+    pub fn get_column_bytes(&self) -> u64 {
+        match self.location {
+            Some(location) => location.get_end_offset() - location.keys.offset,
+            None => self.get_retained_bytes().saturating_sub(FRAME_MEMORY_BYTES) as u64,
+        }
+    }
+
     /// Returns the memory of this record with its keys loaded, without values that can be unloaded.
     pub fn get_retained_bytes(&self) -> usize {
         let column_bytes = match self.location {

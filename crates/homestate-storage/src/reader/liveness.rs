@@ -18,6 +18,9 @@ use crate::{
 
 /// Fewer writes than this are sent as they are, whatever share of them is superseded.
 const MIN_FILTERED_WRITES: u64 = 256;
+const MAX_SUPERSEDED_SHARE: f64 = 0.5;
+/// From behind the compaction horizon a catch-up is staged anyway, so filtering it costs less.
+const MAX_STAGED_SUPERSEDED_SHARE: f64 = 0.15;
 const SAMPLED_RECORD_COUNT: usize = 64;
 const SAMPLED_WRITE_COUNT: usize = 256;
 
@@ -74,20 +77,26 @@ impl LogCache {
         Ok(tombstones.into_iter().map(|(position, version, key)| LiveWrite { key, version, position }).collect())
     }
 
-    /// Estimates the superseded share of the writes after `after`: from the index's counts for the
-    /// segments, and from a sample for the tail.
-    pub(super) fn estimate_superseded_share(&mut self, after: Position) -> Result<f64> {
-        let write_count = self.head.position.saturating_sub(after);
-        if write_count < MIN_FILTERED_WRITES {
-            return Ok(0.0);
+    /// Estimates the superseded share of the stored bytes after `after`: from the index's counts for
+    /// the segments, and from a sample for the tail.
+    pub(super) fn is_mostly_superseded(&mut self, after: Position) -> Result<bool> {
+        if self.head.position.saturating_sub(after) < MIN_FILTERED_WRITES {
+            return Ok(false);
         }
-        let (mut superseded_count, mut start) = (0.0, after);
-        for segment in &self.manifest.segments[self.manifest.find_segment(after + 1)..] {
-            superseded_count += (segment.get_last_position() - start) as f64 * segment.get_superseded_share();
-            start = segment.get_last_position();
+        let tail_records = &self.tail[self.find_tail_index(after)..];
+        let mut total_bytes = tail_records.iter().map(LazyRecord::get_column_bytes).sum::<u64>() as f64;
+        let mut superseded_bytes = total_bytes * self.sample_superseding_share(after)?;
+        if let Some((first_index, mut span_index)) = self.manifest.find_span(after + 1) {
+            for segment in &self.manifest.segments[first_index..] {
+                let byte_count =
+                    (segment.file.length - segment.get_span_range(std::mem::take(&mut span_index)).start) as f64;
+                total_bytes += byte_count;
+                superseded_bytes += byte_count * segment.get_superseded_share();
+            }
         }
-        superseded_count += (self.head.position - start) as f64 * self.sample_superseding_share(after)?;
-        Ok(superseded_count / write_count as f64)
+        let max_share =
+            if after < self.compaction_horizon { MAX_STAGED_SUPERSEDED_SHARE } else { MAX_SUPERSEDED_SHARE };
+        Ok(superseded_bytes > total_bytes * max_share)
     }
 
     /// Returns the share of the tail's writes after `after` that supersede another one of them.

@@ -208,6 +208,6 @@ impl HouseholdLog for HouseholdReader<'_> {
     }
 
     fn is_mostly_superseded(&mut self, after: Position) -> homestate_core::Result<bool> {
-        self.read(|log| Ok(log.estimate_superseded_share(after)? > 0.5))
+        self.read(|log| log.is_mostly_superseded(after))
     }
 }

@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homestate_consensus::{ClusterChange, Error, FaultInjection, Priority};
+use homestate_consensus::{ClusterChange, Error, FaultInjection, NodeState, Priority};
 use support::{Cluster, SHARD_COUNT};
 
 #[tokio::test]
@@ -52,6 +52,29 @@ async fn added_node_takes_over_from_a_drained_node() {
     cluster.get_handle(1).change_cluster(ClusterChange::RemoveNode(1)).await.unwrap();
     cluster.stop_node(1).await;
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn node_joins_after_every_initial_node_is_gone() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(1_000).await;
+    for node in 1..=3 {
+        let info = cluster.add_node();
+        cluster.get_handle(1).change_cluster(ClusterChange::AddNode(info)).await.unwrap();
+        cluster.get_handle(1).change_cluster(ClusterChange::DrainNode(node)).await.unwrap();
+    }
+    cluster
+        .wait_for_status(|status| {
+            status.healthy && status.nodes.len() == 6 && status.nodes[2].state != NodeState::Active
+        })
+        .await;
+    for node in 1..=3 {
+        cluster.get_handle(4).change_cluster(ClusterChange::RemoveNode(node)).await.unwrap();
+        cluster.stop_node(node).await;
+    }
+    let info = cluster.add_node();
+    cluster.get_handle(4).change_cluster(ClusterChange::AddNode(info)).await.unwrap();
+    cluster.wait_for_status(|status| status.healthy && status.nodes.len() == 4).await;
 }
 
 #[tokio::test]

@@ -61,6 +61,11 @@ pub(super) fn start(
 ) -> Result<(Arc<Shared>, mpsc::UnboundedSender<Event>)> {
     config.options.validate()?;
     let (wal, stored) = Wal::open(&config.wal_directory)?;
+    let mut owners = stored.replicas.values().map(|replica| replica.record.replica.get_node());
+    if let Some(owner) = owners.find(|owner| *owner != config.node) {
+        let directory = config.wal_directory.display();
+        return Err(Error::InvalidConfig(format!("{directory} belongs to node {owner}, not to node {}", config.node)));
+    }
     let initial_map = Arc::new(config.initial_map.clone());
     let shared = Arc::new(Shared::new(&config, stored.map.clone().unwrap_or(initial_map.clone())));
     let transport = Transport::new(shared.clone(), &config.credentials)?;

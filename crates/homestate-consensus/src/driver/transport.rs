@@ -11,9 +11,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use homestate_net::{Acceptor, Connector, Credentials, Framed, Identity, Protocol, TlsStream, connect_tcp};
+use homestate_net::{
+    Acceptor, Connector, Credentials, Framed, Identity, Protocol, TlsStream, connect_tcp, decode_frame,
+};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
+    io::BufReader,
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::{AbortHandle, spawn_local},
@@ -34,6 +38,8 @@ const MAX_QUEUED_BYTES: usize = 2 * MAX_ENTRY_BYTES;
 const MIN_PACKET_BYTES: usize = 4 << 10;
 /// Packets are coalesced into one socket write up to this size.
 const MAX_WRITE_BYTES: usize = 64 << 10;
+/// Without this buffer, `rustls` reads 4 KiB per system call.
+const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_HANDSHAKE_COUNT: usize = 256;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(40);
@@ -43,12 +49,17 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 type ConnectionError = Box<dyn std::error::Error>;
 type Connection = Framed<TlsStream<TcpStream>>;
+type InboundConnection = Framed<TlsStream<BufReader<TcpStream>>>;
+/// Includes removed nodes, whose last replicas may still be moving.
+type Addresses = Arc<Mutex<BTreeMap<NodeId, String>>>;
 
 /// The first frame of a connection.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Hello {
     protocol_version: u32,
     lane: Lane,
+    /// Lets a node whose map is too old to list the sender ask it for the current map.
+    peer_address: Option<String>,
 }
 
 struct QueuedPacket {
@@ -87,8 +98,7 @@ pub(super) struct Transport {
     shared: Arc<Shared>,
     connector: Connector,
     acceptor: Acceptor,
-    /// Includes removed nodes, whose last replicas may still be moving.
-    addresses: BTreeMap<NodeId, String>,
+    addresses: Addresses,
     outbound: BTreeMap<(NodeId, Lane), Outbound>,
     delayed: Option<std::sync::mpsc::Sender<DelayedPacket>>,
 }
@@ -104,7 +114,7 @@ impl Transport {
             shared,
             connector: Connector::for_node(credentials, Protocol::Raft).map_err(convert_error)?,
             acceptor: Acceptor::for_node(credentials).map_err(convert_error)?,
-            addresses: BTreeMap::new(),
+            addresses: Addresses::default(),
             outbound: BTreeMap::new(),
             delayed: None,
         })
@@ -113,8 +123,7 @@ impl Transport {
     pub fn update_addresses(&mut self, map: &ClusterMap) {
         for (&node, record) in &map.nodes {
             let address = &record.info.peer_address;
-            if self.addresses.get(&node) != Some(address) {
-                self.addresses.insert(node, address.clone());
+            if self.addresses.lock().insert(node, address.clone()).as_ref() != Some(address) {
                 self.outbound.retain(|(peer, _), _| *peer != node);
             }
         }
@@ -130,10 +139,13 @@ impl Transport {
     }
 
     pub fn send_packet(&mut self, to: NodeId, lane: Lane, packet: Packet, now_ms: u64) {
-        let Some(address) = self.addresses.get(&to).filter(|_| !self.shared.is_blocked(to)) else { return };
+        let addresses = self.addresses.lock();
+        let Some(address) = addresses.get(&to).filter(|_| !self.shared.is_blocked(to)) else { return };
         let outbound = self.outbound.entry((to, lane)).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
-            let task = spawn_local(run_outbound(self.connector.clone(), to, address.clone(), lane, receiver));
+            let peer_address = addresses.get(&self.shared.node).cloned();
+            let hello = Hello { protocol_version: PROTOCOL_VERSION, lane, peer_address };
+            let task = spawn_local(run_outbound(self.connector.clone(), to, address.clone(), hello, receiver));
             let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
             Outbound { queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
         });
@@ -154,6 +166,7 @@ impl Transport {
         let inbound = Rc::new(Inbound {
             acceptor: self.acceptor.clone(),
             shared: self.shared.clone(),
+            addresses: self.addresses.clone(),
             events,
             handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
             connections: RefCell::default(),
@@ -176,12 +189,12 @@ async fn run_outbound(
     connector: Connector,
     node: NodeId,
     address: String,
-    lane: Lane,
+    hello: Hello,
     mut queue: mpsc::UnboundedReceiver<QueuedPacket>,
 ) {
     while let Some(first) = queue.recv().await {
         let result: Result<(), ConnectionError> = async {
-            let connection = timeout(CONNECT_TIMEOUT, connect(&connector, node, &address, lane)).await??;
+            let connection = timeout(CONNECT_TIMEOUT, connect(&connector, node, &address, &hello)).await??;
             write_packets(connection, first, &mut queue).await
         }
         .await;
@@ -197,14 +210,18 @@ async fn connect(
     connector: &Connector,
     node: NodeId,
     address: &str,
-    lane: Lane,
+    hello: &Hello,
 ) -> Result<Connection, ConnectionError> {
-    let connected = connector.connect(connect_tcp(address).await?).await?;
+    let mut connected = connector.connect(connect_tcp(address).await?).await?;
     if connected.identity != Identity::Node(node) {
         return Err(format!("expected node {node}, found {:?}", connected.identity).into());
     }
+    // A packet then leaves in one system call, and wakes the peer once. The queue is bounded already.
+    if let TlsStream::Client(stream) = &mut connected.stream {
+        stream.get_mut().1.set_buffer_limit(None);
+    }
     let mut connection = Framed::new(connected.stream, MAX_FRAME_BYTES);
-    connection.queue(&Hello { protocol_version: PROTOCOL_VERSION, lane })?;
+    connection.queue(hello)?;
     Ok(connection)
 }
 
@@ -231,6 +248,7 @@ async fn write_packets(
 struct Inbound {
     acceptor: Acceptor,
     shared: Arc<Shared>,
+    addresses: Addresses,
     events: mpsc::Sender<Event>,
     handshakes: Semaphore,
     /// A new connection replaces the previous one of its node and lane.
@@ -252,21 +270,26 @@ impl Inbound {
         }
     }
 
-    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, Connection), ConnectionError> {
-        let accepted = self.acceptor.accept(stream).await?;
+    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, InboundConnection), ConnectionError> {
+        let accepted = self.acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, stream)).await?;
         let (Protocol::Raft, Some(Identity::Node(node))) = (accepted.protocol, accepted.identity) else {
             return Err("the peer port serves only the Raft protocol".into());
         };
         let mut connection = Framed::new(accepted.stream, MAX_FRAME_BYTES);
-        let Hello { protocol_version, lane } = connection.receive().await?;
+        let frame = connection.receive_frame().await?;
+        let (protocol_version, _) = postcard::take_from_bytes::<u32>(&frame)?;
         if protocol_version != PROTOCOL_VERSION {
             tracing::error!(node, protocol_version, expected = PROTOCOL_VERSION, "unsupported peer protocol version");
             return Err("unsupported protocol version".into());
         }
+        let Hello { lane, peer_address, .. } = decode_frame(&frame)?;
+        if let Some(address) = peer_address {
+            self.addresses.lock().entry(node).or_insert(address);
+        }
         Ok((node, lane, connection))
     }
 
-    async fn read_packets(self: Rc<Self>, node: NodeId, lane: Lane, mut connection: Connection) {
+    async fn read_packets(self: Rc<Self>, node: NodeId, lane: Lane, mut connection: InboundConnection) {
         let error = loop {
             match connection.receive().await {
                 Ok(_) if self.shared.is_blocked(node) => {}

@@ -93,6 +93,10 @@ fn start_nodes(directory: &Path) -> Result<Vec<Consensus>, Box<dyn Error>> {
     (1..).zip(listeners).map(start_node).collect()
 }
 
+async fn sum_terms(node: &Consensus) -> Result<u64, Box<dyn Error>> {
+    Ok(node.get_node_report().await?.replicas.iter().map(|replica| replica.term).sum())
+}
+
 async fn run_client(nodes: Vec<Consensus>, shard: ShardId, data: Bytes, end: Instant) -> Vec<Duration> {
     let priority = if data.len() > 16 << 10 { Priority::Bulk } else { Priority::Interactive };
     let mut latencies = Vec::new();
@@ -124,6 +128,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     while !nodes[0].get_cluster_status().await.is_ok_and(|status| status.healthy && status.leaders_settled) {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    let initial_terms = sum_terms(&nodes[0]).await?;
     let data: Bytes = (0..entry_bytes.parse::<usize>()?).map(|_| rand::random::<u8>()).collect();
     let (duration, started_cpu) = (Duration::from_secs(seconds.parse()?), read_cpu_time()?);
     let end = Instant::now() + duration;
@@ -145,6 +150,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             latencies[count * 99 / 100],
         ),
     }
+    println!("{} elections", sum_terms(&nodes[0]).await? - initial_terms);
     for node in nodes {
         node.stop().await;
     }

@@ -11,7 +11,6 @@ use std::{
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
-    task::LocalSet,
     time::{Instant, MissedTickBehavior},
 };
 
@@ -95,10 +94,11 @@ pub(super) fn start(
     let guard = StopGuard(shared.clone());
     let run_thread = move || {
         let _guard = guard;
-        let result = runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .and_then(|runtime| LocalSet::new().block_on(&runtime, event_loop.run(config.listener, tick_interval)));
+        let result = runtime::Builder::new_current_thread().enable_all().build().and_then(|runtime| {
+            // As a task, so that waking it from this thread needs no system call.
+            let task = runtime.spawn(event_loop.run(config.listener, tick_interval));
+            runtime.block_on(task)?
+        });
         if let Err(error) = result {
             tracing::error!(%error, "cannot run the Raft thread");
         }

@@ -4,9 +4,7 @@
 //! packet is dropped if the queue is full or the connection fails, and the node retransmits what matters.
 
 use std::{
-    cell::RefCell,
     collections::BTreeMap,
-    rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -20,7 +18,7 @@ use tokio::{
     io::BufReader,
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::{AbortHandle, spawn_local},
+    task::AbortHandle,
     time::{sleep, timeout},
 };
 
@@ -47,7 +45,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(40);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-type ConnectionError = Box<dyn std::error::Error>;
+type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 type Connection = Framed<TlsStream<TcpStream>>;
 type InboundConnection = Framed<TlsStream<BufReader<TcpStream>>>;
 /// Includes removed nodes, whose last replicas may still be moving.
@@ -145,7 +143,7 @@ impl Transport {
             let (queue, receiver) = mpsc::unbounded_channel();
             let peer_address = addresses.get(&self.shared.node).cloned();
             let hello = Hello { protocol_version: PROTOCOL_VERSION, lane, peer_address };
-            let task = spawn_local(run_outbound(self.connector.clone(), to, address.clone(), hello, receiver));
+            let task = tokio::spawn(run_outbound(self.connector.clone(), to, address.clone(), hello, receiver));
             let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
             Outbound { queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
         });
@@ -163,18 +161,18 @@ impl Transport {
     }
 
     pub fn start_listening(&self, listener: TcpListener, events: mpsc::Sender<Event>) {
-        let inbound = Rc::new(Inbound {
+        let inbound = Arc::new(Inbound {
             acceptor: self.acceptor.clone(),
             shared: self.shared.clone(),
             addresses: self.addresses.clone(),
             events,
             handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
-            connections: RefCell::default(),
+            connections: Mutex::default(),
         });
-        spawn_local(async move {
+        tokio::spawn(async move {
             loop {
                 match listener.accept().await {
-                    Ok((stream, _)) => drop(spawn_local(inbound.clone().accept_connection(stream))),
+                    Ok((stream, _)) => drop(tokio::spawn(inbound.clone().accept_connection(stream))),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a peer connection");
                         sleep(RECONNECT_DELAY).await;
@@ -252,17 +250,17 @@ struct Inbound {
     events: mpsc::Sender<Event>,
     handshakes: Semaphore,
     /// A new connection replaces the previous one of its node and lane.
-    connections: RefCell<BTreeMap<(NodeId, Lane), AbortHandle>>,
+    connections: Mutex<BTreeMap<(NodeId, Lane), AbortHandle>>,
 }
 
 impl Inbound {
-    async fn accept_connection(self: Rc<Self>, stream: TcpStream) {
+    async fn accept_connection(self: Arc<Self>, stream: TcpStream) {
         let Ok(_permit) = self.handshakes.try_acquire() else { return };
         let result = timeout(CONNECT_TIMEOUT, self.run_handshake(stream)).await;
         match result.map_err(ConnectionError::from).flatten() {
             Ok((node, lane, connection)) => {
-                let task = spawn_local(self.clone().read_packets(node, lane, connection));
-                if let Some(previous) = self.connections.borrow_mut().insert((node, lane), task.abort_handle()) {
+                let task = tokio::spawn(self.clone().read_packets(node, lane, connection));
+                if let Some(previous) = self.connections.lock().insert((node, lane), task.abort_handle()) {
                     previous.abort();
                 }
             }
@@ -289,7 +287,7 @@ impl Inbound {
         Ok((node, lane, connection))
     }
 
-    async fn read_packets(self: Rc<Self>, node: NodeId, lane: Lane, mut connection: InboundConnection) {
+    async fn read_packets(self: Arc<Self>, node: NodeId, lane: Lane, mut connection: InboundConnection) {
         let error = loop {
             match connection.receive().await {
                 Ok(_) if self.shared.is_blocked(node) => {}

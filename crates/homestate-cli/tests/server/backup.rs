@@ -125,5 +125,8 @@ async fn one_deleted_household_can_be_restored_and_bad_input_is_refused() {
     assert_eq!(cluster.run_command(&restore(HouseholdId { shard: 0, suffix: 1 })).await.0, 1);
     let leader = cluster.inspect_household(households[0]).await.leader;
     assert_eq!(cluster.list_keys(leader, households[0]).await, Some(vec![]));
-    assert_eq!(cluster.list_keys(leader, households[1]).await, None);
+    let (exit_code, refusal) = cluster.run_command(&format!("household inspect --household {}", households[1])).await;
+    assert!(exit_code == 1 && refusal["error"].as_str().unwrap().contains("not found"), "{refusal}");
+    // That node may be a follower of the other household's shard, and apply its deletion later.
+    wait_until("the copy is deleted", async || cluster.list_keys(leader, households[1]).await.is_none()).await;
 }

@@ -1,0 +1,6 @@
+//! Replication between real stores and a real authority, without sockets.
+
+mod network;
+mod properties;
+mod reference;
+mod scenarios;

@@ -1,0 +1,212 @@
+//! Stores and an authority, joined by connections whose messages the test delivers one at a time.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use homestate::{
+    DeviceId, Error, Exchange, Options, Principal, Role, SeededRandom, Store,
+    action::MemoryGuard,
+    core::{
+        EpochId,
+        authority::{Authority, Round},
+        membership,
+        memory_log::MemoryLog,
+        request::Request,
+        wire::Message,
+    },
+    exchange::Event,
+};
+
+const NOW_MS: i64 = 1_800_000_000_000;
+
+/// One end of a connection. The cloud's end has no store and no exchange.
+struct Endpoint {
+    replica: Option<(usize, Exchange)>,
+    inbox: VecDeque<Message>,
+}
+
+pub struct Connection {
+    session: u64,
+    endpoints: [Endpoint; 2],
+    pub is_synchronized: bool,
+}
+
+/// How often the rare paths ran.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    pub staged_chunk_count: u64,
+    pub peer_catch_up_count: u64,
+    pub resumed_catch_up_count: u64,
+    pub assignment_count: u64,
+    pub rewind_count: u64,
+    pub delivered_bytes: u64,
+}
+
+pub struct Network {
+    pub log: MemoryLog,
+    pub stores: Vec<Store>,
+    pub connections: Vec<Connection>,
+    pub coverage: Coverage,
+    authority: Authority,
+    last_id: u64,
+}
+
+pub fn build_principal(index: usize) -> Principal {
+    Principal { device: DeviceId(index as u64 + 1), member: "gisela".to_owned(), role: Role::Owner }
+}
+
+impl Network {
+    pub fn new(store_count: usize) -> Self {
+        let (log, stores, connections, coverage) = Default::default();
+        let mut network =
+            Self { log, stores, connections, coverage, authority: Authority::new(EpochId(1)), last_id: 1 };
+        let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
+        let request = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: Vec::new() };
+        network.authority.open_session(0, Principal::for_cloud(Role::Owner));
+        network.authority.receive(0, Message::Request { id: 0, request: Request::Membership(request) });
+        network.run_rounds();
+        network.authority.close_session(0);
+        for index in 0..store_count {
+            let options = network.build_options();
+            network.stores.push(Store::create_in_memory(build_principal(index), &options).unwrap());
+        }
+        network
+    }
+
+    fn generate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn build_options(&mut self) -> Options {
+        let random = Arc::new(SeededRandom::new(self.generate_id()));
+        Options { random, guard: Arc::new(MemoryGuard::default()), ..Options::default() }
+    }
+
+    pub fn copy_store(&mut self, index: usize) -> Store {
+        let options = self.build_options();
+        self.stores[index].copy_to_memory(&options).unwrap()
+    }
+
+    /// Ends the replica's connections and gives it `store`, as a restart or a restore does.
+    pub fn replace_store(&mut self, index: usize, store: Store) {
+        self.disconnect_matching(|replicas| replicas.contains(&Some(index)));
+        self.stores[index] = store;
+    }
+
+    /// Starts a new leader, on `backup` if there is one.
+    pub fn restart_cloud(&mut self, backup: Option<MemoryLog>) {
+        self.disconnect_matching(|replicas| replicas.contains(&None));
+        self.authority = Authority::new(EpochId(self.generate_id()));
+        self.log = backup.unwrap_or_else(|| std::mem::take(&mut self.log));
+    }
+
+    /// Connects a replica to a peer, or to the cloud in place of its previous connection there.
+    pub fn connect(&mut self, index: usize, peer: Option<usize>) -> usize {
+        self.disconnect_matching(|replicas| replicas == [Some(index), peer]);
+        let session = self.generate_id();
+        let build_exchange = |other: usize| Exchange::for_peer(self.stores[other].get_principal().device);
+        let replicas = match peer {
+            Some(peer) => [Some((index, build_exchange(peer))), Some((peer, build_exchange(index)))],
+            None => {
+                self.authority.open_session(session, self.stores[index].get_principal().clone());
+                [Some((index, Exchange::for_cloud())), None]
+            }
+        };
+        let endpoints = replicas.map(|replica| Endpoint { replica, inbox: VecDeque::new() });
+        self.connections.push(Connection { session, endpoints, is_synchronized: false });
+        self.connections.len() - 1
+    }
+
+    pub fn disconnect(&mut self, connection_index: usize) {
+        self.authority.close_session(self.connections.remove(connection_index).session);
+    }
+
+    pub fn disconnect_matching(&mut self, is_match: impl Fn([Option<usize>; 2]) -> bool) {
+        for index in (0..self.connections.len()).rev() {
+            if is_match(self.get_replicas(index)) {
+                self.disconnect(index);
+            }
+        }
+    }
+
+    pub fn get_replicas(&self, connection_index: usize) -> [Option<usize>; 2] {
+        self.connections[connection_index].endpoints.each_ref().map(|endpoint| Some(endpoint.replica.as_ref()?.0))
+    }
+
+    fn run_rounds(&mut self) {
+        while let Some(round) = self.authority.prepare_round(&mut self.log, NOW_MS).unwrap() {
+            if let Round::Append(append) = round {
+                assert!(self.log.apply(&append).unwrap());
+            }
+            self.authority.finish_round(&mut self.log).unwrap();
+        }
+    }
+
+    /// Gives one end up to `message_count` messages, and lets it send one. Returns whether any
+    /// message moved. An error closes the connection.
+    pub fn run_step(&mut self, connection_index: usize, side: usize, message_count: usize) -> Result<bool, Error> {
+        let connection = &mut self.connections[connection_index];
+        let (session, endpoint) = (connection.session, &mut connection.endpoints[side]);
+        let incoming: Vec<Message> = endpoint.inbox.drain(..message_count.min(endpoint.inbox.len())).collect();
+        let has_input = !incoming.is_empty();
+        let outgoing = if let Some((index, exchange)) = &mut endpoint.replica {
+            let step = exchange.run_step(&self.stores[*index], incoming, 1);
+            connection.is_synchronized |= side == 0 && step.events.contains(&Event::Synchronized);
+            self.coverage.rewind_count +=
+                step.events.iter().filter(|event| matches!(event, Event::Rewound { .. })).count() as u64;
+            if let Some(error) = step.error {
+                self.disconnect(connection_index);
+                return Err(error);
+            }
+            step.messages
+        } else {
+            incoming.into_iter().for_each(|message| self.authority.receive(session, message));
+            self.run_rounds();
+            self.authority.poll_message(&mut self.log, session).unwrap().into_iter().collect()
+        };
+        let is_peer = self.get_replicas(connection_index)[1].is_some();
+        outgoing.iter().for_each(|message| self.coverage.record_message(message, is_peer));
+        let has_moved = has_input || !outgoing.is_empty();
+        self.connections[connection_index].endpoints[1 - side].inbox.extend(outgoing);
+        Ok(has_moved)
+    }
+
+    /// Runs a new connection until it is idle, and closes it.
+    pub fn try_sync(&mut self, index: usize, peer: Option<usize>) -> Result<(), Error> {
+        let connection_index = self.connect(index, peer);
+        while self.run_step(connection_index, 0, usize::MAX)? | self.run_step(connection_index, 1, usize::MAX)? {}
+        assert!(
+            self.connections[connection_index].is_synchronized,
+            "the session of replica {index} with {peer:?} stalled"
+        );
+        self.disconnect(connection_index);
+        Ok(())
+    }
+
+    pub fn sync_cloud(&mut self, index: usize) {
+        self.try_sync(index, None).unwrap();
+    }
+
+    /// Syncs every replica with the cloud until none changes the log.
+    pub fn sync_all(&mut self) {
+        self.disconnect_matching(|_| true);
+        for _ in 0..3 {
+            (0..self.stores.len()).for_each(|index| self.sync_cloud(index));
+        }
+    }
+}
+
+impl Coverage {
+    fn record_message(&mut self, message: &Message, is_peer: bool) {
+        self.delivered_bytes += message.get_bulk_bytes() as u64;
+        match message {
+            Message::Log(chunk) => {
+                self.staged_chunk_count += u64::from(chunk.required_head.is_some());
+                self.assignment_count += chunk.assignments.len() as u64;
+            }
+            Message::CatchUpEnd(_) => self.peer_catch_up_count += u64::from(is_peer),
+            Message::Hello(hello) => self.resumed_catch_up_count += u64::from(hello.staged.is_some()),
+            _ => {}
+        }
+    }
+}

@@ -78,6 +78,9 @@ impl ReadToken {
         let build_unseen_error =
             || Error::InvalidInput(format!("the token of {name:?} names writes that this replica has not received"));
         let (read_position, head) = (knowledge.cursor.position, view.get_knowledge()?.cursor.position);
+        // An absent item may have had a delete that the reader never saw and that was purged since.
+        let is_unverifiable = item.is_absent() && read_position < get_purge_horizon(view)?;
+        let cursor_position = if is_unverifiable { read_position.min(head) } else { head };
         match &read.selector {
             Selector::Key { versions, .. } if name == key => {
                 for version in versions {
@@ -85,7 +88,7 @@ impl ReadToken {
                         return Err(build_unseen_error());
                     }
                 }
-                Ok(item.get_read_basis(versions, read_position.min(head), head))
+                Ok(item.get_read_basis(versions, read_position.min(head), cursor_position))
             }
             Selector::Prefix(prefix) if is_under_prefix(key.as_bytes(), prefix) => {
                 if !has_seen(view, knowledge)? {
@@ -97,7 +100,7 @@ impl ReadToken {
                 };
                 let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
                 // With no version left, the reader may have seen one that was deleted and purged since.
-                let cursor_position = if versions.is_empty() { read_position } else { head };
+                let cursor_position = if versions.is_empty() { read_position } else { cursor_position };
                 Ok(item.get_read_basis(&versions, read_position, cursor_position))
             }
             _ => Err(Error::InvalidInput(format!("the token is of {name:?} and does not cover key {key:?}"))),

@@ -38,8 +38,8 @@ pub(super) fn get_repair_horizon(view: &mut dyn ItemView) -> Result<Position> {
     Ok(system::read_value(view, REPAIR_HORIZON_KEY, Position::max)?.unwrap_or(0))
 }
 
-/// Completes the upload of a rewound device, which must be committed, and returns the repair
-/// horizon. Retires each live write that the device has seen superseded, and counts the writes that
+/// Completes the upload of a rewound device, and returns the repair horizon. The round holds no other
+/// device's upload. Retires each live write that the device has seen superseded, and counts the writes that
 /// the device has dropped as seen, so that no other device brings them back.
 pub(super) fn repair_log(overlay: &mut Overlay<'_>, actors: &[RecoveryActor]) -> Result<Position> {
     let mut device_states = FxHashMap::default();

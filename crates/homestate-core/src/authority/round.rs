@@ -6,7 +6,9 @@ use super::{
     session::{Phase, Session},
 };
 use crate::{
-    DeviceId, Error, Principal, Result, contract, limits, membership,
+    DeviceId, Error, Principal, Result,
+    batch::Batch,
+    contract, limits, membership,
     request::{Context, Request, Response},
     sync::{LogSender, check_sequences, get_seen},
     view::ItemView,
@@ -15,6 +17,8 @@ use crate::{
 
 /// A round takes no further upload once it holds this much, which bounds the wait of a gate entry.
 const MAX_ROUND_UPLOAD_BYTES: usize = 128 << 10;
+/// A rewound device's upload is appended in one round with its repair if it is at most this large.
+const MAX_RECOVERY_UPLOAD_BYTES: usize = 12 << 20;
 
 pub(super) struct Evaluator<'a> {
     pub overlay: Overlay<'a>,
@@ -106,7 +110,23 @@ impl Evaluator<'_> {
         }
         if session.recovery.is_none() {
             check_sequences(&mut self.overlay, &batch)?;
+            return self.append_writes(session, batch);
         }
+        // The device may have compacted these writes, so no prefix of them is causally closed.
+        session.recovery_batches.push(batch);
+        if session.recovery_batches.iter().map(Batch::get_encoded_bytes).sum::<usize>() > MAX_RECOVERY_UPLOAD_BYTES {
+            self.append_recovery_batches(session)?;
+        }
+        Ok(())
+    }
+
+    fn append_recovery_batches(&mut self, session: &mut Session) -> Result<()> {
+        std::mem::take(&mut session.recovery_batches)
+            .into_iter()
+            .try_for_each(|batch| self.append_writes(session, batch))
+    }
+
+    fn append_writes(&mut self, session: &mut Session, batch: Batch) -> Result<()> {
         session.unacknowledged.extend(batch.versions.iter_last_versions());
         session.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(batch.versions.iter_last_versions()));
         self.upload_bytes += batch.get_encoded_bytes();
@@ -121,6 +141,7 @@ impl Evaluator<'_> {
     }
 
     fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
+        self.append_recovery_batches(session)?;
         if let Some(actors) = session.recovery.take() {
             self.household.repair_horizon = maintenance::repair_log(&mut self.overlay, &actors)?;
         }

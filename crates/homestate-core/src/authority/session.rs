@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use crate::{
     Principal, Result,
+    batch::Batch,
     knowledge::VersionVector,
     sync::{LogSender, get_seen},
     view::ItemView,
@@ -32,6 +33,8 @@ pub(super) struct Session {
     pub awaited_request_count: u32,
     pub is_downloading: bool,
     pub recovery: Option<Vec<RecoveryActor>>,
+    /// The upload of a rewound device, until its end.
+    pub recovery_batches: Vec<Batch>,
     /// Writes that the device holds and has not been told that the log has.
     pub unacknowledged: VersionVector,
     /// What the device has been told about the actors in `unacknowledged`.
@@ -50,6 +53,7 @@ impl Session {
             awaited_request_count: 0,
             is_downloading: false,
             recovery: None,
+            recovery_batches: Vec::new(),
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
         }

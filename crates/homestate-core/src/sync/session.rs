@@ -265,7 +265,7 @@ impl Session {
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
             offered_staged: hello.staged,
-            uploader: Uploader::new(&hello.knowledge.unpositioned),
+            uploader: Uploader::new(&hello.knowledge.unpositioned, hello.recovery.is_some()),
             is_welcomed: false,
             is_backlog_end_sent: false,
         });

@@ -21,9 +21,12 @@ struct Pacing {
 
 const EXCLUSIVE_PACING: Pacing = Pacing { batch_raw_bytes: 384 << 10, window_bytes: 1 << 20 };
 const RELAYED_PACING: Pacing = Pacing { batch_raw_bytes: 32 << 10, window_bytes: 48 << 10 };
+/// The authority acknowledges the upload of a rewound device only at its end.
+const RECOVERY_PACING: Pacing = Pacing { window_bytes: usize::MAX, ..EXCLUSIVE_PACING };
 
 #[derive(Debug)]
 pub(super) struct Uploader {
+    is_recovery: bool,
     pacing: Pacing,
     /// Writes that the receiver has or has been sent.
     delivered: VersionVector,
@@ -39,8 +42,9 @@ pub(super) enum Upload {
 }
 
 impl Uploader {
-    pub fn new(backlog: &VersionVector) -> Self {
+    pub fn new(backlog: &VersionVector, is_recovery: bool) -> Self {
         Self {
+            is_recovery,
             pacing: if backlog.iter().count() > 1 { RELAYED_PACING } else { EXCLUSIVE_PACING },
             delivered: VersionVector::default(),
             acknowledged: VersionVector::default(),
@@ -69,10 +73,11 @@ impl Uploader {
     }
 
     pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Upload> {
-        if self.in_flight.iter().map(|(_, byte_count)| byte_count).sum::<usize>() >= self.pacing.window_bytes {
+        let pacing = if self.is_recovery { RECOVERY_PACING } else { self.pacing };
+        if self.in_flight.iter().map(|(_, byte_count)| byte_count).sum::<usize>() >= pacing.window_bytes {
             return Ok(Upload::WindowFull);
         }
-        let Some(batch) = replica.read_unpositioned(&self.delivered, self.pacing.batch_raw_bytes)? else {
+        let Some(batch) = replica.read_unpositioned(&self.delivered, pacing.batch_raw_bytes)? else {
             return Ok(Upload::Exhausted);
         };
         let is_relayed = batch.versions.get_actors().windows(2).any(|pair| pair[0].device != pair[1].device);

@@ -54,6 +54,7 @@ pub(super) struct Link {
     inbox_bytes: usize,
     /// Reported after the messages that preceded it.
     failure: Option<Error>,
+    is_write_blocked: bool,
     is_write_failed: bool,
     /// The last step stopped at its output limit.
     has_more_output: bool,
@@ -83,6 +84,7 @@ impl Link {
             inbox: Vec::new(),
             inbox_bytes: 0,
             failure: None,
+            is_write_blocked: false,
             is_write_failed: false,
             has_more_output: false,
             is_step_due: true,
@@ -126,7 +128,13 @@ impl Link {
     fn poll_socket(&mut self, task_context: &mut task::Context<'_>) {
         // After a failed write, the input still has the reason for the close.
         if !self.is_write_failed {
-            self.is_write_failed = matches!(self.framed.poll_flush(task_context), Poll::Ready(Err(_)));
+            let initial_bytes = self.framed.sent_bytes();
+            let result = self.framed.poll_flush(task_context);
+            if self.is_write_blocked && self.framed.sent_bytes() != initial_bytes {
+                self.liveness.record_output(Instant::now());
+            }
+            (self.is_write_blocked, self.is_write_failed) =
+                (result.is_pending(), matches!(result, Poll::Ready(Err(_))));
         }
         let initial_bytes = self.framed.received_bytes();
         while self.failure.is_none() && self.inbox_bytes < MAX_INBOX_BYTES {

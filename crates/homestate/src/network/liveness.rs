@@ -59,6 +59,11 @@ impl Liveness {
         (self.silent_since, self.alarm_count) = (now, 0);
     }
 
+    /// A full socket has accepted more bytes, so the other side is reading.
+    pub fn record_output(&mut self, now: Instant) {
+        self.silent_since = now;
+    }
+
     pub fn record_upload_acknowledged(&mut self, now: Instant) {
         self.upload_end = self.upload_end.min(now);
     }

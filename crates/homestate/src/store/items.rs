@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use homestate_core::{
     Version, contract,
-    item::{Basis, Item, LiveVersion, PreparedWrite},
+    item::{Item, LiveVersion, PreparedWrite},
     limits,
-    token::{self, ReadToken, Selector},
+    token::ReadToken,
     view::ItemView,
 };
 
@@ -144,56 +144,15 @@ impl StoreTransaction<'_> {
 
     /// Determines what `write` supersedes, without saving it.
     pub fn prepare_write(&mut self, write: &Write) -> Result<PreparedWrite> {
+        let item = self.get_item_versions(&write.key)?;
         let basis = match &write.replaces {
-            Some(token) => self.get_read_basis(&write.key, token)?,
-            None => self
-                .get_item_versions(&write.key)?
-                .get_blind_basis(self.store.get_principal().device, self.state.head.position),
+            Some(token) => token.get_basis(self, &item)?,
+            None => item.get_blind_basis(self.store.get_principal().device, self.state.head.position),
         };
         Ok(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis })
     }
 
-    fn get_read_basis(&mut self, key: &str, token: &ReadToken) -> Result<Basis> {
-        let ReadToken { read, knowledge } = token;
-        let (read_position, head) = (knowledge.cursor.position, self.state.head.position);
-        let item = self.get_item_versions(key)?;
-        match &read.selector {
-            Selector::Key { key: read_key, versions, .. } if read_key == key => {
-                for version in versions {
-                    if self.get_highest_sequence(version.actor)? < version.sequence {
-                        return Err(Error::from_invalid_input(format!(
-                            "the token names version {version} of {key:?}, which this device has not received"
-                        )));
-                    }
-                }
-                Ok(item.get_read_basis(versions, read_position.min(head), head))
-            }
-            Selector::Prefix(prefix) if token::is_under_prefix(key.as_bytes(), prefix) => {
-                if !token::has_seen(self, knowledge)? {
-                    return Err(Error::from_invalid_input(format!(
-                        "the token of prefix {prefix:?} names writes that this device has not received"
-                    )));
-                }
-                let is_seen = |live: &&LiveVersion| {
-                    knowledge.unpositioned.contains(live.version)
-                        || live.position.is_some_and(|position| position <= read_position)
-                };
-                let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
-                // With no version left, the reader may have seen one that was deleted and purged since.
-                Ok(item.get_read_basis(
-                    &versions,
-                    read_position,
-                    if versions.is_empty() { read_position } else { head },
-                ))
-            }
-            _ => Err(Error::from_invalid_input(format!(
-                "the token is of {:?} and does not cover key {key:?}",
-                read.get_name()
-            ))),
-        }
-    }
-
-    /// Returns an item from which to compute a [`Basis`]. Unless it is in conflict, only the versions'
+    /// Returns an item from which to compute a write's basis. Unless it is in conflict, only the versions'
     /// ids, positions and kinds matter, and the index alone has them.
     fn get_item_versions(&mut self, key: &str) -> Result<Item> {
         let row = self.read_index_row(key)?;

@@ -77,10 +77,12 @@ impl ReadToken {
         let (name, key) = (read.get_name(), &item.key);
         let build_unseen_error =
             || Error::InvalidInput(format!("the token of {name:?} names writes that this replica has not received"));
-        let (read_position, head) = (knowledge.cursor.position, view.get_knowledge()?.cursor.position);
+        let head = view.get_knowledge()?.cursor.position;
+        // A cursor of a restored cloud's lost log says nothing about the positions of this one.
+        let read_position = if view.contains_cursor(knowledge.cursor)? { knowledge.cursor.position } else { 0 };
         // An absent item may have had a delete that the reader never saw and that was purged since.
         let is_unverifiable = item.is_absent() && read_position < get_purge_horizon(view)?;
-        let cursor_position = if is_unverifiable { read_position.min(head) } else { head };
+        let cursor_position = if is_unverifiable { read_position } else { head };
         match &read.selector {
             Selector::Key { versions, .. } if name == key => {
                 for version in versions {
@@ -88,7 +90,7 @@ impl ReadToken {
                         return Err(build_unseen_error());
                     }
                 }
-                Ok(item.get_read_basis(versions, read_position.min(head), cursor_position))
+                Ok(item.get_read_basis(versions, read_position, cursor_position))
             }
             Selector::Prefix(prefix) if is_under_prefix(key.as_bytes(), prefix) => {
                 if !has_seen(view, knowledge)? {

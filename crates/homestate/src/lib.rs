@@ -41,8 +41,8 @@ pub use self::{
     error::{Error, Result},
     exchange::Exchange,
     network::{
-        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, PeerListener, SyncReport, SyncState,
-        TaskGuard, TcpDialer,
+        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions, PeerListener, SyncReport,
+        SyncState, TaskGuard, TcpDialer,
     },
     options::Options,
     store::{

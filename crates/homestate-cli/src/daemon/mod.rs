@@ -35,6 +35,12 @@ pub struct ServeArgs {
     /// Serve the HTTP API at this loopback address; port 0 selects a free port
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address, default_value = "127.0.0.1:0")]
     http: SocketAddr,
+    /// Find the household's listening devices by mDNS and sync with them; with --listen, also announce this one
+    #[arg(long)]
+    discover: bool,
+    /// Stay connected to the device that listens at this address; may be repeated
+    #[arg(long = "peer", value_name = "ADDRESS")]
+    peers: Vec<String>,
     /// Do not connect to the cloud
     #[arg(long)]
     offline: bool,
@@ -75,6 +81,9 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         Some(address) => Some(device.listen_for_peers(&address.to_string()).await?),
         None => None,
     };
+    let start_discovery = || device.discover_peers(peer_listener.as_ref(), &homestate::DiscoveryOptions::default());
+    let _discovery = arguments.discover.then(start_discovery).transpose()?;
+    let _peers: Vec<_> = arguments.peers.iter().map(|address| device.follow_peer(address)).collect();
     let endpoint = Endpoint {
         pid: std::process::id(),
         http_address: http_listener.local_addr()?,

@@ -6,11 +6,12 @@ use super::{
     session::{Phase, Session},
 };
 use crate::{
-    DeviceId, Error, Principal, Result,
+    DeviceId, Error, Position, Principal, Result,
     batch::Batch,
     contract, limits, membership,
     request::{Context, Request, Response},
     sync::{LogSender, check_sequences, get_seen},
+    system::{self, PURGE_HORIZON_KEY},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Welcome, Writes},
 };
@@ -110,27 +111,49 @@ impl Evaluator<'_> {
         }
         if session.recovery.is_none() {
             check_sequences(&mut self.overlay, &batch)?;
-            return self.append_writes(session, batch);
+            return self.append_writes(session, batch, None);
         }
         // The device may have compacted these writes, so no prefix of them is causally closed.
         session.recovery_batches.push(batch);
+        session.fork = cursor.position;
         if session.recovery_batches.iter().map(Batch::get_encoded_bytes).sum::<usize>() > MAX_RECOVERY_UPLOAD_BYTES {
             self.append_recovery_batches(session)?;
         }
         Ok(())
     }
 
+    /// The read positions of these writes may belong to the lost log. Of this log they saw only the
+    /// part through the fork, and a purge horizon among them is in the lost log's positions too.
     fn append_recovery_batches(&mut self, session: &mut Session) -> Result<()> {
-        std::mem::take(&mut session.recovery_batches)
-            .into_iter()
-            .try_for_each(|batch| self.append_writes(session, batch))
+        let has_purged_since_fork = session.fork < self.household.marker_rules.purge_horizon;
+        let initial_purge_item = self.overlay.get_item(PURGE_HORIZON_KEY)?;
+        for batch in std::mem::take(&mut session.recovery_batches) {
+            let mut rules = self.household.marker_rules.clone();
+            if has_purged_since_fork {
+                rules.purge_horizon = Position::MAX;
+            }
+            self.append_writes(session, batch, Some(&rules))?;
+        }
+        if self.overlay.get_item(PURGE_HORIZON_KEY)? != initial_purge_item {
+            let head = self.overlay.get_head_position();
+            self.overlay
+                .run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, PURGE_HORIZON_KEY, &head))?;
+            self.household.marker_rules.purge_horizon = head;
+        }
+        Ok(())
     }
 
-    fn append_writes(&mut self, session: &mut Session, batch: Batch) -> Result<()> {
+    fn append_writes(
+        &mut self,
+        session: &mut Session,
+        batch: Batch,
+        rules: Option<&ingest::MarkerRules>,
+    ) -> Result<()> {
         session.unacknowledged.extend(batch.versions.iter_last_versions());
         session.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(batch.versions.iter_last_versions()));
         self.upload_bytes += batch.get_encoded_bytes();
-        let system_keys = ingest::ingest_batch(&mut self.overlay, &self.household.marker_rules, batch)?;
+        let system_keys =
+            ingest::ingest_batch(&mut self.overlay, rules.unwrap_or(&self.household.marker_rules), batch)?;
         if system_keys.is_empty() {
             return Ok(());
         }
@@ -141,7 +164,9 @@ impl Evaluator<'_> {
     }
 
     fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
-        self.append_recovery_batches(session)?;
+        if session.recovery.is_some() {
+            self.append_recovery_batches(session)?;
+        }
         if let Some(actors) = session.recovery.take() {
             self.household.repair_horizon = maintenance::repair_log(&mut self.overlay, &actors)?;
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::{
-    Principal, Result,
+    Position, Principal, Result,
     batch::Batch,
     knowledge::VersionVector,
     sync::{LogSender, get_seen},
@@ -35,6 +35,8 @@ pub(super) struct Session {
     pub recovery: Option<Vec<RecoveryActor>>,
     /// The upload of a rewound device, until its end.
     pub recovery_batches: Vec<Batch>,
+    /// The end of a rewound device's log.
+    pub fork: Position,
     /// Writes that the device holds and has not been told that the log has.
     pub unacknowledged: VersionVector,
     /// What the device has been told about the actors in `unacknowledged`.
@@ -54,6 +56,7 @@ impl Session {
             is_downloading: false,
             recovery: None,
             recovery_batches: Vec::new(),
+            fork: 0,
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
         }

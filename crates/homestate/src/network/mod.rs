@@ -5,6 +5,7 @@
 mod backoff;
 mod cloud;
 mod demand;
+mod discovery;
 mod enrollment;
 mod link;
 mod liveness;
@@ -23,6 +24,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub use self::{
     demand::ConnectionGuard,
+    discovery::DiscoveryOptions,
     peer::PeerListener,
     state::{ConnectionPhase, SyncReport, SyncState},
     transport::{BoxedStream, ByteStream, Dialer, TcpDialer},

@@ -56,7 +56,9 @@ impl Store {
                 is_reset: false,
             };
             let (mut seen, after) = (since.knowledge.clone(), since.knowledge.cursor.position);
-            if after < transaction.state.purge_horizon || !transaction.contains_cursor(seen.cursor)? {
+            if after < transaction.state.purge_horizon.min(transaction.state.head.position)
+                || !transaction.contains_cursor(seen.cursor)?
+            {
                 return Ok(ChangePage { is_reset: true, ..page });
             }
             let (connection, state) = (transaction.connection, &transaction.state);

@@ -37,11 +37,20 @@ const SCHEMA: &str = "
     CREATE INDEX conflicts ON items (key) WHERE is_conflict;
 ";
 
+pub(super) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child process shares the descriptor between its fork and its exec.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 /// Takes the store's advisory lock. The kernel releases it when the file closes or the process dies.
-pub(super) fn lock_directory(directory: &Path) -> Result<File> {
+pub(super) fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     let file = File::options().create(true).append(true).open(directory.join(LOCK_FILE))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(Error::Locked { directory: directory.to_owned() }),
         Err(TryLockError::Error(error)) => Err(error.into()),
     }

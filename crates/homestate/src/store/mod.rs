@@ -28,7 +28,6 @@ mod transaction;
 mod transfer;
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -45,7 +44,7 @@ pub use self::{
     status::{Status, VersionSummary},
     transaction::{StoreTransaction, SystemChanges},
 };
-use self::{compaction::CompactionPass, loader::SystemItemCache, state::State};
+use self::{compaction::CompactionPass, database::DirectoryLock, loader::SystemItemCache, state::State};
 use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
 
 const PRINCIPAL_DOCUMENT: &str = "principal";
@@ -80,7 +79,7 @@ pub struct Store {
     directory: Option<PathBuf>,
     pub(crate) actions: ActionRuntime,
     /// Declared last, so that it is released after the connections close.
-    _lock: Option<File>,
+    _lock: Option<DirectoryLock>,
 }
 
 impl Store {
@@ -107,7 +106,7 @@ impl Store {
         Self::lock_empty_directory(directory, READ_CACHE_KIB).map(drop)
     }
 
-    fn lock_empty_directory(directory: &Path, cache_kib: u32) -> Result<(Connection, File)> {
+    fn lock_empty_directory(directory: &Path, cache_kib: u32) -> Result<(Connection, DirectoryLock)> {
         database::create_files(directory)?;
         let lock = database::lock_directory(directory)?;
         let connection = database::open_connection(directory, cache_kib)?;
@@ -177,7 +176,11 @@ impl Store {
         })
     }
 
-    fn from_connection(connection: Connection, directory: Option<(&Path, File)>, options: &Options) -> Result<Self> {
+    fn from_connection(
+        connection: Connection,
+        directory: Option<(&Path, DirectoryLock)>,
+        options: &Options,
+    ) -> Result<Self> {
         let principal = database::read_document(&connection, PRINCIPAL_DOCUMENT)?
             .ok_or_else(|| Error::from_corruption("it names no device"))?;
         let (directory, lock) = directory.unzip();

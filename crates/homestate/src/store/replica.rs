@@ -90,7 +90,11 @@ impl Replica for StoreTransaction<'_> {
         Ok(self.run_mutation(|this| {
             this.end_local_transaction()?;
             match this.state.staged {
-                Some(staged) if staged.through.position > chunk.through.position => {
+                // What is staged may belong to the lost log of a restored cloud.
+                Some(staged)
+                    if staged.through.position > chunk.through.position
+                        && history::find_epoch(this.connection, chunk.through.position)? == chunk.through.epoch =>
+                {
                     this.unstage_records(chunk.through.position)?
                 }
                 Some(_) => this.discard_staged()?,

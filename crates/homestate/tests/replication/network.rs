@@ -134,7 +134,10 @@ impl Network {
     }
 
     fn run_rounds(&mut self) {
+        let mut round_count = 0;
         while let Some(round) = self.authority.prepare_round(&mut self.log, NOW_MS).unwrap() {
+            round_count += 1;
+            assert!(round_count < 1000, "the authority never becomes idle");
             if let Round::Append(append) = round {
                 assert!(self.log.apply(&append).unwrap());
             }
@@ -174,7 +177,11 @@ impl Network {
     /// Runs a new connection until it is idle, and closes it.
     pub fn try_sync(&mut self, index: usize, peer: Option<usize>) -> Result<(), Error> {
         let connection_index = self.connect(index, peer);
-        while self.run_step(connection_index, 0, usize::MAX)? | self.run_step(connection_index, 1, usize::MAX)? {}
+        let mut step_count = 0;
+        while self.run_step(connection_index, 0, usize::MAX)? | self.run_step(connection_index, 1, usize::MAX)? {
+            step_count += 1;
+            assert!(step_count < 5000, "the session of replica {index} with {peer:?} never becomes idle");
+        }
         assert!(
             self.connections[connection_index].is_synchronized,
             "the session of replica {index} with {peer:?} stalled"

@@ -2,12 +2,12 @@
 //!
 //! `HOMESTATE_SEED` runs one seed and prints its operations. `HOMESTATE_SEED_COUNT` runs more seeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use homestate::{
     CloseReason, DeviceId, Error, Item, PageRequest, ReadToken, Store, Version, Write,
-    core::{self, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key},
+    core::{self, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key, view::ItemView},
 };
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 
@@ -40,6 +40,17 @@ fn collect_values(items: &[Item]) -> BTreeMap<String, Vec<Bytes>> {
     items.iter().map(|item| (item.key.clone(), item.iter_values().cloned().collect())).collect()
 }
 
+/// Returns the deletes that `log` has seen and that are no longer live in it.
+fn list_dropped_deletes(reference: &Reference, log: &mut MemoryLog) -> BTreeSet<Version> {
+    let live_versions: BTreeSet<Version> = log.iter_items().flat_map(|item| item.get_version_ids()).collect();
+    let deletes = reference.writes.iter().filter(|(_, write)| write.value.is_none()).map(|(version, _)| *version);
+    deletes
+        .filter(|version| {
+            !live_versions.contains(version) && log.get_highest_sequence(version.actor).unwrap() >= version.sequence
+        })
+        .collect()
+}
+
 impl Observer {
     fn new(store: &Store) -> Self {
         let page = store.list("").unwrap();
@@ -52,7 +63,7 @@ impl Observer {
     }
 
     fn follow_changes(&mut self, store: &Store) {
-        loop {
+        for _ in 0..1000 {
             let page = store.read_changes(&self.subscriber_token, 2).unwrap();
             self.subscriber_token = page.token;
             if page.is_reset {
@@ -66,6 +77,7 @@ impl Observer {
                 return;
             }
         }
+        panic!("the change feed never ends");
     }
 }
 
@@ -149,8 +161,11 @@ impl History {
             }
             53..55 if self.faults.restores_stores => self.back_up_or_restore_store(index),
             55 if self.faults.restores_cloud => match self.cloud_backup.take() {
-                Some(backup) => {
+                Some(mut backup) => {
                     self.trace(format_args!("restore the cloud"));
+                    let retained = list_dropped_deletes(&self.reference, &mut backup);
+                    let dropped = list_dropped_deletes(&self.reference, &mut self.network.log);
+                    self.reference.lost_deletes.extend(dropped.difference(&retained));
                     self.network.restart_cloud(Some(backup));
                     self.is_cloud_restored = true;
                 }

@@ -18,6 +18,10 @@ pub struct ReferenceWrite {
 #[derive(Debug, Default)]
 pub struct Reference {
     pub writes: BTreeMap<Version, ReferenceWrite>,
+    /// Deletes that only the lost part of a restored cloud's log had purged. No replica may hold
+    /// them or know of the purge in time, so they cannot flag a concurrent put. This is the one
+    /// documented departure from the model.
+    pub lost_deletes: BTreeSet<Version>,
 }
 
 impl Reference {
@@ -64,7 +68,8 @@ impl Reference {
                 );
             }
             for version in expected.iter().filter(|version| !actual_versions.contains(version)) {
-                assert!(allows_markers && self.writes[version].value.is_none() && item.is_conflict(), "{description}");
+                let is_flagged = item.is_conflict() || self.lost_deletes.contains(version);
+                assert!(allows_markers && self.writes[version].value.is_none() && is_flagged, "{description}");
             }
         }
     }

@@ -1,0 +1,87 @@
+//! Devices that sync with each other over mutual TLS on loopback, with no cloud.
+
+use std::{net::UdpSocket, sync::Arc, time::Duration};
+
+use homestate::{
+    Device, DeviceId, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role, action::MemoryGuard,
+};
+use homestate_net::{CertificateAuthority, DeviceIdentity};
+use tempfile::TempDir;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+
+/// Only ends a test that would otherwise hang.
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+struct Fixture {
+    authority: CertificateAuthority,
+    root: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { authority: CertificateAuthority::generate().unwrap(), root: tempfile::tempdir().unwrap() }
+    }
+
+    fn create_device(&self, household_suffix: u64, device: u64) -> Device {
+        let principal = Principal { device: DeviceId(device), member: "gisela".to_owned(), role: Role::Owner };
+        let identity = DeviceIdentity { household: HouseholdId { shard: 0, suffix: household_suffix }, principal };
+        let credentials = self.authority.issue_device_credentials(&identity, 1_800_000_000).unwrap();
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        Device::create(self.root.path().join(device.to_string()), credentials, Vec::new(), options).unwrap()
+    }
+}
+
+async fn wait_for_key(device: &Device, key: &str) {
+    let mut subscription = device.subscribe(key).unwrap();
+    while device.get(key).unwrap().item.is_absent() {
+        tokio::time::timeout(TIMEOUT, subscription.receive_changes()).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_hub_relays_writes_and_keeps_concurrent_ones() {
+    let fixture = Fixture::new();
+    let [hub, laptop, phone] = [1, 2, 3].map(|device| fixture.create_device(1, device));
+    let listener = hub.listen_for_peers("127.0.0.1:0").await.unwrap();
+    let address = listener.get_address().to_string();
+    laptop.put("seat", "aisle").unwrap();
+    phone.put("seat", "window").unwrap();
+    assert_eq!(laptop.sync_peer(&address).await.unwrap().sent_writes, 1);
+    let report = phone.sync_peer(&address).await.unwrap();
+    assert_eq!((report.sent_writes, report.received_writes), (1, 1));
+    assert!(phone.get("seat").unwrap().item.is_conflict());
+    assert_eq!(phone.get_status().unwrap().unsynced_writes, 2);
+
+    let _sessions = [laptop.follow_peer(&address), phone.follow_peer(&address)];
+    phone.put("live", "1").unwrap();
+    wait_for_key(&laptop, "live").await;
+}
+
+#[tokio::test]
+async fn a_listener_refuses_other_households_and_malformed_input_and_keeps_serving() {
+    let fixture = Fixture::new();
+    let (hub, phone, neighbor) =
+        (fixture.create_device(1, 1), fixture.create_device(1, 2), fixture.create_device(2, 3));
+    let listener = hub.listen_for_peers("127.0.0.1:0").await.unwrap();
+    let address = listener.get_address().to_string();
+    hub.put("private", "1").unwrap();
+    assert!(matches!(neighbor.sync_peer(&address).await, Err(Error::Untrusted { .. })));
+    assert!(neighbor.list("").unwrap().items.is_empty());
+    TcpStream::connect(&address).await.unwrap().write_all(b"not a TLS record").await.unwrap();
+    assert_eq!(phone.sync_peer(&address).await.unwrap().received_writes, 1);
+}
+
+#[tokio::test]
+async fn devices_find_their_hub_by_mdns_on_loopback() {
+    let fixture = Fixture::new();
+    let (hub, phone) = (fixture.create_device(1, 1), fixture.create_device(1, 2));
+    let port = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let options = DiscoveryOptions { is_loopback_only: true, port };
+    let listener = hub.listen_for_peers("127.0.0.1:0").await.unwrap();
+    let _discovery =
+        [hub.discover_peers(Some(&listener), &options).unwrap(), phone.discover_peers(None, &options).unwrap()];
+    hub.put("from/hub", "1").unwrap();
+    phone.put("from/phone", "1").unwrap();
+    wait_for_key(&phone, "from/hub").await;
+    wait_for_key(&hub, "from/phone").await;
+}

@@ -35,6 +35,29 @@ Size: one generated household of 65,000 preloaded items, 90,000 overwrites with 
 final states took 0.24 s to generate and record, 9.5 MB on disk, and 1.3 CPU seconds and 142 MB to
 check. Equal final states are stored once, by digest.
 
+## Bugs seeded in the real store
+
+`seeded-bugs.patch` (against commit 66943e2) adds eight bugs, selected by `SEEDED_BUG`. Each ran once
+through `homestate-sim run` on 20 households of `storm.toml` (`--scale 0.005`), shortened to 20
+measured seconds on three servers. The unmodified control had 21,384 writes, 8,388 reads, 172
+commits and 201 refusals.
+
+| `SEEDED_BUG` | Bug | Findings |
+|---|---|---|
+| none | | 0 |
+| `lww` | An item keeps only its highest version | P1 401, P2 573, P3 19, P6 4 |
+| `own` | `get` hides versions that have no position | P2 14,359 |
+| `prefix` | The gate ignores prefix reads | P3 1 |
+| `twice` | Every tenth effect runs twice | P3 15 |
+| `debit` | A device debits a tenth of each spend | P4 2 |
+| `offline` | A gated action with no spend commits offline | P5 144 |
+| `flag` | A flagged read is accepted | P5 45 |
+| `position` | The gate ignores the reader's writes that had no position | P6 19 |
+
+`prefix` and `debit` are the thin ones, and a smaller run could miss them. Designing `debit` showed a
+gap: the checker compared a spend only with the latest share that the device reported, which a store
+that forgets debits inflates. It now also uses the first report of the offline interval.
+
 ## The power loss layer
 
 | Option | Outcome |

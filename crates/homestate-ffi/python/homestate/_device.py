@@ -1,0 +1,267 @@
+"""The device, its transactions and its plans."""
+
+from __future__ import annotations
+
+import builtins
+import contextlib
+import dataclasses
+import json
+import logging
+import os
+import time
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, Literal
+
+from ._errors import EffectFailed, ResetError, translate_errors
+from ._ffi import homestate_ffi as ffi
+from ._types import (
+    Action,
+    Effect,
+    Item,
+    ItemList,
+    Read,
+    Value,
+    convert_action,
+    convert_effect,
+    encode_json,
+    encode_value,
+    get_token,
+)
+
+Path = str | os.PathLike[str]
+
+# Python handles a signal only between two foreign calls.
+_WATCH_POLL_MS = 200
+_logger = logging.getLogger("homestate")
+
+
+def _build_write(key: str, value: Value | None, replaces: Read | None) -> ffi.Write:
+    return ffi.Write(key=key, value=encode_value(value), replaces=None if replaces is None else get_token(replaces))
+
+
+def _build_put(key: str, value: Value, replaces: Read | None) -> ffi.Write:
+    if not isinstance(value, (str, bytes)):
+        raise TypeError(f"value must be str or bytes, not {type(value).__name__}")
+    return _build_write(key, value, replaces)
+
+
+def _convert_list(items: ffi.ItemList) -> ItemList:
+    return ItemList([Item(item) for item in items.items], items.token)
+
+
+def _convert_path(path: Path | None) -> str | None:
+    return None if path is None else os.fspath(path)
+
+
+class _EffectHandler(ffi.EffectHandler):
+    def __init__(self, handler: Callable[[Effect], Any]) -> None:
+        self._handler = handler
+
+    def run_effect(self, effect: ffi.Effect) -> ffi.EffectResult:
+        try:
+            result = self._handler(convert_effect(effect))
+        except EffectFailed as error:
+            return ffi.EffectResult(outcome=ffi.Outcome.FAILED, result_json=json.dumps(str(error)))
+        except BaseException:
+            _logger.exception("the outcome of effect %r is unknown", effect.request_id)
+            return ffi.EffectResult(outcome=ffi.Outcome.UNKNOWN)
+        return ffi.EffectResult(outcome=ffi.Outcome.SUCCEEDED, result_json=json.dumps(result, default=repr))
+
+
+class Transaction:
+    """Collects writes that become visible together on every replica."""
+
+    def __init__(self) -> None:
+        self._writes: list[ffi.Write] = []
+
+    def put(self, key: str, value: Value, *, replaces: Read | None = None) -> None:
+        self._writes.append(_build_put(key, value, replaces))
+
+    def delete(self, key: str, *, replaces: Read | None = None) -> None:
+        self._writes.append(_build_write(key, None, replaces))
+
+
+class Plan:
+    """Records each read, so that the action cannot omit one."""
+
+    def __init__(self, device: Device) -> None:
+        self._device = device
+        self._reads: builtins.list[Read] = []
+
+    def get(self, key: str) -> Item:
+        self._reads.append(item := self._device.get(key))
+        return item
+
+    def list(self, prefix: str) -> ItemList:
+        self._reads.append(items := self._device.list(prefix))
+        return items
+
+    def submit_action(self, action: Action, *, offline: bool = False, timeout_s: float = 15) -> ffi.ActionStatus:
+        declared = dataclasses.replace(action, reads=[*action.reads, *self._reads])
+        return self._device.submit_action(declared, offline=offline, timeout_s=timeout_s)
+
+
+class Device:
+    """An open store. It is a context manager and may be shared by threads.
+
+    `guard_directory` holds the rollback guard and must be excluded from backups. By default it is
+    under XDG_STATE_HOME.
+    """
+
+    @translate_errors
+    def __init__(self, directory: Path, *, guard_directory: Path | None = None) -> None:
+        """Opens a store without connecting."""
+        self._device = ffi.Device(os.fspath(directory), _convert_path(guard_directory))
+
+    @classmethod
+    @translate_errors
+    def join(cls, directory: Path, name: str, invite: str, *, guard_directory: Path | None = None) -> Device:
+        """Redeems `invite` and creates a store. It does not sync."""
+        device = cls.__new__(cls)
+        device._device = ffi.Device.join(os.fspath(directory), name, invite, _convert_path(guard_directory))
+        return device
+
+    def close(self) -> None:
+        """Waits for running effects, ends the connections and releases the store."""
+        self._device.shut_down()
+
+    def __enter__(self) -> Device:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @translate_errors
+    def get(self, key: str) -> Item:
+        return Item(self._device.get_item(key))
+
+    @translate_errors
+    def list(self, prefix: str = "") -> ItemList:
+        return _convert_list(self._device.list_items(prefix))
+
+    @translate_errors
+    def list_conflicts(self) -> ItemList:
+        return _convert_list(self._device.list_conflicts())
+
+    @translate_errors
+    def put(self, key: str, value: Value, *, replaces: Read | None = None) -> str:
+        """Saves durably and returns the version. It supersedes exactly what the read `replaces` saw."""
+        return self._device.save_write(_build_put(key, value, replaces))
+
+    @translate_errors
+    def delete(self, key: str, *, replaces: Read | None = None) -> str:
+        return self._device.save_write(_build_write(key, None, replaces))
+
+    @contextlib.contextmanager
+    def begin_transaction(self) -> Iterator[Transaction]:
+        """Saves the writes when the block ends, and none if it raises."""
+        transaction = Transaction()
+        yield transaction
+        translate_errors(self._device.save_transaction)(transaction._writes)
+
+    @translate_errors
+    def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:
+        """Yields each item that changes under a prefix from now on, or after a list.
+
+        The iteration ends when nothing has changed for `timeout_s`.
+        """
+        token = self._device.get_change_token(source) if isinstance(source, str) else source.token
+        return self._iterate_changes(token, timeout_s)
+
+    def _iterate_changes(self, token: str, timeout_s: float | None) -> Iterator[Item]:
+        changed_at = time.monotonic()
+        while True:
+            page = translate_errors(self._device.wait_for_changes)(token, _WATCH_POLL_MS)
+            if page.reset:
+                raise ResetError("the changes are no longer known; list the prefix again")
+            token = page.token
+            if page.keys:
+                yield from map(self.get, dict.fromkeys(page.keys))
+                changed_at = time.monotonic()
+            elif timeout_s is not None and time.monotonic() - changed_at >= timeout_s:
+                return
+
+    @translate_errors
+    def sync(self, *, peer: str | None = None, timeout_s: float = 60) -> ffi.SyncReport:
+        """Exchanges history with the cloud, or with the device at `peer`, and gets held actions decided."""
+        return self._device.sync(peer, round(timeout_s * 1000))
+
+    @translate_errors
+    def set_background_sync(self, enabled: bool) -> None:
+        """While enabled, the device stays connected and reconnects by itself."""
+        self._device.set_background_sync(enabled)
+
+    @translate_errors
+    def get_status(self) -> ffi.Status:
+        return self._device.get_status()
+
+    @translate_errors
+    def set_effect_handler(self, handler: Callable[[Effect], Any]) -> None:
+        """Runs each committed effect at most once, on another thread.
+
+        A return is `succeeded`, with the returned value as the JSON result. EffectFailed is `failed`,
+        and any other exception is `unknown`.
+        """
+        self._device.set_effect_handler(_EffectHandler(handler))
+
+    def begin_plan(self) -> Plan:
+        return Plan(self)
+
+    @translate_errors
+    def submit_action(self, action: Action, *, offline: bool = False, timeout_s: float = 15) -> ffi.ActionStatus:
+        """Connects if the action needs the gate, unless `offline`, and waits for its effect."""
+        return self._device.submit_action(convert_action(action), offline, round(timeout_s * 1000))
+
+    @translate_errors
+    def explain_action(self, action: Action) -> ffi.ActionStatus:
+        """Answers as an offline submission would, with no side effect."""
+        return self._device.explain_action(convert_action(action))
+
+    @translate_errors
+    def get_action_status(self, request_id: str) -> ffi.ActionStatus:
+        return self._device.get_action_status(request_id)
+
+    @translate_errors
+    def list_actions(self) -> builtins.list[ffi.ActionStatus]:
+        return self._device.list_actions()
+
+    @translate_errors
+    def cancel_action(self, request_id: str) -> ffi.ActionStatus:
+        """An action that was already sent stays held until the next sync."""
+        return self._device.cancel_action(request_id)
+
+    @translate_errors
+    def report_outcome(
+        self, request_id: str, outcome: ffi.Outcome, *, charged: int | None = None, result: Any = None
+    ) -> ffi.ActionStatus:
+        """Settles a committed action. The budget shows it after the next sync."""
+        return self._device.report_outcome(request_id, outcome, charged, encode_json(result))
+
+    @translate_errors
+    def refund_action(self, request_id: str, *, refund_id: str, amount: int) -> ffi.ActionStatus:
+        """Online. A retry with the same `refund_id` refunds once."""
+        return self._device.refund_action(request_id, refund_id, amount)
+
+    @translate_errors
+    def get_budget(self, name: str) -> ffi.Budget:
+        return self._device.get_budget(name)
+
+    @translate_errors
+    def set_budget(
+        self, name: str, *, limit: int, currency: str, period: Literal["day", "week", "month"], escrow: int = 0
+    ) -> None:
+        """Online and owner only, like the methods that follow. Amounts are in minor units."""
+        self._device.set_budget(name, limit, currency, period, escrow)
+
+    @translate_errors
+    def split_budget(self, name: str, shares: Mapping[str, int]) -> None:
+        """`shares` maps device ids to amounts. An empty mapping selects the automatic split."""
+        self._device.split_budget(name, dict(shares))
+
+    @translate_errors
+    def set_policy(self, policy: Mapping[str, Any]) -> None:
+        self._device.set_policy(json.dumps(policy))
+
+    @translate_errors
+    def remove_device(self, device: str) -> None:
+        self._device.remove_device(device)

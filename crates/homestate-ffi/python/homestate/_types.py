@@ -1,0 +1,135 @@
+"""Items, actions and effects."""
+
+import json
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from ._errors import ConflictError
+from ._ffi import homestate_ffi as ffi
+
+Value = str | bytes
+
+
+def encode_value(value: Value | None) -> bytes | None:
+    return value.encode() if isinstance(value, str) else value
+
+
+def encode_json(document: Any) -> str | None:
+    return None if document is None else json.dumps(document)
+
+
+class Item:
+    """All live versions of one key. It is false if the key is absent."""
+
+    __slots__ = ("key", "token", "versions")
+
+    def __init__(self, item: ffi.Item) -> None:
+        self.key: str = item.key
+        self.versions: list[ffi.ItemVersion] = item.versions
+        self.token: str = item.token
+
+    @property
+    def conflict(self) -> bool:
+        return len(self.versions) > 1
+
+    @property
+    def value(self) -> bytes | None:
+        """The only value, or None if the key is absent. Raises ConflictError if there are several."""
+        if self.conflict:
+            raise ConflictError(f"{self.key!r} has {len(self.versions)} versions; read `versions` and write with `replaces`")
+        return self.versions[0].value if self.versions else None
+
+    @property
+    def text(self) -> str | None:
+        """`value`, decoded as UTF-8."""
+        value = self.value
+        return None if value is None else value.decode()
+
+    def __bool__(self) -> bool:
+        return bool(self.versions)
+
+    def __repr__(self) -> str:
+        return f"Item({self.key!r}, values={[version.value for version in self.versions]})"
+
+
+@dataclass(frozen=True)
+class ItemList:
+    """Items in key order, and the token of the whole prefix."""
+
+    items: list[Item]
+    token: str
+
+    def __iter__(self) -> Iterator[Item]:
+        return iter(self.items)
+
+    def __len__(self) -> int:
+        return len(self.items)
+
+
+Read = Item | ItemList | str
+
+
+def get_token(read: Read) -> str:
+    return read if isinstance(read, str) else read.token
+
+
+class Spend(NamedTuple):
+    """The most that an action may charge, in minor units."""
+
+    budget: str
+    amount: int
+
+
+@dataclass(frozen=True)
+class Action:
+    """A request to do something once, provided that `reads` are still current. A write of None deletes."""
+
+    request_id: str
+    kind: str
+    reads: Sequence[Read] = ()
+    spend: Spend | None = None
+    writes: Mapping[str, Value | None] = field(default_factory=dict)
+    executor: ffi.Executor = ffi.Executor.NONE
+    payload: Any = None
+    consistency: ffi.Consistency | None = None
+    idempotency_key: str | None = None
+    fresh_from: Sequence[str] = ()
+    expires_in_s: int | None = None
+    refuse_if_unavailable: bool = False
+    accept_conflicts: bool = False
+
+
+def convert_action(action: Action) -> ffi.Action:
+    return ffi.Action(
+        request_id=action.request_id,
+        kind=action.kind,
+        reads=[get_token(read) for read in action.reads],
+        spend=None if action.spend is None else ffi.Spend(budget=action.spend[0], amount=action.spend[1]),
+        writes=[ffi.ActionWrite(key=key, value=encode_value(value)) for key, value in action.writes.items()],
+        executor=action.executor,
+        payload_json=encode_json(action.payload),
+        consistency=action.consistency,
+        idempotency_key=action.idempotency_key,
+        fresh_from=list(action.fresh_from),
+        expires_in_s=action.expires_in_s,
+        refuse_if_unavailable=action.refuse_if_unavailable,
+        accept_conflicts=action.accept_conflicts,
+    )
+
+
+@dataclass(frozen=True)
+class Effect:
+    """What an effect handler is told about a committed action."""
+
+    request_id: str
+    kind: str
+    spend: Spend | None
+    idempotency_key: str | None
+    payload: Any
+
+
+def convert_effect(effect: ffi.Effect) -> Effect:
+    spend = None if effect.spend is None else Spend(effect.spend.budget, effect.spend.amount)
+    payload = None if effect.payload_json is None else json.loads(effect.payload_json)
+    return Effect(effect.request_id, effect.kind, spend, effect.idempotency_key, payload)

@@ -1,0 +1,204 @@
+//! The records of actions, effects and budgets, and the foreign effect handler.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use homestate_core::{
+    contract::{self, ActionState, Consistency, Executor, JsonText, OnUnavailable, Outcome, Spend},
+    escrow::BudgetStatus,
+};
+
+use crate::error::Result;
+
+#[uniffi::remote(Enum)]
+pub enum ActionState {
+    Committed,
+    Held,
+    Refused,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Consistency {
+    Local,
+    Escrow,
+    Gated,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Executor {
+    None,
+    Device,
+    Cloud,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Outcome {
+    Unknown,
+    NotRun,
+    Failed,
+    Succeeded,
+}
+
+#[uniffi::remote(Record)]
+pub struct Spend {
+    pub budget: String,
+    pub amount: u64,
+}
+
+#[derive(uniffi::Record)]
+pub struct ActionWrite {
+    pub key: String,
+    /// Absent for a delete.
+    pub value: Option<Vec<u8>>,
+}
+
+#[derive(uniffi::Record)]
+pub struct Action {
+    pub request_id: String,
+    pub kind: String,
+    /// The tokens of the reads that the action relies on.
+    #[uniffi(default = [])]
+    pub reads: Vec<String>,
+    #[uniffi(default = None)]
+    pub spend: Option<Spend>,
+    #[uniffi(default = [])]
+    pub writes: Vec<ActionWrite>,
+    #[uniffi(default = None)]
+    pub executor: Option<Executor>,
+    #[uniffi(default = None)]
+    pub payload_json: Option<String>,
+    #[uniffi(default = None)]
+    pub consistency: Option<Consistency>,
+    #[uniffi(default = None)]
+    pub idempotency_key: Option<String>,
+    #[uniffi(default = [])]
+    pub fresh_from: Vec<String>,
+    #[uniffi(default = None)]
+    pub expires_in_s: Option<u64>,
+    #[uniffi(default = false)]
+    pub refuse_if_unavailable: bool,
+    #[uniffi(default = false)]
+    pub accept_conflicts: bool,
+}
+
+pub(crate) fn parse_json_text(text: Option<String>) -> Result<Option<JsonText>> {
+    Ok(text.as_deref().map(serde_json::from_str).transpose()?)
+}
+
+impl Action {
+    pub(crate) fn convert(self) -> Result<contract::Action> {
+        let convert_write = |ActionWrite { key, value }| contract::ActionWrite { key, value: value.map(Into::into) };
+        Ok(contract::Action {
+            request_id: self.request_id,
+            kind: self.kind,
+            consistency: self.consistency,
+            reads: self.reads.iter().map(|token| token.parse()).collect::<Result<_, _>>()?,
+            accept_conflicts: self.accept_conflicts,
+            spend: self.spend,
+            writes: self.writes.into_iter().map(convert_write).collect(),
+            idempotency_key: self.idempotency_key,
+            fresh_from: self.fresh_from.iter().map(|device| device.parse()).collect::<Result<_, _>>()?,
+            expires_in_s: self.expires_in_s,
+            on_unavailable: if self.refuse_if_unavailable { OnUnavailable::Refuse } else { OnUnavailable::Hold },
+            executor: self.executor.unwrap_or_default(),
+            payload: parse_json_text(self.payload_json)?,
+        })
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct ActionStatus {
+    pub request_id: String,
+    pub device: String,
+    pub kind: String,
+    pub state: ActionState,
+    /// Such as `stale_read`. Later releases may add reasons.
+    pub reason: Option<String>,
+    pub detail: Option<String>,
+    pub changed_keys: Vec<String>,
+    pub outcome: Option<Outcome>,
+    pub contested: bool,
+    pub charged: Option<u64>,
+    pub result_json: Option<String>,
+}
+
+impl From<contract::ActionStatus> for ActionStatus {
+    fn from(status: contract::ActionStatus) -> Self {
+        Self {
+            request_id: status.request_id,
+            device: status.device.to_string(),
+            kind: status.kind,
+            state: status.state,
+            reason: status.reason.map(|reason| reason.to_string()),
+            detail: status.detail,
+            changed_keys: status.changed_keys,
+            outcome: status.outcome,
+            contested: status.contested,
+            charged: status.charged,
+            result_json: status.result.map(|result| result.as_str().to_owned()),
+        }
+    }
+}
+
+/// Amounts are in minor units.
+#[derive(uniffi::Record)]
+pub struct Budget {
+    pub name: String,
+    pub currency: String,
+    pub limit: u64,
+    pub spent: u64,
+    pub escrowed: u64,
+    pub available: u64,
+    pub local_share: u64,
+}
+
+impl From<BudgetStatus> for Budget {
+    fn from(BudgetStatus { name, currency, limit, spent, escrowed, available, local_share, .. }: BudgetStatus) -> Self {
+        Self { name, currency, limit, spent, escrowed, available, local_share }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct Effect {
+    pub request_id: String,
+    pub kind: String,
+    pub spend: Option<Spend>,
+    pub idempotency_key: Option<String>,
+    pub payload_json: Option<String>,
+}
+
+#[derive(uniffi::Record)]
+pub struct EffectResult {
+    /// `Failed` states that certainly nothing happened.
+    pub outcome: Outcome,
+    #[uniffi(default = None)]
+    pub charged: Option<u64>,
+    #[uniffi(default = None)]
+    pub result_json: Option<String>,
+}
+
+/// Runs each committed action's effect at most once, on a thread of the library. An exception makes
+/// the outcome unknown.
+#[uniffi::export(with_foreign)]
+pub trait EffectHandler: Send + Sync {
+    fn run_effect(&self, effect: Effect) -> EffectResult;
+}
+
+pub(crate) struct ForeignHandler(pub Arc<dyn EffectHandler>);
+
+impl homestate::action::EffectHandler for ForeignHandler {
+    fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
+        let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
+        let payload_json = payload.map(|payload| payload.as_str().to_owned());
+        let (handler, effect) = (self.0.clone(), Effect { request_id, kind, spend, idempotency_key, payload_json });
+        Box::pin(async move {
+            // UniFFI turns a foreign exception into a panic, which the task catches.
+            match tokio::task::spawn_blocking(move || handler.run_effect(effect)).await {
+                Ok(EffectResult { outcome, charged, result_json }) => {
+                    contract::EffectResult { outcome, charged, result: parse_json_text(result_json).unwrap_or(None) }
+                }
+                Err(_) => Outcome::Unknown.into(),
+            }
+        })
+    }
+}

@@ -1,0 +1,227 @@
+//! The device object. All devices of a process share one runtime with two threads.
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use homestate::{Options, PageRequest, action::FileGuard};
+use homestate_core::{
+    contract::{Outcome, Report},
+    escrow::BudgetDefinition,
+};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+
+use crate::{
+    action::{ForeignHandler, parse_json_text},
+    error::Result,
+    *,
+};
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("homestate").enable_all().build().expect("cannot start the runtime's threads")
+});
+
+#[derive(uniffi::Object)]
+pub struct Device {
+    /// `None` after `shut_down`.
+    device: Mutex<Option<homestate::Device>>,
+}
+
+fn build_options(guard_directory: Option<String>) -> Options {
+    match guard_directory {
+        Some(directory) => Options { guard: Arc::new(FileGuard::new(directory)), ..Options::default() },
+        None => Options::default(),
+    }
+}
+
+impl Device {
+    fn get_handle(&self) -> Result<homestate::Device> {
+        Ok(self.device.lock().clone().ok_or(homestate::Error::DeviceClosed)?)
+    }
+
+    fn run_online<T>(&self, call: impl AsyncFnOnce(&homestate::Device) -> homestate::Result<T>) -> Result<T> {
+        Ok(RUNTIME.block_on(call(&self.get_handle()?))?)
+    }
+}
+
+#[uniffi::export]
+impl Device {
+    /// Redeems `invite` and creates a store. `guard_directory` holds the rollback guard and must be
+    /// excluded from backups; by default it is under `XDG_STATE_HOME`.
+    #[uniffi::constructor(default(guard_directory = None))]
+    pub fn join(directory: String, name: String, invite: String, guard_directory: Option<String>) -> Result<Self> {
+        let device = RUNTIME.block_on(homestate::Device::join(directory, &name, &invite, build_options(guard_directory)))?;
+        Ok(Self { device: Mutex::new(Some(device)) })
+    }
+
+    /// Opens a store without connecting.
+    #[uniffi::constructor(default(guard_directory = None))]
+    pub fn new(directory: String, guard_directory: Option<String>) -> Result<Self> {
+        let _context = RUNTIME.enter();
+        Ok(Self { device: Mutex::new(Some(homestate::Device::open(directory, build_options(guard_directory))?)) })
+    }
+
+    /// Waits for running effects, ends the connections and releases the store.
+    pub fn shut_down(&self) {
+        let device = self.device.lock().take();
+        device.into_iter().for_each(|device| RUNTIME.block_on(device.close()));
+    }
+
+    pub fn get_item(&self, key: String) -> Result<Item> {
+        let read = self.get_handle()?.get(&key)?;
+        Ok(Item::new(read.token, read.item))
+    }
+
+    pub fn list_items(&self, prefix: String) -> Result<ItemList> {
+        Ok(self.get_handle()?.list(&prefix)?.into())
+    }
+
+    pub fn list_conflicts(&self) -> Result<ItemList> {
+        Ok(self.get_handle()?.list_conflicts("", &PageRequest::default())?.into())
+    }
+
+    /// Saves a put or a delete durably, and returns its version.
+    pub fn save_write(&self, write: Write) -> Result<String> {
+        Ok(self.get_handle()?.save_write(write.convert()?)?.to_string())
+    }
+
+    /// Saves writes that become visible together on every replica.
+    pub fn save_transaction(&self, writes: Vec<Write>) -> Result<Vec<String>> {
+        let writes = writes.into_iter().map(Write::convert).collect::<Result<Vec<_>>>()?;
+        Ok(self.get_handle()?.save_transaction(&writes)?.iter().map(ToString::to_string).collect())
+    }
+
+    /// Returns the token from which `wait_for_changes` reports future changes under `prefix`.
+    pub fn get_change_token(&self, prefix: String) -> Result<String> {
+        Ok(self.get_handle()?.get_change_token(&prefix)?.to_string())
+    }
+
+    /// `token` is from `get_change_token`, `list_items` or the previous page.
+    pub fn wait_for_changes(&self, token: String, timeout_ms: u64) -> Result<ChangePage> {
+        let mut subscription = self.get_handle()?.resume_subscription(token.parse()?);
+        let receive = async { tokio::time::timeout(Duration::from_millis(timeout_ms), subscription.receive_changes()).await };
+        let Ok(page) = RUNTIME.block_on(receive) else { return Ok(ChangePage { keys: Vec::new(), token, reset: false }) };
+        let homestate::ChangePage { changes, token, is_reset, .. } = page?;
+        let keys = changes.into_iter().map(|change| change.key).collect();
+        Ok(ChangePage { keys, token: token.to_string(), reset: is_reset })
+    }
+
+    /// Exchanges history with the cloud, or with the device at `peer`, and gets held actions decided.
+    #[uniffi::method(default(peer = None, timeout_ms = 60000))]
+    pub fn sync(&self, peer: Option<String>, timeout_ms: u64) -> Result<SyncReport> {
+        let timeout = Duration::from_millis(timeout_ms);
+        let report = self.run_online(async |device| match peer {
+            Some(address) => device.sync_peer_with_timeout(&address, timeout).await,
+            None => device.sync_with_timeout(timeout).await,
+        });
+        report.map(Into::into)
+    }
+
+    /// While enabled, the device stays connected and reconnects by itself.
+    pub fn set_background_sync(&self, enabled: bool) -> Result<()> {
+        let (device, _context) = (self.get_handle()?, RUNTIME.enter());
+        if enabled { device.start_background_sync() } else { device.stop_background_sync() }
+        Ok(())
+    }
+
+    /// Call it when a network link comes up, so that the device does not wait for its backoff.
+    pub fn notify_network_available(&self) -> Result<()> {
+        self.get_handle().map(|device| device.notify_network_available())
+    }
+
+    pub fn get_status(&self) -> Result<Status> {
+        let device = self.get_handle()?;
+        let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } = device.get_status()?;
+        Ok(Status {
+            household: device.get_household_id().to_string(),
+            device: device.get_device_id().to_string(),
+            connected: device.get_sync_state().is_connected(),
+            unsynced_writes,
+            held_actions,
+            conflict_count,
+            stored_bytes,
+        })
+    }
+
+    /// Without a handler, an action whose executor is the device stays held.
+    pub fn set_effect_handler(&self, handler: Arc<dyn EffectHandler>) -> Result<()> {
+        let _context = RUNTIME.enter();
+        self.get_handle().map(|device| device.set_effect_handler(Arc::new(ForeignHandler(handler))))
+    }
+
+    /// Connects if the action needs the gate, unless `offline`, and waits for its effect.
+    #[uniffi::method(default(offline = false, timeout_ms = 15000))]
+    pub fn submit_action(&self, action: Action, offline: bool, timeout_ms: u64) -> Result<ActionStatus> {
+        let action = action.convert()?;
+        let status = self.run_online(async |device| match offline {
+            true => device.run_action_offline(action).await,
+            false => device.run_action(action, Duration::from_millis(timeout_ms)).await,
+        });
+        status.map(Into::into)
+    }
+
+    /// Answers as an offline submission would, with no side effect.
+    pub fn explain_action(&self, action: Action) -> Result<ActionStatus> {
+        Ok(self.get_handle()?.explain_action(&action.convert()?)?.into())
+    }
+
+    pub fn get_action_status(&self, request_id: String) -> Result<ActionStatus> {
+        Ok(self.get_handle()?.get_action_status(&request_id)?.into())
+    }
+
+    pub fn list_actions(&self) -> Result<Vec<ActionStatus>> {
+        Ok(self.get_handle()?.list_actions()?.into_iter().map(Into::into).collect())
+    }
+
+    /// An action that was already sent stays held until the next sync.
+    pub fn cancel_action(&self, request_id: String) -> Result<ActionStatus> {
+        Ok(self.get_handle()?.cancel_action(&request_id)?.into())
+    }
+
+    /// Settles a committed action. The budget shows it after the next sync.
+    #[uniffi::method(default(charged = None, result_json = None))]
+    pub fn report_outcome(
+        &self,
+        request_id: String,
+        outcome: Outcome,
+        charged: Option<u64>,
+        result_json: Option<String>,
+    ) -> Result<ActionStatus> {
+        let report = Report { charged, result: parse_json_text(result_json)?, ..outcome.into() };
+        Ok(self.get_handle()?.report_outcome(&request_id, report)?.into())
+    }
+
+    /// Online. A retry with the same `refund_id` refunds once.
+    pub fn refund_action(&self, request_id: String, refund_id: String, amount: u64) -> Result<ActionStatus> {
+        self.run_online(async |device| device.refund_action(&request_id, &refund_id, amount).await).map(Into::into)
+    }
+
+    pub fn get_budget(&self, name: String) -> Result<Budget> {
+        Ok(self.get_handle()?.get_budget(&name)?.into())
+    }
+
+    /// Online and owner only, like the methods that follow. `period` is day, week or month.
+    pub fn set_budget(&self, name: String, limit: u64, currency: String, period: String, escrow: u64) -> Result<()> {
+        let definition = BudgetDefinition { limit, currency, period: period.parse()?, escrow };
+        self.run_online(async |device| device.set_budget(&name, definition).await)
+    }
+
+    /// `shares` maps device ids to amounts. An empty map selects the automatic split.
+    pub fn split_budget(&self, name: String, shares: std::collections::HashMap<String, u64>) -> Result<()> {
+        let targets = shares.into_iter().map(|(device, amount)| Ok((device.parse()?, amount))).collect::<Result<_>>()?;
+        self.run_online(async |device| device.split_budget(&name, targets).await)
+    }
+
+    pub fn set_policy(&self, policy_json: String) -> Result<()> {
+        let policy = serde_json::from_str(&policy_json)?;
+        self.run_online(async |device| device.set_policy(policy).await)
+    }
+
+    pub fn remove_device(&self, device_id: String) -> Result<()> {
+        let removed = device_id.parse()?;
+        self.run_online(async |device| device.remove_device(removed).await)
+    }
+}

@@ -1,0 +1,13 @@
+//! UniFFI bindings of the device library.
+//!
+//! Every call blocks, and a [`Device`] may be used from any thread. Ids, versions and tokens are
+//! strings, values are bytes, and payloads and results are JSON text.
+
+mod action;
+mod device;
+mod error;
+mod item;
+
+pub use self::{action::*, device::Device, error::HomestateError, item::*};
+
+uniffi::setup_scaffolding!();

@@ -53,7 +53,8 @@ impl Device {
     /// excluded from backups; by default it is under `XDG_STATE_HOME`.
     #[uniffi::constructor(default(guard_directory = None))]
     pub fn join(directory: String, name: String, invite: String, guard_directory: Option<String>) -> Result<Self> {
-        let device = RUNTIME.block_on(homestate::Device::join(directory, &name, &invite, build_options(guard_directory)))?;
+        let device =
+            RUNTIME.block_on(homestate::Device::join(directory, &name, &invite, build_options(guard_directory)))?;
         Ok(Self { device: Mutex::new(Some(device)) })
     }
 
@@ -102,8 +103,11 @@ impl Device {
     /// `token` is from `get_change_token`, `list_items` or the previous page.
     pub fn wait_for_changes(&self, token: String, timeout_ms: u64) -> Result<ChangePage> {
         let mut subscription = self.get_handle()?.resume_subscription(token.parse()?);
-        let receive = async { tokio::time::timeout(Duration::from_millis(timeout_ms), subscription.receive_changes()).await };
-        let Ok(page) = RUNTIME.block_on(receive) else { return Ok(ChangePage { keys: Vec::new(), token, reset: false }) };
+        let receive =
+            async { tokio::time::timeout(Duration::from_millis(timeout_ms), subscription.receive_changes()).await };
+        let Ok(page) = RUNTIME.block_on(receive) else {
+            return Ok(ChangePage { keys: Vec::new(), token, reset: false });
+        };
         let homestate::ChangePage { changes, token, is_reset, .. } = page?;
         let keys = changes.into_iter().map(|change| change.key).collect();
         Ok(ChangePage { keys, token: token.to_string(), reset: is_reset })
@@ -123,7 +127,11 @@ impl Device {
     /// While enabled, the device stays connected and reconnects by itself.
     pub fn set_background_sync(&self, enabled: bool) -> Result<()> {
         let (device, _context) = (self.get_handle()?, RUNTIME.enter());
-        if enabled { device.start_background_sync() } else { device.stop_background_sync() }
+        if enabled {
+            device.start_background_sync()
+        } else {
+            device.stop_background_sync()
+        }
         Ok(())
     }
 
@@ -134,7 +142,8 @@ impl Device {
 
     pub fn get_status(&self) -> Result<Status> {
         let device = self.get_handle()?;
-        let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } = device.get_status()?;
+        let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } =
+            device.get_status()?;
         Ok(Status {
             household: device.get_household_id().to_string(),
             device: device.get_device_id().to_string(),
@@ -211,7 +220,8 @@ impl Device {
 
     /// `shares` maps device ids to amounts. An empty map selects the automatic split.
     pub fn split_budget(&self, name: String, shares: std::collections::HashMap<String, u64>) -> Result<()> {
-        let targets = shares.into_iter().map(|(device, amount)| Ok((device.parse()?, amount))).collect::<Result<_>>()?;
+        let targets =
+            shares.into_iter().map(|(device, amount)| Ok((device.parse()?, amount))).collect::<Result<_>>()?;
         self.run_online(async |device| device.split_budget(&name, targets).await)
     }
 

@@ -28,12 +28,16 @@ impl From<Error> for HomestateError {
     fn from(error: Error) -> Self {
         use homestate_core::Error as Core;
         let variant = match error {
-            Error::Core(Core::InvalidInput(_)) | Error::AlreadyJoined { .. } | Error::DeviceClosed => Self::InvalidInput,
-            Error::Core(Core::PermissionDenied(_)) | Error::Untrusted { .. } | Error::Closed(CloseReason::DeviceRemoved) => {
-                Self::PermissionDenied
+            Error::Core(Core::InvalidInput(_)) | Error::AlreadyJoined { .. } | Error::DeviceClosed => {
+                Self::InvalidInput
             }
+            Error::Core(Core::PermissionDenied(_))
+            | Error::Untrusted { .. }
+            | Error::Closed(CloseReason::DeviceRemoved) => Self::PermissionDenied,
             Error::Core(Core::NotFound(_)) | Error::NotJoined { .. } => Self::NotFound,
-            Error::Connection { .. } | Error::Closed(_) | Error::Timeout { .. } | Error::CertificateExpired => Self::Unavailable,
+            Error::Connection { .. } | Error::Closed(_) | Error::Timeout { .. } | Error::CertificateExpired => {
+                Self::Unavailable
+            }
             Error::Locked { .. } => Self::Locked,
             _ => Self::Internal,
         };

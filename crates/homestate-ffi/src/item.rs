@@ -100,7 +100,9 @@ pub struct SyncReport {
 }
 
 impl From<homestate::SyncReport> for SyncReport {
-    fn from(homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes }: homestate::SyncReport) -> Self {
+    fn from(
+        homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes }: homestate::SyncReport,
+    ) -> Self {
         Self { sent_writes, received_writes, sent_bytes, received_bytes }
     }
 }

@@ -56,7 +56,10 @@ fn convert_error(error: homestate::Error) -> Error {
     let code = match error {
         DeviceError::Core(error) => return error.into(),
         DeviceError::Untrusted { .. } | DeviceError::Closed(CloseReason::DeviceRemoved) => ErrorCode::PermissionDenied,
-        DeviceError::Connection { .. } | DeviceError::Closed(_) | DeviceError::Timeout { .. } => ErrorCode::Unavailable,
+        DeviceError::Connection { .. }
+        | DeviceError::Closed(_)
+        | DeviceError::Timeout { .. }
+        | DeviceError::CertificateExpired => ErrorCode::Unavailable,
         _ => ErrorCode::Internal,
     };
     Error::new(code, error)
@@ -242,9 +245,7 @@ impl LocalBackend {
         if !request.offline && !self.is_cloud_disabled {
             return Ok(self.device.run_action(request.action, timeout).await?);
         }
-        let status = block_in_place(|| self.device.submit_action(request.action))?;
-        self.device.run_effects().await;
-        Ok(self.device.get_action_status(&status.request_id)?)
+        Ok(self.device.run_action_offline(request.action).await?)
     }
 
     async fn cancel_action(&self, request_id: &str) -> Result<ActionStatus, Failure> {

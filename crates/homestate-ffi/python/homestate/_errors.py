@@ -66,7 +66,7 @@ def translate_errors(function: Callable[_Parameters, _Result]) -> Callable[_Para
     def call_function(*arguments: _Parameters.args, **keywords: _Parameters.kwargs) -> _Result:
         try:
             return function(*arguments, **keywords)
-        except ffi.HomestateError as error:  # type: ignore[misc]
+        except ffi.HomestateError as error:
             raise _ERROR_TYPES[type(error).__name__](str(error)) from None
 
     return call_function

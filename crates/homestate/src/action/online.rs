@@ -100,6 +100,14 @@ impl Device {
         self.explain_action(&action)
     }
 
+    /// Submits `action` without connecting or waiting for the gate, and waits for its effect.
+    pub async fn run_action_offline(&self, action: Action) -> Result<ActionStatus> {
+        let (device, submitted) = (self.clone(), action.clone());
+        run_blocking(move || device.submit_action(submitted)).await?;
+        self.wait_for_effects(Some(&action.request_id)).await;
+        self.explain_action(&action)
+    }
+
     /// A failed sync leaves the action held, which its status reports.
     async fn sync_action(&self, action: &Action, time_limit: Duration) -> Result<ActionStatus> {
         if let Err(error) = self.sync_with_timeout(time_limit).await {

@@ -86,7 +86,8 @@ impl Store {
                     continue;
                 }
                 let build_error = |cause| Error::from_invalid_input(format!("line {line_number}: {cause}"));
-                let line: Line = serde_json::from_slice(&text).map_err(|error| build_error(error.to_string()))?;
+                let line: Line = serde_json::from_slice(text.trim_ascii_end())
+                    .map_err(|error| build_error(error.to_string().replace(" at line 1 column ", " at column ")))?;
                 let is_concurrent = line.conflict && conflict_key.as_ref() == Some(&line.key);
                 conflict_key = line.conflict.then(|| line.key.clone());
                 transaction.import_write(&line.into_write().map_err(build_error)?, is_concurrent)?;

@@ -1,0 +1,82 @@
+import pytest
+
+import homestate
+from homestate import Action, ActionState, Executor, Outcome, Spend
+
+
+def test_conflict_has_no_single_value_until_it_is_resolved(laptop, phone):
+    assert not laptop.get("seat") and laptop.get("seat").value is None
+    laptop.put("seat", "aisle")
+    phone.put("seat", b"\xffwindow")
+    assert phone.sync().sent_writes == 1
+    laptop.sync()
+    (item,) = laptop.list_conflicts()
+    assert {version.value for version in item.versions} == {b"aisle", b"\xffwindow"}
+    with pytest.raises(homestate.ConflictError):
+        item.value
+    laptop.put("seat", "middle", replaces=item)
+    assert laptop.get("seat").text == "middle"
+
+
+def test_transaction_saves_all_writes_or_none(laptop):
+    with pytest.raises(ZeroDivisionError), laptop.begin_transaction() as transaction:
+        transaction.put("a/0", "discarded")
+        raise ZeroDivisionError
+    with pytest.raises(ValueError, match="1048576"), laptop.begin_transaction() as transaction:
+        transaction.put("a/0", "discarded")
+        transaction.put("a/large", bytes((1 << 20) + 1))
+    with laptop.begin_transaction() as transaction:
+        transaction.put("a/2", "two")
+        transaction.put("a/1", "one")
+    assert [item.text for item in laptop.list("a/")] == ["one", "two"]
+
+
+def test_watch_yields_pushed_writes_and_deletes(laptop, phone):
+    laptop.set_background_sync(True)
+    changes = laptop.watch("rule/", timeout_s=120)
+    phone.put("other", "ignored")
+    phone.put("rule/seat", "aisle")
+    phone.sync()
+    assert next(changes).text == "aisle"
+    phone.delete("rule/seat")
+    phone.sync()
+    deleted = next(changes)
+    assert deleted.key == "rule/seat" and not deleted
+
+
+def test_errors_have_types_and_name_the_cause(laptop, phone):
+    with pytest.raises(homestate.LockedError):
+        homestate.Device("laptop")
+    with pytest.raises(homestate.NotFoundError, match="join"):
+        homestate.Device("absent")
+    with pytest.raises(PermissionError, match="owner"):
+        phone.set_policy({})
+    with pytest.raises(TypeError):
+        laptop.put("key", None)
+    laptop.put("key", "kept")
+    laptop.close()
+    with pytest.raises(homestate.InvalidInputError, match="closed"):
+        laptop.get("key")
+    with homestate.Device("laptop") as reopened:
+        assert reopened.get("key").text == "kept"
+
+
+@pytest.mark.parametrize(
+    ("error", "outcome", "spent"),
+    [(None, Outcome.SUCCEEDED, 700), (homestate.EffectFailed("sold out"), Outcome.FAILED, 0), (OSError(), Outcome.UNKNOWN, 700)],
+)
+def test_handler_runs_once_and_sets_the_outcome(laptop, error, outcome, spent):
+    payloads = []
+
+    def run_effect(effect):
+        payloads.append(effect.payload)
+        if error:
+            raise error
+
+    laptop.set_budget("weekly", limit=1000, currency="EUR", period="week")
+    laptop.set_effect_handler(run_effect)
+    action = Action("1", "buy", spend=Spend("weekly", 700), executor=Executor.DEVICE, payload={"item": 4})
+    assert laptop.explain_action(action).state is ActionState.HELD
+    assert [laptop.submit_action(action).outcome for _ in range(2)] == [outcome, outcome]
+    laptop.sync()
+    assert (payloads, laptop.get_budget("weekly").spent) == ([{"item": 4}], spent)

@@ -12,7 +12,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use homestate::{
@@ -113,8 +113,9 @@ fn build_options(sync_to_disk: bool) -> Options {
 
 fn create_device(authority: &CertificateAuthority, directory: &Path, device: u64) -> Result<Device> {
     let principal = Principal { device: DeviceId(device), member: "gisela".to_owned(), role: Role::Owner };
+    let now_s = UNIX_EPOCH.elapsed()?.as_secs() as i64;
     let credentials =
-        authority.issue_device_credentials(&DeviceIdentity { household: HouseholdId::default(), principal }, 0)?;
+        authority.issue_device_credentials(&DeviceIdentity { household: HouseholdId::default(), principal }, now_s)?;
     Ok(Device::create(directory, credentials, Vec::new(), build_options(false))?)
 }
 

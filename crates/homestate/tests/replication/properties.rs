@@ -17,6 +17,8 @@ use crate::{
 };
 
 const STEP_COUNT: usize = 400;
+/// Seeds above the default range that once failed.
+const REGRESSION_SEEDS: [u64; 3] = [65, 138, 359];
 const MAX_REPLICA_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -327,7 +329,8 @@ fn read_variable(name: &str) -> Option<u64> {
 /// Runs the seeds, and returns each one's coverage and how often it showed a delete marker.
 fn run_seeds(faults: Faults) -> Vec<(Coverage, u64)> {
     let traced_seed = read_variable("HOMESTATE_SEED");
-    let seeds = traced_seed.map_or(0..read_variable("HOMESTATE_SEED_COUNT").unwrap_or(40), |seed| seed..seed + 1);
+    let default_seeds = (0..read_variable("HOMESTATE_SEED_COUNT").unwrap_or(40)).chain(REGRESSION_SEEDS);
+    let seeds = default_seeds.filter(|_| traced_seed.is_none()).chain(traced_seed);
     let run_seed = |seed| {
         let mut history = History::new(seed, faults, traced_seed.is_some());
         (0..STEP_COUNT).for_each(|_| history.run_operation());

@@ -111,7 +111,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
     join_blocking(tokio::task::spawn_blocking(work)).await
 }
 
-async fn join_blocking<T>(handle: tokio::task::JoinHandle<T>) -> T {
+async fn join_blocking<T>(handle: impl Future<Output = std::result::Result<T, tokio::task::JoinError>>) -> T {
     if let Ok(result) = handle.await.map_err(|error| error.try_into_panic().map(std::panic::resume_unwind)) {
         return result;
     }

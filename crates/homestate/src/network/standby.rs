@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Duration, Instant};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, backoff::apply_jitter, cloud::connect_node, link::Link};
+use super::{Context, backoff::apply_jitter, cloud::connect_node, join_blocking, link::Link};
 use crate::{Error, Exchange, Result};
 
 const MAX_STANDBY_COUNT: usize = 2;
@@ -55,7 +56,10 @@ impl<'a> Standbys<'a> {
             link.wait_for_welcome().await?;
             Ok(link)
         };
-        self.attempts.push(attempt.boxed());
+        // The attempts are not polled while the active session waits for the step lock. An attempt
+        // that was queued for that lock first would block it forever, so each runs as its own task.
+        let task = AbortOnDropHandle::new(self.context.tasks.spawn(attempt));
+        self.attempts.push(join_blocking(task).boxed());
     }
 
     pub fn start_hedge(&mut self, active: &Link) {

@@ -188,7 +188,7 @@ impl Household {
         let actions = &mut self.state.lock().log.actions;
         actions.push(ActionLog {
             device_index: planned.device.index,
-            is_fresh: workload.action_classes[planned.class_index].authority == Authority::Fresh,
+            is_gate_sample: workload.action_classes[planned.class_index].authority == Authority::Fresh,
             submitted_s,
             decided_s: f64::INFINITY,
             upload_bytes: planned.action.reads.len() as f64 * READ_BYTES + write_bytes,
@@ -282,9 +282,15 @@ impl Household {
         if duplicate_draw < class.duplicate_share / 2.0 {
             self.submit_action(&planned)?;
         }
+        let was_held = status.as_ref().is_none_or(|status| status.state == ActionState::Held);
         let status = self.wait_for_decision(&planned, status).await?;
         let decided_s = self.get_time_s();
-        self.state.lock().log.actions[log_index].decided_s = decided_s;
+        {
+            let log = &mut self.state.lock().log.actions[log_index];
+            log.decided_s = decided_s;
+            // A refusal by the device itself takes no round trip, and would lower the gate's percentiles.
+            log.is_gate_sample &= was_held;
+        }
         if (class.duplicate_share / 2.0..class.duplicate_share).contains(&duplicate_draw) {
             self.submit_action(&planned)?;
         }

@@ -18,7 +18,7 @@ pub fn append_samples(
         !log.devices[device_index].has_outage_in(interval) && !reconnects.iter().any(is_reconnecting)
     };
 
-    for action in log.actions.iter().filter(|action| action.is_fresh && action.submitted_s >= 0.0) {
+    for action in log.actions.iter().filter(|action| action.is_gate_sample && action.submitted_s >= 0.0) {
         let (device, interval) = (&log.devices[action.device_index], [action.submitted_s, action.decided_s]);
         if is_online(action.device_index, interval) {
             let backlog_bytes = device.get_snapshot(action.submitted_s).map_or(0.0, |snapshot| {

@@ -109,7 +109,8 @@ pub struct DeviceLog {
 #[derive(Clone, Debug)]
 pub struct ActionLog {
     pub device_index: usize,
-    pub is_fresh: bool,
+    /// The action is `fresh` and was not refused by the device itself.
+    pub is_gate_sample: bool,
     /// The scheduled time; negative infinity for an action of the history.
     pub submitted_s: f64,
     pub decided_s: f64,

@@ -56,7 +56,7 @@ fn list_values(log: &HouseholdLog, metric: Metric) -> Vec<f64> {
 }
 
 fn create_action(device_index: usize, submitted_s: f64, decided_s: f64) -> ActionLog {
-    ActionLog { device_index, is_fresh: true, submitted_s, decided_s, upload_bytes: 1000.0 }
+    ActionLog { device_index, is_gate_sample: true, submitted_s, decided_s, upload_bytes: 1000.0 }
 }
 
 #[test]

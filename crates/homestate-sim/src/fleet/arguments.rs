@@ -68,7 +68,7 @@ pub struct WorkerArguments {
     /// The cluster directory, which holds the servers' addresses and the admin credential.
     #[arg(long, value_name = "DIR")]
     pub cluster: PathBuf,
-    /// This worker runs every household whose index modulo --worker-count is this number.
+    /// Selects this worker's share of the households, from 0.
     #[arg(long, value_name = "I")]
     pub worker_index: usize,
     #[arg(long, value_name = "N")]
@@ -80,6 +80,9 @@ pub struct WorkerArguments {
     /// The threads that run devices [default: one for each core].
     #[arg(long, value_name = "N")]
     pub thread_count: Option<usize>,
+    /// Runs reconnecting devices at normal priority. Use it if other programs keep the cores busy.
+    #[arg(long)]
+    pub equal_priority: bool,
 }
 
 #[derive(Args, Debug)]

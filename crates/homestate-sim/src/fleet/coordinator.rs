@@ -97,7 +97,7 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let phases = async {
         let setup_start = Instant::now();
         servers.wait_until_healthy().await?;
-        workers = start_workers(arguments, &workload, &cluster_path, device_directory.path(), &cores.devices)?;
+        workers = start_workers(arguments, &workload, &cluster_path, device_directory.path(), &cores)?;
         run_phases(arguments, &workload, &servers, &mut workers, setup_start, cores.devices.len()).await
     };
     let mut terminate = signal(SignalKind::terminate())?;
@@ -142,15 +142,15 @@ fn start_workers(
     workload: &Workload,
     cluster_path: &Path,
     device_directory: &Path,
-    cores: &[usize],
+    assignment: &CoreAssignment,
 ) -> Result<Vec<Worker>> {
+    let cores = &assignment.devices;
     let needed_count =
         (workload.count_devices() * DESCRIPTORS_PER_DEVICE).div_ceil(os::raise_descriptor_limit()? as usize);
     let default_count = needed_count.max(cores.len() / CORES_PER_WORKER);
     let worker_count = arguments.worker_count.unwrap_or(default_count).min(workload.count_households()).max(1);
-    // With more threads than cores, the kernel preempts one device's long apply step for another
-    // device's short one, as if each had its own processor.
-    let thread_count = (4 * cores.len()).div_ceil(worker_count);
+    // A local write blocks its thread while its device applies a download, so threads outnumber cores.
+    let thread_count = (3 * cores.len()).div_ceil(worker_count);
     let start_worker = |worker_index: usize| {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("worker").args(arguments.common.format_arguments());
@@ -160,6 +160,7 @@ fn start_workers(
             format!("--worker-count={worker_count}"),
             format!("--thread-count={thread_count}"),
         ]);
+        command.args(assignment.is_shared.then_some("--equal-priority"));
         os::confine_child(command.stdin(Stdio::piped()).stdout(Stdio::piped()), cores, None)?;
         let mut child = command.spawn().context("cannot start a worker")?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both streams are piped");

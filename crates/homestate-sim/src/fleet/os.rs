@@ -58,6 +58,12 @@ pub fn confine_child(
     Ok(())
 }
 
+/// Lets the calling thread run only on a core that no thread of normal priority needs.
+pub fn set_idle_priority() -> io::Result<()> {
+    // SAFETY: all-zero is a valid sched_param, and the one that SCHED_IDLE requires.
+    check_status(unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) })
+}
+
 pub fn send_signal(pid: u32, signal: libc::c_int) -> io::Result<()> {
     // SAFETY: kill has no memory preconditions.
     check_status(unsafe { libc::kill(pid as libc::pid_t, signal) })

@@ -56,6 +56,33 @@ impl DevicePlan {
     }
 }
 
+impl HouseholdPlan {
+    pub fn has_outage(&self) -> bool {
+        self.devices.iter().any(|device| !device.outages.is_empty())
+    }
+}
+
+/// Returns one worker's households. Those with outages and those without get separate workers where
+/// possible, so that the devices of a storm do not delay online devices in the same process.
+pub fn assign_households(plans: Vec<HouseholdPlan>, worker_index: usize, worker_count: usize) -> Vec<HouseholdPlan> {
+    let online_count = plans.iter().filter(|plan| !plan.has_outage()).count();
+    if worker_count < 2 || online_count == 0 || online_count == plans.len() {
+        return plans.into_iter().skip(worker_index).step_by(worker_count).collect();
+    }
+    let online_worker_count =
+        ((worker_count * online_count + plans.len() / 2) / plans.len()).clamp(1, worker_count - 1);
+    // The two kinds of worker alternate, so that each machine gets some of both.
+    let count_online_before = |index: usize| index * online_worker_count / worker_count;
+    let online_rank = count_online_before(worker_index);
+    let is_online = count_online_before(worker_index + 1) > online_rank;
+    let (rank, count) = if is_online {
+        (online_rank, online_worker_count)
+    } else {
+        (worker_index - online_rank, worker_count - online_worker_count)
+    };
+    plans.into_iter().filter(|plan| plan.has_outage() != is_online).skip(rank).step_by(count).collect()
+}
+
 pub fn plan_households(workload: &Workload) -> Vec<HouseholdPlan> {
     let mut plans = Vec::new();
     for (cohort_index, cohort) in workload.cohorts.iter().enumerate() {
@@ -181,6 +208,21 @@ mod tests {
         assert!((plans.iter().map(|plan| plan.rate_multiplier).sum::<f64>() - 4000.0).abs() < 1e-6);
         assert_eq!(plans, plan_households(&workload));
         assert_eq!(plan_sync_times(&workload).len(), 9);
+    }
+
+    #[test]
+    fn every_household_has_one_worker() {
+        let plans = plan_households(&Workload::parse(STORM).unwrap());
+        for worker_count in [1, 2, 7, 10] {
+            let shares: Vec<_> =
+                (0..worker_count).map(|index| assign_households(plans.clone(), index, worker_count)).collect();
+            let mut indexes: Vec<usize> = shares.iter().flatten().map(|plan| plan.index).collect();
+            indexes.sort();
+            assert!(indexes.into_iter().eq(0..4000));
+            let is_uniform =
+                |share: &Vec<HouseholdPlan>| share.iter().all(|plan| plan.has_outage() == share[0].has_outage());
+            assert!(worker_count == 1 || shares.iter().all(is_uniform));
+        }
     }
 
     #[test]

@@ -1,7 +1,10 @@
 //! `homestate-sim worker`: runs and verifies a share of a workload's households.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -15,7 +18,7 @@ use super::{
     arguments::WorkerArguments,
     household::{Context, Household},
     os,
-    plan::{DAY_S, plan_households, plan_sync_times},
+    plan::{DAY_S, HouseholdPlan, assign_households, plan_households, plan_sync_times},
     results::RunResult,
     schedule::{Barrier, COLD_START_LEAD_S, CONNECT_LEAD_S, Timeline, get_history_clock_s, list_period_boundaries},
     values::ValueGenerator,
@@ -24,6 +27,8 @@ use super::{
 
 /// The households that connect at once before the start.
 const CONNECT_CONCURRENCY: usize = 96;
+/// More would only make a thread that holds a lock wait longer for a core.
+const BLOCKING_THREADS_PER_THREAD: usize = 3;
 
 struct Worker<'a> {
     arguments: &'a WorkerArguments,
@@ -54,13 +59,31 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         workload,
     });
     let thread_count = arguments.thread_count.unwrap_or(os::list_allowed_cores()?.len()).max(1);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let plans = assign_households(plan_households(&context.workload), worker_index, worker_count);
+    let runtime =
+        build_runtime(thread_count, !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage))?;
     let mut worker = Worker { arguments, context, households: Vec::new(), thread_count, result: RunResult::default() };
-    let outcome = runtime.block_on(worker.run_phases());
+    let outcome = runtime.block_on(worker.run_phases(plans));
     worker.result.errors.extend(outcome.as_ref().err().map(|error| format!("worker {worker_index}: {error:#}")));
     worker.result.save(output_directory, &format!("worker-{worker_index}"))?;
     runtime.shutdown_background();
     outcome
+}
+
+/// The runtime's threads generate the load and emulate the links; its blocking pool runs the
+/// devices' stores. A storm can saturate the cores with store work, which in a real fleet delays
+/// no other device. With `is_background`, that work yields to every other thread of the run.
+fn build_runtime(thread_count: usize, is_background: bool) -> std::io::Result<tokio::runtime::Runtime> {
+    let started_count = AtomicUsize::new(0);
+    let set_priority = move || {
+        // The runtime starts its own threads before any of the blocking pool.
+        if started_count.fetch_add(1, Ordering::Relaxed) >= thread_count && is_background {
+            let _ = os::set_idle_priority();
+        }
+    };
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).max_blocking_threads(BLOCKING_THREADS_PER_THREAD * thread_count);
+    builder.on_thread_start(set_priority).enable_all().build()
 }
 
 /// Replaces this process by one in which a power loss can discard unsynced writes.
@@ -90,8 +113,8 @@ where
 }
 
 impl Worker<'_> {
-    async fn run_phases(&mut self) -> Result<()> {
-        self.run_setup().await.context("setup")?;
+    async fn run_phases(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
+        self.run_setup(plans).await.context("setup")?;
         let timeline = Timeline::start_at(self.pass_barrier(Barrier::SetupDone).await?);
         let (context, households) = (self.context.clone(), self.households.clone());
         let run = &context.workload.run;
@@ -128,13 +151,9 @@ impl Worker<'_> {
         Ok(())
     }
 
-    async fn run_setup(&mut self) -> Result<()> {
+    async fn run_setup(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
         let (context, concurrency) = (self.context.clone(), 2 * self.thread_count);
         let workload = &context.workload;
-        let plans = plan_households(workload)
-            .into_iter()
-            .skip(self.arguments.worker_index)
-            .step_by(self.arguments.worker_count);
         self.households = run_jobs(plans, concurrency, |plan| Household::create(context.clone(), plan)).await?;
         // The busiest households start first, so that none finishes a step long after the others.
         self.households.sort_by(|left, right| right.plan.rate_multiplier.total_cmp(&left.plan.rate_multiplier));

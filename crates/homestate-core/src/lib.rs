@@ -19,6 +19,7 @@ pub mod memory_log;
 pub mod record;
 pub mod request;
 mod schema;
+pub mod shared_bytes;
 pub mod sync;
 pub mod system;
 pub mod token;

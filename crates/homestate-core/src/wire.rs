@@ -112,7 +112,7 @@ pub struct RecoveryActor {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
-    /// From the authority it is confirmed by a quorum after `Hello` arrived.
+    /// For progress only: a deposed leader may send it. `BacklogConfirmed` needs a quorum.
     pub head: Position,
     /// The sender's highest sequence for each actor that `Hello` listed.
     pub seen: VersionVector,

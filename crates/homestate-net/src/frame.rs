@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 
 use crate::{Error, Result};
@@ -23,12 +23,12 @@ const STACK_BUFFER_BYTES: usize = 4 << 10;
 const MAX_RESERVE_BYTES: usize = 1 << 20;
 
 /// Decodes a frame body and rejects trailing bytes.
-pub fn decode_frame<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
-    match postcard::take_from_bytes(body) {
+pub fn decode_frame<T: DeserializeOwned>(body: &Bytes) -> Result<T> {
+    crate::shared_bytes::with_source(body, |body| match postcard::take_from_bytes(body) {
         Ok((message, [])) => Ok(message),
         Ok((_, rest)) => Err(Error::MalformedFrame(format!("{} trailing bytes", rest.len()))),
         Err(error) => Err(Error::MalformedFrame(error.to_string())),
-    }
+    })
 }
 
 /// A stream of frames. The end of the stream is [`Error::Closed`].

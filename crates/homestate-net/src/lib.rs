@@ -12,14 +12,17 @@ mod frame;
 mod identity;
 mod invite;
 mod protocol;
+mod read_ahead;
 mod tls;
 
 pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S};
 pub use credentials::{Credentials, DeviceKey, TrustRoot};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};
+pub use homestate_core::shared_bytes;
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
 pub use protocol::Protocol;
-pub use tls::{Accepted, Acceptor, Connected, Connector, build_https_client_config, build_https_config, connect_tcp};
-pub use tokio_rustls::TlsStream;
+pub use tls::{
+    Accepted, Acceptor, Connected, Connector, TlsStream, build_https_client_config, build_https_config, connect_tcp,
+};

@@ -22,12 +22,18 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
 };
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::{
     Credentials, Error, Identity, Protocol, Result, TrustRoot,
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
+    read_ahead::ReadAhead,
 };
+
+pub type TlsStream<S> = tokio_rustls::TlsStream<ReadAhead<S>>;
+
+/// rustls encrypts at most this much ahead of the socket, so a log chunk takes one system call.
+const MAX_ENCRYPTED_OUTPUT_BYTES: usize = 512 << 10;
 
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
@@ -106,7 +112,8 @@ impl Connector {
     }
 
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
-        let stream = self.connector.connect(self.server_name.clone(), stream).await?;
+        let mut stream = self.connector.connect(self.server_name.clone(), ReadAhead::new(stream)).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
         state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
@@ -164,7 +171,7 @@ impl Acceptor {
     }
 
     async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Accepted<S>> {
-        let handshake = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
+        let handshake = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), ReadAhead::new(stream)).await?;
         let endpoint = handshake
             .client_hello()
             .alpn()
@@ -172,7 +179,8 @@ impl Acceptor {
             .flatten()
             .find_map(|offered| self.endpoints.iter().find(|endpoint| endpoint.config.alpn_protocols[0] == offered))
             .unwrap_or(&self.endpoints[0]);
-        let stream = handshake.into_stream(endpoint.config.clone()).await?;
+        let mut stream = handshake.into_stream(endpoint.config.clone()).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
         state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
         let identity = parse_remote_identity(state)?;

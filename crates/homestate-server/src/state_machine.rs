@@ -25,15 +25,15 @@ impl Entry {
         postcard::to_io(&document, Vec::with_capacity(byte_count)).expect("an entry is serializable").into()
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, StateMachineError> {
-        match bytes.split_first() {
+    fn decode(bytes: &Bytes) -> Result<Self, StateMachineError> {
+        homestate_core::shared_bytes::with_source(bytes, |bytes| match bytes.split_first() {
             Some((&ENTRY_FORMAT_VERSION, document)) => Ok(postcard::from_bytes(document)?),
             other => Err(format!(
                 "a log entry has format version {:?}; this release reads version {ENTRY_FORMAT_VERSION}",
                 other.map(|(version, _)| version)
             )
             .into()),
-        }
+        })
     }
 }
 
@@ -128,8 +128,8 @@ mod tests {
         let entry = Entry::DeleteHousehold { household: HouseholdId { shard: 3, suffix: 9 } };
         let mut bytes = entry.encode().to_vec();
         assert_eq!(bytes, [1, 1, 3, 9, 0, 0, 0, 0, 0, 0, 0]);
-        assert_eq!(Entry::decode(&bytes).unwrap(), entry);
+        assert_eq!(Entry::decode(&bytes.clone().into()).unwrap(), entry);
         bytes[0] = 2;
-        assert!(Entry::decode(&bytes).unwrap_err().to_string().contains("format version Some(2)"));
+        assert!(Entry::decode(&bytes.into()).unwrap_err().to_string().contains("format version Some(2)"));
     }
 }

@@ -15,7 +15,6 @@ use homestate_net::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::BufReader,
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::AbortHandle,
@@ -36,8 +35,6 @@ const MAX_QUEUED_BYTES: usize = 2 * MAX_ENTRY_BYTES;
 const MIN_PACKET_BYTES: usize = 4 << 10;
 /// Packets are coalesced into one socket write up to this size.
 const MAX_WRITE_BYTES: usize = 64 << 10;
-/// Without this buffer, `rustls` reads 4 KiB per system call.
-const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_HANDSHAKE_COUNT: usize = 256;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(40);
@@ -47,7 +44,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 type Connection = Framed<TlsStream<TcpStream>>;
-type InboundConnection = Framed<TlsStream<BufReader<TcpStream>>>;
 /// Includes removed nodes, whose last replicas may still be moving.
 type Addresses = Arc<Mutex<BTreeMap<NodeId, String>>>;
 
@@ -210,13 +206,9 @@ async fn connect(
     address: &str,
     hello: &Hello,
 ) -> Result<Connection, ConnectionError> {
-    let mut connected = connector.connect(connect_tcp(address).await?).await?;
+    let connected = connector.connect(connect_tcp(address).await?).await?;
     if connected.identity != Identity::Node(node) {
         return Err(format!("expected node {node}, found {:?}", connected.identity).into());
-    }
-    // A packet then leaves in one system call, and wakes the peer once. The queue is bounded already.
-    if let TlsStream::Client(stream) = &mut connected.stream {
-        stream.get_mut().1.set_buffer_limit(None);
     }
     let mut connection = Framed::new(connected.stream, MAX_FRAME_BYTES);
     connection.queue(hello)?;
@@ -268,8 +260,8 @@ impl Inbound {
         }
     }
 
-    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, InboundConnection), ConnectionError> {
-        let accepted = self.acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, stream)).await?;
+    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, Connection), ConnectionError> {
+        let accepted = self.acceptor.accept(stream).await?;
         let (Protocol::Raft, Some(Identity::Node(node))) = (accepted.protocol, accepted.identity) else {
             return Err("the peer port serves only the Raft protocol".into());
         };
@@ -287,7 +279,7 @@ impl Inbound {
         Ok((node, lane, connection))
     }
 
-    async fn read_packets(self: Arc<Self>, node: NodeId, lane: Lane, mut connection: InboundConnection) {
+    async fn read_packets(self: Arc<Self>, node: NodeId, lane: Lane, mut connection: Connection) {
         let error = loop {
             match connection.receive().await {
                 Ok(_) if self.shared.is_blocked(node) => {}

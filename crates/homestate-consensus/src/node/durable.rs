@@ -14,6 +14,7 @@ pub struct LogEntry {
     pub position: LogPosition,
     /// `data` is an encoded [`Membership`].
     pub is_membership: bool,
+    #[serde(deserialize_with = "homestate_net::shared_bytes::deserialize")]
     pub data: Bytes,
 }
 

@@ -9,7 +9,7 @@
 //! 4. [`Authority::finish_round`] releases the replies.
 //! 5. The driver calls [`Authority::poll_message`] for each session whose socket has room.
 //!
-//! So every reply is confirmed by a quorum. If any step fails, the driver drops the authority and
+//! So every reply but a lone `Welcome` is confirmed by a quorum. If any step fails, the driver drops the authority and
 //! closes its sessions. The log must not change during a call.
 
 mod ingest;
@@ -137,7 +137,8 @@ impl Authority {
             && (self.is_timer_due(now_ms) || self.sessions.values().any(|session| !session.inbox.is_empty()))
     }
 
-    /// Evaluates the queued messages. Returns `None` if there is no work or a round is in flight.
+    /// Evaluates the queued messages. Returns `None` if there is no work, a round is in flight, or
+    /// the replies needed no quorum and can be polled now.
     pub fn prepare_round(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Round>> {
         if !self.has_work(now_ms) {
             return Ok(None);
@@ -148,6 +149,7 @@ impl Authority {
         }
         let is_timer_due = self.is_timer_due(now_ms) && overlay.get_head_position() > 0;
         self.is_evaluation_requested = false;
+        let has_only_hellos = self.sessions.values().all(Session::has_at_most_hello);
         let connected_devices = self.list_connected_devices();
         let household = self.household.as_mut().expect("loaded above");
         let rules = &mut household.marker_rules;
@@ -175,8 +177,14 @@ impl Authority {
         if is_timer_due || overlay.has_system_writes() {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
         }
-        self.expected_head = Some(overlay.get_knowledge()?.cursor);
-        Ok(Some(overlay.finish().map_or(Round::Barrier, Round::Append)))
+        let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());
+        // A `Welcome` states only committed facts, which hold even if this leader has been deposed.
+        if append.is_none() && has_only_hellos && self.sessions.values().all(Session::has_at_most_welcome) {
+            self.sessions.values_mut().for_each(Session::confirm_replies);
+            return Ok(None);
+        }
+        self.expected_head = Some(expected_head);
+        Ok(Some(append.map_or(Round::Barrier, Round::Append)))
     }
 
     /// Releases the replies of the round in flight. Fails if `log` does not end where the round

@@ -68,6 +68,18 @@ impl Session {
         self.unconfirmed_replies.push(Message::Close(reason));
     }
 
+    /// A device with no backlog sends `BacklogEnd` right behind `Hello`, so its `Welcome` waits for
+    /// the round that confirms both.
+    pub fn has_at_most_hello(&self) -> bool {
+        self.inbox
+            .iter()
+            .all(|message| matches!(message, Message::Hello(hello) if !hello.knowledge.unpositioned.is_empty()))
+    }
+
+    pub fn has_at_most_welcome(&self) -> bool {
+        self.unconfirmed_replies.iter().all(|message| matches!(message, Message::Welcome(_)))
+    }
+
     /// Tells the device about its writes that the round adds, whichever device uploaded them.
     pub fn acknowledge_writes(&mut self, view: &mut dyn ItemView) -> Result<()> {
         if self.unacknowledged.is_empty() || self.phase == Phase::Closed {

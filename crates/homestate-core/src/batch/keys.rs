@@ -22,6 +22,7 @@ pub struct KeyColumn {
     base_timestamp_ms: i64,
     /// The actors of the superseded versions.
     actors: Vec<ActorId>,
+    #[serde(deserialize_with = "crate::shared_bytes::deserialize")]
     rows: Bytes,
 }
 

@@ -26,6 +26,7 @@ thread_local! {
 pub struct ValueColumn {
     raw_length: u32,
     /// One zstd frame, or the values themselves if its length equals `raw_length`.
+    #[serde(deserialize_with = "crate::shared_bytes::deserialize")]
     bytes: Bytes,
 }
 

@@ -221,10 +221,17 @@ impl Driver {
         result.map_err(NodeError::from_unavailable)?;
         self.node.metrics.round_seconds.observe(round.started_at.elapsed().as_secs_f64());
         self.round = None;
+        self.queue_replies(true)
+    }
+
+    /// Queues the authority's replies, after finishing its round if one `has_committed`.
+    fn queue_replies(&mut self, has_committed: bool) -> NodeResult<()> {
         let node = &self.node;
         let mut output_bytes = self.count_output_bytes();
         node.with_log(self.household, |log| {
-            self.authority.finish_round(log)?;
+            if has_committed {
+                self.authority.finish_round(log)?;
+            }
             self.head = log.get_head()?.position;
             for session in &mut self.sessions {
                 // A push that follows a reply shares its write to the socket.
@@ -341,7 +348,7 @@ impl Driver {
         self.sessions.iter_mut().for_each(|session| session.release_inbox(&self.authority));
         let (consensus, shard, term) = (self.node.consensus.clone(), self.household.shard, self.term);
         let (commit, charge) = match round {
-            None => return Ok(false),
+            None => return self.queue_replies(false).map(|()| true),
             Some(Round::Barrier) => (async move { consensus.read_barrier(shard, term).await }.boxed(), None),
             Some(Round::Append(append)) => {
                 crate::outbox::observe_append(&self.node, self.household, &append);

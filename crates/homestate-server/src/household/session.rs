@@ -150,11 +150,13 @@ impl Session {
         if framed.is_flushed() || self.ending.is_some() {
             return false;
         }
+        // Taken first, because the TLS layer buffers what the socket does not accept.
+        let byte_count = framed.queued_bytes();
         match framed.poll_flush(context) {
             Poll::Ready(Ok(())) => self.output_charge = None,
             Poll::Ready(Err(error)) => self.fail(error),
-            Poll::Pending if self.output_charge.is_none() && framed.queued_bytes() > MAX_LIVE_BYTES => {
-                self.output_charge = Some(node.admission.charge_bytes(framed.queued_bytes()));
+            Poll::Pending if self.output_charge.is_none() && byte_count > MAX_LIVE_BYTES => {
+                self.output_charge = Some(node.admission.charge_bytes(byte_count));
             }
             Poll::Pending => {}
         }

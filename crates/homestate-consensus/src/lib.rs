@@ -12,6 +12,7 @@ pub mod memory;
 pub mod node;
 mod options;
 pub mod placement;
+pub mod simulation;
 mod state_machine;
 mod status;
 

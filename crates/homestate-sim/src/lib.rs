@@ -1,3 +1,4 @@
 //! Test harnesses that run the production code under generated load and faults.
 
 pub mod fleet;
+pub mod simulate;

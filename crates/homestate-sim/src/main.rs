@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use homestate_sim::fleet;
+use homestate_sim::{fleet, simulate};
 
 /// Runs homestate under generated load and faults, and checks its promises.
 #[derive(Parser)]
@@ -20,12 +20,15 @@ struct Arguments {
 enum Command {
     #[command(flatten)]
     Fleet(fleet::Command),
+    /// Runs seeded, deterministic simulations of a cluster and a household under faults.
+    Simulate(simulate::Command),
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let result = match &arguments.command {
         Command::Fleet(command) => command.execute(arguments.json),
+        Command::Simulate(command) => command.execute(arguments.json),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

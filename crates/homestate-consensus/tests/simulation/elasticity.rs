@@ -1,12 +1,11 @@
 //! Changes of the cluster map, automatic repair, snapshots and leader lookup.
 
+use homestate_consensus::simulation::{Disk, World, build_node_info};
 use homestate_consensus::{
     ClusterChange, Error, METADATA_SHARD, NodeId, NodeState, Options,
     node::{Reply, Request},
     placement,
 };
-
-use crate::world::{Disk, World, build_node_info};
 
 fn change_cluster(world: &mut World, node: NodeId, change: ClusterChange) {
     world.call(node, Request::ChangeCluster(change)).unwrap();

@@ -1,11 +1,10 @@
 //! Failover times, leader placement, bounds on bulk, and the cost of idle groups.
 
+use homestate_consensus::simulation::World;
 use homestate_consensus::{
     Error, NodeId, Options, Priority,
     node::{Lane, Message, Reply, Request},
 };
-
-use crate::world::World;
 
 fn list_leader_nodes(world: &World) -> Vec<NodeId> {
     (0..world.map.shard_count).map(|shard| world.get_leader(shard).node).collect()

@@ -1,9 +1,7 @@
 //! The sans-I/O node under a seeded network, clocks and disks. All times are simulated.
 
-mod checker;
 mod elasticity;
 mod failover;
 mod randomized;
 mod recovery;
 mod scale;
-mod world;

@@ -1,11 +1,10 @@
 //! The rule for an old or empty disk. Each test has three nodes and one shard.
 
+use homestate_consensus::simulation::{Disk, World};
 use homestate_consensus::{
     Error, NodeId, Options, Priority, ReplicaRole,
     node::{Message, RaftMessageKind, Reply, Request},
 };
-
-use crate::world::{Disk, World};
 
 /// Returns the leader and the two followers.
 fn start_world() -> (World, [NodeId; 3]) {

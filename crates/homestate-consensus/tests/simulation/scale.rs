@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use homestate_consensus::simulation::{World, build_node_info};
 use homestate_consensus::{ClusterChange, ClusterMap, NodeId, NodeInfo, Options, ShardId, node::Request, placement};
-
-use crate::world::{World, build_node_info};
 
 const SHARDS_PER_NODE: u64 = 8;
 

@@ -4,7 +4,7 @@
 mod arguments;
 mod coordinator;
 mod host;
-mod household;
+pub(crate) mod household;
 mod link;
 mod measure;
 pub mod os;

@@ -40,7 +40,7 @@ pub fn parse_action_id(request_id: &str) -> ActionId {
     request_id.parse().unwrap_or(ActionId::MAX)
 }
 
-fn convert_state(status: &ActionStatus) -> history::ActionState {
+pub fn convert_state(status: &ActionStatus) -> history::ActionState {
     match (status.state, status.reason) {
         (ActionState::Held, _) => history::ActionState::Held,
         (ActionState::Committed, _) => history::ActionState::Committed,

@@ -14,6 +14,11 @@ mod observe;
 mod setup;
 mod verify;
 
+pub(crate) use self::{
+    actions::{convert_state, parse_action_id},
+    items::{convert_item, convert_version, hash_value},
+};
+
 use std::{
     path::PathBuf,
     sync::{Arc, OnceLock},

@@ -5,12 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
-use homestate_consensus::{
+use crate::{
     ClusterMap, CommittedEntry, Error, NodeId, ReplicaId, Result, ShardId,
     memory::MemoryStateMachine,
     node::{Message, Packet, RaftMessageKind, Reply, Request, RequestId},
 };
+use bytes::Bytes;
 
 #[derive(Default)]
 pub struct Checker {

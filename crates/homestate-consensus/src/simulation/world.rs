@@ -6,15 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use homestate_consensus::{
-    ClusterMap, ClusterStatus, Leader, NodeId, NodeInfo, NodeReport, Options, Priority, ReplicaStatus, Result, ShardId,
-    StateMachine,
+use crate::{
+    ClusterMap, Leader, NodeId, NodeInfo, Options, Result, ShardId, StateMachine,
     memory::{MemoryStateMachine, MemoryWal},
     node::*,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::checker::Checker;
+use super::Checker;
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -37,14 +36,14 @@ enum Event {
     Task(Task),
 }
 
-struct Process {
-    node: Node,
+pub(super) struct Process {
+    pub node: Node,
     boot_number: u64,
     runner: TaskRunner,
     last_task_ms: u64,
     write: Vec<WalOperation>,
-    leaders: BTreeMap<ShardId, Leader>,
-    clocks: ClockTable,
+    pub leaders: BTreeMap<ShardId, Leader>,
+    pub clocks: ClockTable,
     /// The events that arrived during a pause.
     backlog: Option<Vec<Event>>,
 }
@@ -57,7 +56,7 @@ pub struct Machine {
     pub sent_packet_count: u64,
     pub sent_bytes: u64,
     pub write_count: u64,
-    process: Option<Process>,
+    pub(super) process: Option<Process>,
 }
 
 #[derive(Default)]
@@ -89,7 +88,7 @@ pub struct World {
     initial_map: Arc<ClusterMap>,
     /// By time: the recipient, the boot that a local event belongs to, and the event.
     events: BTreeMap<u64, Vec<(NodeId, Option<u64>, Event)>>,
-    next_id: u64,
+    pub(super) next_id: u64,
 }
 
 pub fn build_node_info(id: NodeId) -> NodeInfo {
@@ -139,7 +138,7 @@ impl World {
         self.machines.entry(node).or_default()
     }
 
-    fn get_time(&self, node: NodeId) -> Time {
+    pub(super) fn get_time(&self, node: NodeId) -> Time {
         Time { monotonic_ms: self.now_ms, wall_ms: self.now_ms + self.machines[&node].clock_offset_ms }
     }
 
@@ -203,6 +202,10 @@ impl World {
         }
     }
 
+    pub fn is_paused(&self, node: NodeId) -> bool {
+        self.machines[&node].process.as_ref().is_some_and(|process| process.backlog.is_some())
+    }
+
     pub fn isolate_node(&mut self, node: NodeId) {
         self.network.blocked.extend(self.machines.keys().flat_map(|peer| [(node, *peer), (*peer, node)]));
     }
@@ -211,7 +214,7 @@ impl World {
         self.machines.keys().copied().collect()
     }
 
-    fn get_running(&self, node: NodeId) -> Option<&Process> {
+    pub(super) fn get_running(&self, node: NodeId) -> Option<&Process> {
         self.machines.get(&node)?.process.as_ref().filter(|process| process.backlog.is_none())
     }
 
@@ -338,114 +341,5 @@ impl World {
             self.flush_node(node);
         }
         self.next_id
-    }
-
-    pub fn wait_for_reply(&mut self, request_id: RequestId) -> Result<Reply> {
-        self.wait_until("a reply", 1, |world| world.replies.contains_key(&request_id));
-        self.replies.remove(&request_id).unwrap()
-    }
-
-    pub fn call(&mut self, node: NodeId, request: Request) -> Result<Reply> {
-        let request_id = self.submit_request(node, request);
-        self.wait_for_reply(request_id)
-    }
-
-    /// The payload is unique, and has at least 8 bytes.
-    pub fn propose(&mut self, shard: ShardId, leader: Leader, length: usize, priority: Priority) -> RequestId {
-        let mut data = self.next_id.to_le_bytes().to_vec();
-        data.resize(length.max(8), 0);
-        self.submit_request(leader.node, Request::Propose { shard, term: leader.term, data: data.into(), priority })
-    }
-
-    /// Retries until one entry is acknowledged, and returns how long that took.
-    pub fn commit_entry(&mut self, shard: ShardId, length: usize) -> u64 {
-        let (started_ms, mut attempts) = (self.now_ms, Vec::<(Leader, RequestId)>::new());
-        self.wait_until("a commit", 1, |world| {
-            attempts.retain(|(_, request_id)| !matches!(world.replies.get(request_id), Some(Err(_))));
-            for leader in world.list_leaders(shard) {
-                if attempts.iter().all(|(tried, _)| *tried != leader) {
-                    attempts.push((leader, world.propose(shard, leader, length, Priority::Interactive)));
-                }
-            }
-            attempts.iter().any(|(_, request_id)| matches!(world.replies.get(request_id), Some(Ok(_))))
-        });
-        self.now_ms - started_ms
-    }
-
-    /// The running nodes that claim to lead `shard`, deposed ones included.
-    pub fn list_leaders(&self, shard: ShardId) -> Vec<Leader> {
-        let get_claim = |node: &NodeId| self.get_hint(*node, shard).filter(|leader| leader.node == *node);
-        self.machines.keys().filter_map(get_claim).collect()
-    }
-
-    pub fn get_hint(&self, node: NodeId, shard: ShardId) -> Option<Leader> {
-        self.get_running(node)?.leaders.get(&shard).copied()
-    }
-
-    pub fn get_leader(&self, shard: ShardId) -> Leader {
-        self.list_leaders(shard).into_iter().max_by_key(|leader| leader.term).expect("the shard has a leader")
-    }
-
-    pub fn get_median_time_ms(&self, node: NodeId, shard: ShardId) -> Option<u64> {
-        self.get_running(node)?.clocks.compute_median_ms(shard, self.get_time(node))
-    }
-
-    pub fn build_reports(&mut self) -> Vec<NodeReport> {
-        let processes = self.machines.values_mut().filter_map(|machine| machine.process.as_mut());
-        processes.map(|process| process.node.build_report()).collect()
-    }
-
-    pub fn get_replica(&mut self, node: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
-        let report = self.get_machine(node).process.as_mut()?.node.build_report();
-        report.replicas.into_iter().find(|replica| replica.shard == shard)
-    }
-
-    pub fn get_status(&mut self) -> ClusterStatus {
-        let reports = self.build_reports();
-        ClusterStatus::from_reports(&self.map, &reports)
-    }
-
-    pub fn wait_until(&mut self, description: &str, step_ms: u64, mut condition: impl FnMut(&mut Self) -> bool) {
-        let deadline_ms = self.now_ms + 150_000;
-        while !condition(self) {
-            if self.now_ms > deadline_ms {
-                let status = self.get_status();
-                let reports = self.build_reports().into_iter().take(10);
-                let lines = reports.flat_map(|report| {
-                    report.replicas.into_iter().map(move |replica| format!("{} {replica:?}\n", report.node))
-                });
-                panic!("timed out waiting for {description}\n{status:?}\n{}", lines.collect::<String>());
-            }
-            self.run_for(step_ms);
-        }
-    }
-
-    /// Waits until the cluster is healthy, every node has the newest map, and no removed replica is left.
-    pub fn wait_until_settled(&mut self) {
-        self.wait_until("a settled cluster", 100, |world| {
-            let reports = world.build_reports();
-            let (status, map) = (ClusterStatus::from_reports(&world.map, &reports), &world.map);
-            let replica_count: usize = reports.iter().map(|report| report.replicas.len()).sum();
-            let expected_count = (map.shard_count as usize + 1) * map.nodes.len().min(map.replication_factor.into());
-            let is_current =
-                |report: &NodeReport| report.map_version == map.version || map.get_node(report.node).is_none();
-            let is_idle = status.healthy && status.leaders_settled && map.new_shards.is_empty();
-            is_idle && replica_count == expected_count && reports.iter().all(is_current)
-        });
-    }
-
-    /// Checks that exactly the members of each shard hold its whole log.
-    pub fn check_convergence(&mut self) {
-        self.wait_until("equal replicas", 100, |world| {
-            let pairs =
-                world.list_nodes().into_iter().flat_map(|node| (0..world.map.shard_count).map(move |s| (node, s)));
-            pairs.collect::<Vec<_>>().into_iter().all(|(node, shard)| {
-                let is_member = world.get_replica(node, shard).is_some();
-                let (machine, log) = (&world.machines[&node], &world.checker.logs[&shard]);
-                let payloads = machine.disk.state_machine.get_payloads(shard);
-                assert!(log.starts_with(&payloads), "node {node} has diverged in shard {shard}");
-                machine.process.is_none() || payloads.len() == if is_member { log.len() } else { 0 }
-            })
-        });
     }
 }

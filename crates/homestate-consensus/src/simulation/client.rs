@@ -1,0 +1,118 @@
+//! What a test does with a [`World`]: requests, inspection and waiting.
+
+use super::World;
+use crate::{
+    ClusterStatus, Leader, NodeId, NodeReport, Priority, ReplicaStatus, Result, ShardId,
+    node::{Reply, Request, RequestId},
+};
+
+impl World {
+    pub fn wait_for_reply(&mut self, request_id: RequestId) -> Result<Reply> {
+        self.wait_until("a reply", 1, |world| world.replies.contains_key(&request_id));
+        self.replies.remove(&request_id).unwrap()
+    }
+
+    pub fn call(&mut self, node: NodeId, request: Request) -> Result<Reply> {
+        let request_id = self.submit_request(node, request);
+        self.wait_for_reply(request_id)
+    }
+
+    /// The payload is unique, and has at least 8 bytes.
+    pub fn propose(&mut self, shard: ShardId, leader: Leader, length: usize, priority: Priority) -> RequestId {
+        let mut data = self.next_id.to_le_bytes().to_vec();
+        data.resize(length.max(8), 0);
+        self.submit_request(leader.node, Request::Propose { shard, term: leader.term, data: data.into(), priority })
+    }
+
+    /// Retries until one entry is acknowledged, and returns how long that took.
+    pub fn commit_entry(&mut self, shard: ShardId, length: usize) -> u64 {
+        let (started_ms, mut attempts) = (self.now_ms, Vec::<(Leader, RequestId)>::new());
+        self.wait_until("a commit", 1, |world| {
+            attempts.retain(|(_, request_id)| !matches!(world.replies.get(request_id), Some(Err(_))));
+            for leader in world.list_leaders(shard) {
+                if attempts.iter().all(|(tried, _)| *tried != leader) {
+                    attempts.push((leader, world.propose(shard, leader, length, Priority::Interactive)));
+                }
+            }
+            attempts.iter().any(|(_, request_id)| matches!(world.replies.get(request_id), Some(Ok(_))))
+        });
+        self.now_ms - started_ms
+    }
+
+    /// The running nodes that claim to lead `shard`, deposed ones included.
+    pub fn list_leaders(&self, shard: ShardId) -> Vec<Leader> {
+        let get_claim = |node: &NodeId| self.get_hint(*node, shard).filter(|leader| leader.node == *node);
+        self.machines.keys().filter_map(get_claim).collect()
+    }
+
+    pub fn get_hint(&self, node: NodeId, shard: ShardId) -> Option<Leader> {
+        self.get_running(node)?.leaders.get(&shard).copied()
+    }
+
+    pub fn get_leader(&self, shard: ShardId) -> Leader {
+        self.list_leaders(shard).into_iter().max_by_key(|leader| leader.term).expect("the shard has a leader")
+    }
+
+    pub fn get_median_time_ms(&self, node: NodeId, shard: ShardId) -> Option<u64> {
+        self.get_running(node)?.clocks.compute_median_ms(shard, self.get_time(node))
+    }
+
+    pub fn build_reports(&mut self) -> Vec<NodeReport> {
+        let processes = self.machines.values_mut().filter_map(|machine| machine.process.as_mut());
+        processes.map(|process| process.node.build_report()).collect()
+    }
+
+    pub fn get_replica(&mut self, node: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
+        let report = self.get_machine(node).process.as_mut()?.node.build_report();
+        report.replicas.into_iter().find(|replica| replica.shard == shard)
+    }
+
+    pub fn get_status(&mut self) -> ClusterStatus {
+        let reports = self.build_reports();
+        ClusterStatus::from_reports(&self.map, &reports)
+    }
+
+    pub fn wait_until(&mut self, description: &str, step_ms: u64, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline_ms = self.now_ms + 150_000;
+        while !condition(self) {
+            if self.now_ms > deadline_ms {
+                let status = self.get_status();
+                let reports = self.build_reports().into_iter().take(10);
+                let lines = reports.flat_map(|report| {
+                    report.replicas.into_iter().map(move |replica| format!("{} {replica:?}\n", report.node))
+                });
+                panic!("timed out waiting for {description}\n{status:?}\n{}", lines.collect::<String>());
+            }
+            self.run_for(step_ms);
+        }
+    }
+
+    /// Waits until the cluster is healthy, every node has the newest map, and no removed replica is left.
+    pub fn wait_until_settled(&mut self) {
+        self.wait_until("a settled cluster", 100, |world| {
+            let reports = world.build_reports();
+            let (status, map) = (ClusterStatus::from_reports(&world.map, &reports), &world.map);
+            let replica_count: usize = reports.iter().map(|report| report.replicas.len()).sum();
+            let expected_count = (map.shard_count as usize + 1) * map.nodes.len().min(map.replication_factor.into());
+            let is_current =
+                |report: &NodeReport| report.map_version == map.version || map.get_node(report.node).is_none();
+            let is_idle = status.healthy && status.leaders_settled && map.new_shards.is_empty();
+            is_idle && replica_count == expected_count && reports.iter().all(is_current)
+        });
+    }
+
+    /// Checks that exactly the members of each shard hold its whole log.
+    pub fn check_convergence(&mut self) {
+        self.wait_until("equal replicas", 100, |world| {
+            let pairs =
+                world.list_nodes().into_iter().flat_map(|node| (0..world.map.shard_count).map(move |s| (node, s)));
+            pairs.collect::<Vec<_>>().into_iter().all(|(node, shard)| {
+                let is_member = world.get_replica(node, shard).is_some();
+                let (machine, log) = (&world.machines[&node], &world.checker.logs[&shard]);
+                let payloads = machine.disk.state_machine.get_payloads(shard);
+                assert!(log.starts_with(&payloads), "node {node} has diverged in shard {shard}");
+                machine.process.is_none() || payloads.len() == if is_member { log.len() } else { 0 }
+            })
+        });
+    }
+}

@@ -1,0 +1,162 @@
+//! A device: the production store in memory, with its clock, its rollback guard and what its application remembers.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+use homestate::{
+    BootTime, Clock, Options, Principal, ReadToken, SeededRandom, Store,
+    action::{Action, ActionState, Effect, EffectResult, MemoryGuard},
+};
+use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
+use parking_lot::Mutex;
+
+use super::history::History;
+use crate::fleet::household::{convert_state, convert_version};
+
+#[derive(Debug, Default)]
+pub struct SimulatedClock(pub Mutex<(i64, BootTime)>);
+
+impl Clock for SimulatedClock {
+    fn get_wall_time_ms(&self) -> i64 {
+        self.0.lock().0
+    }
+
+    fn get_boot_time(&self) -> BootTime {
+        self.0.lock().1
+    }
+}
+
+impl SimulatedClock {
+    pub fn advance(&self, duration_ms: u64) {
+        let (wall_ms, boot_time) = &mut *self.0.lock();
+        *wall_ms += duration_ms as i64;
+        boot_time.uptime_ms += duration_ms;
+    }
+
+    pub fn reboot(&self) {
+        let boot_time = &mut self.0.lock().1;
+        *boot_time = BootTime { boot_id: boot_time.boot_id + 1, uptime_ms: 0 };
+    }
+}
+
+#[derive(Clone)]
+pub struct RecordedRead {
+    /// `None` for a prefix.
+    pub key: Option<String>,
+    pub token: ReadToken,
+    pub id: ReadId,
+}
+
+pub struct SimulatedDevice {
+    pub store: Store,
+    pub clock: Arc<SimulatedClock>,
+    guard: Arc<MemoryGuard>,
+    backup: Option<Store>,
+    /// Changes when the store is restored.
+    pub history_index: DeviceIndex,
+    pub has_cloud_link: bool,
+    pub has_peer_link: bool,
+    /// Grows whenever the store may have changed, so that its connections take a step.
+    pub revision: u64,
+    /// Recent reads, whose tokens later writes and actions name.
+    pub reads: Vec<RecordedRead>,
+    pub submitted: Vec<(Action, history::Action)>,
+    /// The request ids of the actions with no recorded decision.
+    pub held: BTreeMap<ActionId, String>,
+    /// False once the store was restored, which suspends its share.
+    pub is_share_usable: bool,
+}
+
+fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<MemoryGuard>, seed: u64) -> Options {
+    Options { guard, clock: clock.clone(), random: Arc::new(SeededRandom::new(seed)), ..Options::default() }
+}
+
+/// The simulator takes the started effects itself, so the handler only has to exist.
+fn register_handler(store: Store) -> Store {
+    store.replace_effect_handler(Some(Arc::new(|_: Effect| std::future::pending::<EffectResult>())));
+    store
+}
+
+impl SimulatedDevice {
+    pub fn create(principal: Principal, history_index: DeviceIndex, wall_ms: i64, seed: u64) -> Result<Self> {
+        let (clock, guard) = (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::default());
+        Ok(Self {
+            store: register_handler(Store::create_in_memory(
+                principal,
+                &build_options(&clock, Arc::clone(&guard), seed),
+            )?),
+            clock,
+            guard,
+            backup: None,
+            history_index,
+            has_cloud_link: true,
+            has_peer_link: true,
+            revision: 0,
+            reads: Vec::new(),
+            submitted: Vec::new(),
+            held: BTreeMap::new(),
+            is_share_usable: true,
+        })
+    }
+
+    pub fn get_replica(&self) -> Replica {
+        Replica::Device(self.history_index)
+    }
+
+    /// Opens the store in a new process. Its connections must be closed.
+    pub fn restart(&mut self, seed: u64) -> Result<()> {
+        self.store =
+            register_handler(self.store.copy_to_memory(&build_options(&self.clock, self.guard.clone(), seed))?);
+        Ok(())
+    }
+
+    pub fn take_backup(&mut self, seed: u64) -> Result<()> {
+        let guard = Arc::new(MemoryGuard::clone(&self.guard));
+        self.backup = Some(self.store.copy_to_memory(&build_options(&self.clock, guard, seed))?);
+        Ok(())
+    }
+
+    pub fn has_backup(&self) -> bool {
+        self.backup.is_some()
+    }
+
+    /// Replaces the store with its backup, and keeps the guard. Its connections must be closed.
+    pub fn restore_backup(&mut self, history_index: DeviceIndex, seed: u64, history: &mut History) -> Result<()> {
+        // The restored store carries the retired one's writes and actions over its own links.
+        self.set_links(true, true, history);
+        history.record(Operation::DeviceRetired { device: self.history_index });
+        self.store = self.backup.take().expect("checked by the caller");
+        (self.history_index, self.is_share_usable) = (history_index, false);
+        (self.reads, self.submitted, self.held) = Default::default();
+        self.restart(seed)
+    }
+
+    /// Connections over a disabled link must be closed.
+    pub fn set_links(&mut self, cloud: bool, peers: bool, history: &mut History) {
+        (self.has_cloud_link, self.has_peer_link) = (cloud, peers);
+        history.record(Operation::Connectivity { device: self.history_index, cloud, peers });
+    }
+
+    /// Records the decisions that have arrived.
+    pub fn record_decisions(&mut self, history: &mut History) -> Result<()> {
+        for (action, request_id) in self.held.clone() {
+            let status = self.store.get_action_status(&request_id)?;
+            if status.state != ActionState::Held {
+                self.held.remove(&action);
+                history
+                    .count_event(&status.reason.map_or("gate.committed".to_owned(), |reason| format!("gate.{reason}")));
+                history.record(Operation::Reply { action, state: convert_state(&status) });
+            }
+        }
+        Ok(())
+    }
+
+    /// Records which writes the store claims to hold, and which it believes the cloud to hold.
+    pub fn record_progress(&self, history: &mut History) -> Result<()> {
+        let summary = self.store.get_version_summary()?;
+        for (replica, versions) in [(self.get_replica(), summary.visible), (Replica::Cloud, summary.confirmed)] {
+            history.record(Operation::Progress { replica, versions: versions.iter().map(convert_version).collect() });
+        }
+        Ok(())
+    }
+}

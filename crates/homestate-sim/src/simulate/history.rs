@@ -1,0 +1,89 @@
+//! The checker's history, the trace hash and the event counts of one seed.
+
+use std::hash::{DefaultHasher, Hasher};
+
+use anyhow::{Result, bail};
+use homestate::Item;
+use homestate_check::history::{HistoryWriter, Operation, ReadId, Replica, Selector};
+
+use super::Counts;
+use crate::fleet::household::convert_item;
+
+pub struct History {
+    writer: HistoryWriter,
+    /// Simulated time. Each reading advances it, so that operations within one step are ordered.
+    time_ns: u64,
+    pub trace: DefaultHasher,
+    counts: Counts,
+    is_tracing: bool,
+}
+
+fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
+    items.iter().filter(|item| !item.is_absent()).map(convert_item).collect()
+}
+
+impl History {
+    pub fn new(is_tracing: bool) -> Self {
+        let writer = HistoryWriter::create_in_memory();
+        Self { writer, time_ns: 0, trace: DefaultHasher::new(), counts: Counts::new(), is_tracing }
+    }
+
+    pub fn advance_to(&mut self, time_ms: u64) {
+        self.time_ns = self.time_ns.max(time_ms * 1_000_000);
+    }
+
+    pub fn read_clock_ns(&mut self) -> u64 {
+        self.time_ns += 1;
+        self.time_ns
+    }
+
+    pub fn log(&self, message: std::fmt::Arguments<'_>) {
+        if self.is_tracing {
+            eprintln!("{:>15} {message}", self.time_ns);
+        }
+    }
+
+    pub fn count_event(&mut self, name: &str) {
+        self.log(format_args!("{name}"));
+        *self.counts.entry(name.to_owned()).or_default() += 1;
+    }
+
+    /// Records an operation that ends now.
+    pub fn record_since(&mut self, start_ns: u64, operation: Operation) {
+        self.log(format_args!("{operation:?}"));
+        let end_ns = self.read_clock_ns();
+        self.writer.record(start_ns, end_ns, operation);
+    }
+
+    /// Records an operation that took no simulated time.
+    pub fn record(&mut self, operation: Operation) {
+        let start_ns = self.read_clock_ns();
+        self.record_since(start_ns, operation);
+    }
+
+    pub fn record_read(&mut self, replica: Replica, selector: Selector, items: &[Item]) -> ReadId {
+        let (start_ns, items) = (self.read_clock_ns(), convert_items(items));
+        self.log(format_args!("Read {replica:?} {selector:?} {items:?}"));
+        self.writer.record_read(start_ns, self.time_ns, replica, selector, items)
+    }
+
+    pub fn record_final_state(&mut self, replica: Replica, items: &[Item]) {
+        let time_ns = self.read_clock_ns();
+        self.log(format_args!("FinalState {replica:?} {:?}", convert_items(items)));
+        self.writer.record_final_state(time_ns, replica, convert_items(items));
+    }
+
+    /// Returns the trace hash and the counts, or the checker's first finding.
+    pub fn check(mut self) -> Result<(u64, Counts)> {
+        let events = self.writer.take_events();
+        self.trace.write(&postcard::to_stdvec(&events)?);
+        let report = homestate_check::check_events("household", &events);
+        if let Some(finding) = report.findings.first() {
+            bail!("{:?}: {}", finding.category, finding.message);
+        }
+        for (name, count) in serde_json::to_value(&report.coverage)?.as_object().into_iter().flatten() {
+            self.counts.insert(format!("checked.{name}"), count.as_u64().unwrap_or(0));
+        }
+        Ok((self.trace.finish(), self.counts))
+    }
+}

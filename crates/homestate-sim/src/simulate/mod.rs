@@ -1,0 +1,128 @@
+//! The deterministic simulator: one household on a Raft cluster, with its devices, under seeded faults.
+//!
+//! It runs the production Raft node, authority, device store and exchange. The network, disks and clocks are
+//! simulated, and so are the drivers that join these parts. A seed fails if the history checker has a finding, if
+//! Raft violates a safety property, if any code panics, or if progress stops after the faults have ended.
+
+mod cloud;
+mod device;
+mod history;
+mod network;
+mod scenario;
+mod workload;
+
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    num::NonZeroUsize,
+    panic,
+    process::ExitCode,
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
+
+use anyhow::{Context as _, Result};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+/// The summary lists this many failed seeds, lowest first.
+const MAX_LISTED_FAILURE_COUNT: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Command {
+    /// The first seed.
+    #[arg(long)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    count: u64,
+    /// The number of threads, which does not affect the result. The default is one per core.
+    #[arg(long)]
+    thread_count: Option<NonZeroUsize>,
+    /// Prints each fault and history event to stderr.
+    #[arg(long)]
+    trace: bool,
+}
+
+/// How often each kind of event occurred.
+type Counts = BTreeMap<String, u64>;
+
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct Summary {
+    pub seed_count: u64,
+    /// The number of seeds that failed.
+    pub violation_count: u64,
+    /// Covers every Raft packet's time, endpoints and length, every device message and every history event.
+    #[serde(serialize_with = "serialize_hash")]
+    pub trace_hash: u64,
+    /// The first violation of each failed seed.
+    pub failures: BTreeMap<u64, String>,
+    pub counts: Counts,
+}
+
+fn serialize_hash<S: serde::Serializer>(hash: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&format_args!("{hash:016x}"))
+}
+
+impl Summary {
+    /// The result does not depend on the order of the calls.
+    fn add_seed(&mut self, seed: u64, result: Result<(u64, Counts), String>) {
+        let mut hasher = DefaultHasher::new();
+        (seed, result.as_ref().map(|(trace_hash, _)| trace_hash)).hash(&mut hasher);
+        self.trace_hash = self.trace_hash.wrapping_add(hasher.finish());
+        self.seed_count += 1;
+        match result {
+            Ok((_, counts)) => {
+                counts.into_iter().for_each(|(name, count)| *self.counts.entry(name).or_default() += count)
+            }
+            Err(violation) => {
+                self.violation_count += 1;
+                self.failures.insert(seed, violation);
+                if self.failures.len() > MAX_LISTED_FAILURE_COUNT {
+                    self.failures.pop_last();
+                }
+            }
+        }
+    }
+}
+
+fn run_seed(seed: u64, is_tracing: bool) -> Result<(u64, Counts), String> {
+    match panic::catch_unwind(|| scenario::run_scenario(seed, is_tracing)) {
+        Ok(result) => result.map_err(|error| format!("{error:#}")),
+        Err(payload) => {
+            let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+            Err(format!("panic: {}", message.and_then(|text| text.lines().next()).unwrap_or_default()))
+        }
+    }
+}
+
+/// Runs `count` seeds from `first_seed`.
+pub fn run_seeds(first_seed: u64, count: u64, thread_count: usize, is_tracing: bool) -> Summary {
+    let (next_offset, summary) = (AtomicU64::new(0), Mutex::new(Summary::default()));
+    let run_thread = || {
+        let offsets = std::iter::repeat_with(|| next_offset.fetch_add(1, Ordering::Relaxed));
+        for seed in offsets.take_while(|offset| *offset < count).map(|offset| first_seed + offset) {
+            let result = run_seed(seed, is_tracing);
+            summary.lock().add_seed(seed, result);
+        }
+    };
+    thread::scope(|scope| (0..count.min(thread_count as u64)).for_each(|_| _ = scope.spawn(run_thread)));
+    summary.into_inner()
+}
+
+impl Command {
+    pub fn execute(&self, is_json: bool) -> Result<ExitCode> {
+        self.seed.checked_add(self.count - 1).context("--seed plus --count exceeds the range of seeds")?;
+        let thread_count = self.thread_count.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+        let summary = run_seeds(self.seed, self.count, if self.trace { 1 } else { thread_count }, self.trace);
+        if is_json {
+            println!("{}", serde_json::to_string(&summary)?);
+        } else {
+            summary.counts.iter().for_each(|(name, count)| println!("{name:<40}{count:>12}"));
+            summary.failures.iter().for_each(|(seed, violation)| println!("seed {seed}: {violation}"));
+            let Summary { seed_count, violation_count, trace_hash, .. } = summary;
+            println!("{seed_count} seeds, {violation_count} with a violation, trace hash {trace_hash:016x}");
+        }
+        Ok(if summary.violation_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}

@@ -1,0 +1,189 @@
+//! Device connections, to the cloud and to peers: ordered streams of encoded messages, with random delays.
+
+use std::{collections::VecDeque, hash::Hasher as _};
+
+use anyhow::{Context as _, Result};
+use homestate::{Exchange, exchange::Event};
+use homestate_check::history::{Operation, Replica, SyncDirection};
+use homestate_core::wire::Message;
+use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{
+    cloud::{Cloud, CloudSession},
+    device::SimulatedDevice,
+    history::History,
+};
+
+/// A device abandons a connection that owes it a reply for this long.
+const REPLY_TIMEOUT_MS: u64 = 3_000;
+
+#[derive(Default)]
+struct Stream {
+    /// Each frame with its arrival time.
+    frames: VecDeque<(u64, Vec<u8>)>,
+}
+
+pub struct StepContext<'a> {
+    pub now_ms: u64,
+    pub max_delay_ms: u64,
+    pub random: &'a mut SmallRng,
+    pub history: &'a mut History,
+}
+
+impl Stream {
+    fn send_message(&mut self, message: &Message, context: &mut StepContext<'_>) -> Result<()> {
+        let frame = postcard::to_stdvec(message)?;
+        context.history.trace.write(&frame);
+        let previous_ms = self.frames.back().map_or(0, |(arrival_ms, _)| *arrival_ms);
+        let arrival_ms = context.now_ms + context.random.random_range(0..=context.max_delay_ms);
+        self.frames.push_back((arrival_ms.max(previous_ms), frame));
+        Ok(())
+    }
+
+    fn receive_messages(&mut self, now_ms: u64) -> Result<Vec<Message>> {
+        let frames = std::iter::from_fn(|| self.frames.pop_front_if(|(arrival_ms, _)| *arrival_ms <= now_ms));
+        Ok(frames.map(|(_, frame)| postcard::from_bytes(&frame)).collect::<Result<_, _>>()?)
+    }
+}
+
+/// A device's end of a connection.
+struct Endpoint {
+    device: usize,
+    exchange: Exchange,
+    incoming: Stream,
+    /// The device's revision at the last step, or `None` if a step is due anyway.
+    revision: Option<u64>,
+    /// When the requested sync began.
+    sync_start_ns: Option<u64>,
+    /// The last time at which a message arrived or no reply was owed.
+    progress_ms: u64,
+}
+
+impl Endpoint {
+    fn new(device: usize, exchange: Exchange, now_ms: u64) -> Self {
+        Self { device, exchange, incoming: Stream::default(), revision: None, sync_start_ns: None, progress_ms: now_ms }
+    }
+
+    /// Returns whether the session is still open.
+    fn run_step(
+        &mut self,
+        device: &mut SimulatedDevice,
+        peer: Replica,
+        outgoing: &mut Stream,
+        context: &mut StepContext<'_>,
+    ) -> Result<bool> {
+        let messages = self.incoming.receive_messages(context.now_ms)?;
+        if !messages.is_empty() || !self.exchange.is_awaiting_reply() {
+            self.progress_ms = context.now_ms;
+        }
+        let uptime_ms = device.store.get_clock().get_boot_time().uptime_ms;
+        let is_due = self.exchange.get_deadline_ms(&device.store).is_some_and(|deadline_ms| deadline_ms <= uptime_ms);
+        if messages.is_empty() && !is_due && self.revision == Some(device.revision) {
+            return Ok(true);
+        }
+        device.revision += u64::from(!messages.is_empty() || is_due);
+        let max_output_bytes = *[1, usize::MAX].choose(context.random).expect("not empty");
+        let step = self.exchange.run_step(&device.store, messages, max_output_bytes);
+        self.revision = (!step.has_more).then_some(device.revision);
+        step.messages.iter().try_for_each(|message| outgoing.send_message(message, context))?;
+        if let Some(start_ns) = self.sync_start_ns.take_if(|_| step.events.contains(&Event::SyncCompleted)) {
+            let operation = Operation::Sync { device: device.history_index, peer, direction: SyncDirection::Both };
+            context.history.record_since(start_ns, operation);
+            context.history.count_event(if peer == Replica::Cloud { "sync.cloud" } else { "sync.peer" });
+        }
+        device.record_decisions(context.history)?;
+        match step.error {
+            None => Ok(true),
+            // A store stages one catch-up at a time. The session that loses it ends, and the device reconnects.
+            Some(error) if error.to_string().contains("another sender took over") => {
+                context.history.count_event("sync.catch_up_taken_over");
+                Ok(false)
+            }
+            Some(error) => Err(error).with_context(|| format!("device {} with {peer:?}", device.history_index)),
+        }
+    }
+}
+
+enum Remote {
+    Cloud { session: CloudSession, incoming: Stream },
+    Peer(Box<Endpoint>),
+}
+
+pub struct Connection {
+    local: Endpoint,
+    remote: Remote,
+    has_requested_sync: bool,
+}
+
+impl Connection {
+    pub fn to_cloud(device: usize, session: CloudSession, now_ms: u64) -> Self {
+        let remote = Remote::Cloud { session, incoming: Stream::default() };
+        Self { local: Endpoint::new(device, Exchange::for_cloud(), now_ms), remote, has_requested_sync: false }
+    }
+
+    pub fn to_peer(device: usize, peer: usize, devices: &[SimulatedDevice], now_ms: u64) -> Self {
+        let create_endpoint = |own: usize, other: usize| {
+            Endpoint::new(own, Exchange::for_peer(devices[other].store.get_principal().device), now_ms)
+        };
+        Self {
+            local: create_endpoint(device, peer),
+            remote: Remote::Peer(Box::new(create_endpoint(peer, device))),
+            has_requested_sync: false,
+        }
+    }
+
+    pub fn involves_device(&self, device: usize) -> bool {
+        self.local.device == device || matches!(&self.remote, Remote::Peer(peer) if peer.device == device)
+    }
+
+    pub fn get_cloud_session(&self) -> Option<CloudSession> {
+        match self.remote {
+            Remote::Cloud { session, .. } => Some(session),
+            Remote::Peer(_) => None,
+        }
+    }
+
+    pub fn request_sync(&mut self, history: &mut History) {
+        if self.local.sync_start_ns.is_none() {
+            (self.local.sync_start_ns, self.local.revision) = (Some(history.read_clock_ns()), None);
+            self.local.exchange.request_sync();
+            self.has_requested_sync = true;
+        }
+    }
+
+    /// Whether a sync was requested, and the latest one is complete.
+    pub fn has_completed_sync(&self) -> bool {
+        self.has_requested_sync && self.local.sync_start_ns.is_none()
+    }
+
+    /// Returns whether the connection is still open.
+    pub fn run_step(
+        &mut self,
+        devices: &mut [SimulatedDevice],
+        cloud: &mut Cloud,
+        context: &mut StepContext<'_>,
+    ) -> Result<bool> {
+        let local = &mut self.local;
+        match &mut self.remote {
+            Remote::Cloud { session, incoming } => {
+                incoming
+                    .receive_messages(context.now_ms)?
+                    .into_iter()
+                    .for_each(|message| cloud.send_message(*session, message));
+                // A download that is read a little at a time can be overtaken by appends and compaction.
+                for _ in 0..context.random.random_range(1..8) {
+                    let Some(message) = cloud.poll_message(*session)? else { break };
+                    local.incoming.send_message(&message, context)?;
+                }
+                let is_open = local.run_step(&mut devices[local.device], Replica::Cloud, incoming, context)?
+                    && (cloud.is_session_open(*session) || !local.incoming.frames.is_empty());
+                Ok(is_open && context.now_ms - local.progress_ms < REPLY_TIMEOUT_MS)
+            }
+            Remote::Peer(peer) => {
+                let replicas = [local.device, peer.device].map(|index| devices[index].get_replica());
+                Ok(local.run_step(&mut devices[local.device], replicas[1], &mut peer.incoming, context)?
+                    && peer.run_step(&mut devices[peer.device], replicas[0], &mut local.incoming, context)?)
+            }
+        }
+    }
+}

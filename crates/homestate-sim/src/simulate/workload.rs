@@ -1,0 +1,175 @@
+//! What a device's application does: reads, writes and actions on a few keys, so that they collide often.
+
+use anyhow::Result;
+use bytes::Bytes;
+use homestate::{
+    Write,
+    action::{Action, ActionState, Executor, Spend},
+};
+use homestate_check::history::{self, Operation, Selector, WriteOutcome};
+use homestate_core::contract::ActionWrite;
+use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{
+    device::{RecordedRead, SimulatedDevice},
+    history::History,
+};
+use crate::fleet::household::{convert_state, convert_version, hash_value};
+
+pub const BUDGET: &str = "weekly";
+pub const POLICY: &str = r#"{"kinds": {"buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#;
+const PREFIXES: [&str; 2] = ["rule/", "note/"];
+const REMEMBERED_READ_COUNT: usize = 4;
+/// Beyond the end of every run.
+const ACTION_EXPIRY_S: u64 = 30 * 86_400;
+
+pub struct Workload {
+    key_count: u32,
+    /// Makes values and action ids unique.
+    last_id: u64,
+}
+
+pub struct Client<'a> {
+    pub workload: &'a mut Workload,
+    pub device: &'a mut SimulatedDevice,
+    pub random: &'a mut SmallRng,
+    pub history: &'a mut History,
+}
+
+impl Workload {
+    pub fn new(key_count: u32) -> Self {
+        Self { key_count, last_id: 0 }
+    }
+}
+
+impl Client<'_> {
+    pub fn run_operation(&mut self) -> Result<()> {
+        self.device.revision += 1;
+        match self.random.random_range(0..16) {
+            0..3 => self.read_random().map(drop),
+            3 => self.read_prefix("").map(drop),
+            4 => self.device.record_progress(self.history),
+            5..11 => self.save_transaction(),
+            11..15 => self.submit_new_action(),
+            _ => match self.device.submitted.choose(self.random).cloned() {
+                Some((action, description)) => self.submit_action(action, description),
+                None => Ok(()),
+            },
+        }
+    }
+
+    fn generate_id(&mut self) -> u64 {
+        self.workload.last_id += 1;
+        self.workload.last_id
+    }
+
+    fn choose_key(&mut self) -> String {
+        let prefix = PREFIXES.choose(self.random).expect("not empty");
+        format!("{prefix}{}", self.random.random_range(0..self.workload.key_count))
+    }
+
+    fn remember_read(&mut self, read: RecordedRead) -> RecordedRead {
+        self.device.reads.truncate(REMEMBERED_READ_COUNT - 1);
+        self.device.reads.insert(0, read.clone());
+        read
+    }
+
+    fn read_key(&mut self, key: String) -> Result<RecordedRead> {
+        let read = self.device.store.get(&key)?;
+        let id = self.history.record_read(self.device.get_replica(), Selector::Key(key.clone()), &[read.item]);
+        Ok(self.remember_read(RecordedRead { key: Some(key), token: read.token, id }))
+    }
+
+    fn read_prefix(&mut self, prefix: &str) -> Result<RecordedRead> {
+        let page = self.device.store.list(prefix)?;
+        let id = self.history.record_read(self.device.get_replica(), Selector::Prefix(prefix.to_owned()), &page.items);
+        Ok(self.remember_read(RecordedRead { key: None, token: page.token, id }))
+    }
+
+    fn read_random(&mut self) -> Result<RecordedRead> {
+        let key = self.choose_key();
+        if self.random.random_bool(0.25) { self.read_prefix(PREFIXES[0]) } else { self.read_key(key) }
+    }
+
+    /// A write names no read, a new one, or one from a while ago.
+    fn choose_target(&mut self) -> Result<(String, Option<RecordedRead>)> {
+        let key = self.choose_key();
+        let read = match self.random.random_range(0..4) {
+            0 => None,
+            1 => self.device.reads.choose(self.random).filter(|read| read.key.is_some()).cloned(),
+            _ => Some(self.read_key(key.clone())?),
+        };
+        Ok((read.as_ref().and_then(|read| read.key.clone()).unwrap_or(key), read))
+    }
+
+    fn save_transaction(&mut self) -> Result<()> {
+        let (mut writes, mut descriptions) = (Vec::<Write>::new(), Vec::new());
+        for _ in 0..*[1, 1, 2, 4].choose(self.random).expect("not empty") {
+            let (key, read) = self.choose_target()?;
+            if writes.iter().all(|write| write.key != key) {
+                let value = self.random.random_bool(0.75).then(|| Bytes::from(self.generate_id().to_string()));
+                let (hash, replaces) = (value.as_ref().map(hash_value), read.as_ref().map(|read| read.id));
+                descriptions.push(history::Write { key: key.clone(), value: hash, version: None, replaces });
+                writes.push(Write { key, value, replaces: read.map(|read| read.token) });
+            }
+        }
+        for (description, version) in descriptions.iter_mut().zip(self.device.store.save_transaction(&writes)?) {
+            description.version = Some(convert_version(version));
+        }
+        let replica = self.device.get_replica();
+        self.history.record(Operation::Transaction { replica, writes: descriptions, outcome: WriteOutcome::Saved });
+        Ok(())
+    }
+
+    fn submit_new_action(&mut self) -> Result<()> {
+        use history::Consistency::{Escrow, Gated, Local};
+        let id = self.generate_id();
+        let kinds =
+            [("book", Gated), ("book", Gated), ("book", Gated), ("buy", Escrow), ("buy", Escrow), ("timer", Local)];
+        let (kind, consistency) = *kinds.choose(self.random).expect("not empty");
+        let mut action = Action { expires_in_s: Some(ACTION_EXPIRY_S), ..Action::new(id.to_string(), kind) };
+        let mut description =
+            history::Action { id, device: self.device.history_index, consistency, ..Default::default() };
+        if self.random.random_bool(0.8) {
+            (action.executor, description.has_executor) = (Executor::Device, true);
+        }
+        for _ in 0..self.random.random_range(0..if consistency == Escrow { 2 } else { 3 }) {
+            let old_read = self.device.reads.choose(self.random).filter(|_| self.random.random_bool(0.2)).cloned();
+            let read = old_read.map_or_else(|| self.read_random(), Ok)?;
+            action.reads.push(read.token);
+            description.reads.push(read.id);
+        }
+        if consistency == Escrow || consistency == Gated && self.random.random() {
+            let amount = self.random.random_range(1..250);
+            action.spend = Some(Spend { budget: BUDGET.into(), amount });
+            description.spend = Some(history::Spend { budget: 0, amount });
+        }
+        if consistency == Gated && self.random.random_bool(0.2) {
+            let key = self.random.random_range(0..2u64);
+            (action.idempotency_key, description.idempotency_key) = (Some(key.to_string()), Some(key));
+        }
+        if consistency == Gated && self.random.random_bool(0.4) {
+            let (key, value) = (self.choose_key(), Bytes::from(self.generate_id().to_string()));
+            let hash = Some(hash_value(&value));
+            description.writes.push(history::Write { key: key.clone(), value: hash, version: None, replaces: None });
+            action.writes.push(ActionWrite { key, value: Some(value) });
+        }
+        if consistency == Escrow {
+            let (device, amount) = (self.device.history_index, self.device.store.get_budget(BUDGET)?.local_share);
+            self.history.record(Operation::Share { device, budget: 0, amount, is_usable: self.device.is_share_usable });
+        }
+        self.device.submitted.push((action.clone(), description.clone()));
+        self.submit_action(action, description)
+    }
+
+    fn submit_action(&mut self, action: Action, description: history::Action) -> Result<()> {
+        let (id, start_ns) = (description.id, self.history.read_clock_ns());
+        let status = self.device.store.submit_action(action)?;
+        self.history.record_since(start_ns, Operation::Submit(Box::new(description)));
+        self.history.record_since(start_ns, Operation::Reply { action: id, state: convert_state(&status) });
+        if status.state == ActionState::Held {
+            self.device.held.insert(id, status.request_id);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! The deterministic simulator, on fixed seeds.
+
+use std::process::Command;
+
+use homestate_sim::simulate::run_seeds;
+use serde_json::Value;
+
+#[test]
+fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
+    let summary = run_seeds(0, 200, 2, false);
+    assert_eq!((summary.seed_count, summary.violation_count), (200, 0), "{:#?}", summary.failures);
+    let expected_events = [
+        "checked.final_conflict_count",
+        "checked.linearized_commit_count",
+        "checked.offline_spend_count",
+        "cloud.next_budget_period",
+        "device.crash_during_effect",
+        "device.restore",
+        "gate.duplicate",
+        "gate.over_budget",
+        "gate.stale_read",
+        "sync.peer",
+    ];
+    for name in expected_events {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+    assert!(summary.counts["cloud.authority_started"] > 2 * summary.seed_count);
+}
+
+#[test]
+fn seed_reproduces_its_trace_in_another_process() {
+    let simulate = |seed: &str, thread_count: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_homestate-sim"));
+        command.args(["simulate", "--seed", seed, "--count", "8", "--thread-count", thread_count, "--json"]);
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let summary = simulate("0", "1");
+    assert_eq!((&summary["seed_count"], &summary["violation_count"]), (&8.into(), &0.into()));
+    assert_eq!(summary, simulate("0", "2"));
+    assert_ne!(summary["trace_hash"], simulate("1", "1")["trace_hash"]);
+}

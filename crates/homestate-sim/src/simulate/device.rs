@@ -63,8 +63,8 @@ pub struct SimulatedDevice {
     pub submitted: Vec<(Action, history::Action)>,
     /// The request ids of the actions with no recorded decision.
     pub held: BTreeMap<ActionId, String>,
-    /// False once the store was restored, which suspends its share.
-    pub is_share_usable: bool,
+    /// A restored store may not spend its share until a sync, so its share is not recorded.
+    pub is_restored: bool,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<MemoryGuard>, seed: u64) -> Options {
@@ -95,7 +95,7 @@ impl SimulatedDevice {
             reads: Vec::new(),
             submitted: Vec::new(),
             held: BTreeMap::new(),
-            is_share_usable: true,
+            is_restored: false,
         })
     }
 
@@ -126,7 +126,7 @@ impl SimulatedDevice {
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
         self.store = self.backup.take().expect("checked by the caller");
-        (self.history_index, self.is_share_usable) = (history_index, false);
+        (self.history_index, self.is_restored) = (history_index, true);
         (self.reads, self.submitted, self.held) = Default::default();
         self.restart(seed)
     }

@@ -133,9 +133,11 @@ impl Client<'_> {
         if self.random.random_bool(0.8) {
             (action.executor, description.has_executor) = (Executor::Device, true);
         }
+        let mut read_key = None;
         for _ in 0..self.random.random_range(0..if consistency == Escrow { 2 } else { 3 }) {
             let old_read = self.device.reads.choose(self.random).filter(|_| self.random.random_bool(0.2)).cloned();
             let read = old_read.map_or_else(|| self.read_random(), Ok)?;
+            read_key = read.key.or(read_key);
             action.reads.push(read.token);
             description.reads.push(read.id);
         }
@@ -148,15 +150,16 @@ impl Client<'_> {
             let key = self.random.random_range(0..2u64);
             (action.idempotency_key, description.idempotency_key) = (Some(key.to_string()), Some(key));
         }
-        if consistency == Gated && self.random.random_bool(0.4) {
-            let (key, value) = (self.choose_key(), Bytes::from(self.generate_id().to_string()));
+        // The checker cannot model an action's write to a key that it did not read: see `docs/simulator.md`.
+        if let Some(key) = read_key.filter(|_| consistency == Gated && self.random.random_bool(0.6)) {
+            let value = Bytes::from(self.generate_id().to_string());
             let hash = Some(hash_value(&value));
             description.writes.push(history::Write { key: key.clone(), value: hash, version: None, replaces: None });
             action.writes.push(ActionWrite { key, value: Some(value) });
         }
-        if consistency == Escrow {
+        if consistency == Escrow && !self.device.is_restored {
             let (device, amount) = (self.device.history_index, self.device.store.get_budget(BUDGET)?.local_share);
-            self.history.record(Operation::Share { device, budget: 0, amount, is_usable: self.device.is_share_usable });
+            self.history.record(Operation::Share { device, budget: 0, amount, is_usable: true });
         }
         self.device.submitted.push((action.clone(), description.clone()));
         self.submit_action(action, description)

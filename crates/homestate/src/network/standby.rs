@@ -50,16 +50,7 @@ impl<'a> Standbys<'a> {
             self.attempts.clear();
         }
         (self.received_bytes, self.is_moving) = (active.get_received_bytes(), is_moving);
-        let connect = connect_node(self.context.clone(), address, Exchange::for_standby_cloud());
-        let attempt = async move {
-            let mut link = connect.await?;
-            link.wait_for_welcome().await?;
-            Ok(link)
-        };
-        // The attempts are not polled while the active session waits for the step lock. An attempt
-        // that was queued for that lock first would block it forever, so each runs as its own task.
-        let task = AbortOnDropHandle::new(self.context.tasks.spawn(attempt));
-        self.attempts.push(join_blocking(task).boxed());
+        self.attempts.push(spawn_attempt(self.context, address));
     }
 
     pub fn start_hedge(&mut self, active: &Link) {
@@ -102,5 +93,40 @@ impl<'a> Standbys<'a> {
             (self.move_time, self.leader_hint) = (None, None);
             self.context.routing.lock().leader_address = Some(active.address.clone());
         }
+    }
+}
+
+/// The attempts are not polled while the active session waits for the step lock. An attempt that
+/// was queued for that lock first would block it forever, so each runs as its own task.
+fn spawn_attempt(context: &Arc<Context>, address: String) -> BoxFuture<'static, Result<Link>> {
+    let connect = connect_node(context.clone(), address, Exchange::for_standby_cloud());
+    let attempt = async move {
+        let mut link = connect.await?;
+        link.wait_for_welcome().await?;
+        Ok(link)
+    };
+    join_blocking(AbortOnDropHandle::new(context.tasks.spawn(attempt))).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_net::{CertificateAuthority, DeviceIdentity};
+    use tokio::{net::TcpListener, time::timeout};
+
+    use super::*;
+    use crate::{Device, DeviceId, HouseholdId, Options, Principal, Role, action::MemoryGuard};
+
+    #[tokio::test]
+    async fn an_attempt_makes_progress_without_being_polled() {
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let identity = DeviceIdentity { household: HouseholdId { shard: 0, suffix: 1 }, principal };
+        let credentials =
+            CertificateAuthority::generate().unwrap().issue_device_credentials(&identity, 1_800_000_000).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let device = Device::create(directory.path(), credentials, Vec::new(), options).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _attempt = spawn_attempt(&device.context, listener.local_addr().unwrap().to_string());
+        assert!(timeout(Duration::from_secs(90), listener.accept()).await.is_ok());
     }
 }

@@ -98,6 +98,10 @@ impl ActionRuntime {
         Self { agent: Mutex::new(agent), guard, connection_token: Arc::new(()), changes, effect_runner: Once::new() }
     }
 
+    pub(super) fn is_locked(&self) -> bool {
+        self.agent.is_locked()
+    }
+
     pub(super) fn lock(&self) -> MutexGuard<'_, Agent> {
         self.agent.lock()
     }

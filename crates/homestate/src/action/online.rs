@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{EffectHandler, StartedEffect};
 use crate::{
-    Device, Result,
+    Device, Result, Store,
     network::{Context, run_blocking},
 };
 
@@ -58,8 +58,14 @@ impl Device {
     pub async fn wait_for_decision(&self, request_id: &str) -> Result<ActionStatus> {
         let mut commits = self.watch_commits();
         loop {
-            let status = self.get_action_status(request_id)?;
-            let is_visible = status.write_versions.is_empty() || !self.actions.lock().awaits_replication(request_id);
+            let request_id = request_id.to_owned();
+            let read_status = move |store: &Store| -> Result<_> {
+                let status = store.get_action_status(&request_id)?;
+                let is_visible =
+                    status.write_versions.is_empty() || !store.actions.lock().awaits_replication(&request_id);
+                Ok((status, is_visible))
+            };
+            let (status, is_visible) = query_actions(&self.context, read_status).await?;
             if (status.state != ActionState::Held && is_visible) || commits.changed().await.is_err() {
                 return Ok(status);
             }
@@ -164,11 +170,24 @@ impl Device {
     }
 }
 
+/// Runs `query`, which takes the actions' lock. A step holds that lock across a disk sync, so the
+/// wait for it belongs on the blocking pool and not on a thread of the caller's runtime.
+async fn query_actions<T: Send + 'static>(
+    context: &Arc<Context>,
+    query: impl FnOnce(&Store) -> T + Send + 'static,
+) -> T {
+    if context.store.actions.is_locked() {
+        context.spawn_blocking(move |context| query(&context.store)).await
+    } else {
+        query(&context.store)
+    }
+}
+
 async fn run_started_effects(context: Arc<Context>) {
     let mut changes = context.store.watch_actions();
     loop {
         let is_closing = context.shutdown.is_cancelled();
-        for started in context.store.take_started_effects() {
+        for started in query_actions(&context, Store::take_started_effects).await {
             context.tasks.spawn(run_effect(context.clone(), started));
         }
         if is_closing {

@@ -19,7 +19,10 @@ const LOCK_FILE: &str = "store.lock";
 /// The WAL is checkpointed after this many pages, and truncated if it has twice as many.
 const CHECKPOINT_PAGE_COUNT: u64 = 96;
 /// How long a checkpoint waits for the read connection.
-const BUSY_TIMEOUT: Duration = Duration::from_millis(20);
+const CHECKPOINT_BUSY_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long a transaction waits for it. A reader briefly takes SQLite's write lock when it races
+/// with a commit, and its thread may be descheduled meanwhile.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const SCHEMA: &str = "
     CREATE TABLE documents (name TEXT PRIMARY KEY, document BLOB NOT NULL);
@@ -141,14 +144,41 @@ pub(super) fn limit_wal(connection: &Connection) -> Result<()> {
     let page_count: i64 = statement.query_row([], |row| row.get(1))?;
     match page_count.max(0) as u64 / CHECKPOINT_PAGE_COUNT {
         0 => Ok(()),
-        1 => run_statement(connection, "PRAGMA wal_checkpoint(RESTART)"),
+        1 => run_checkpoint(connection, "PRAGMA wal_checkpoint(RESTART)"),
         _ => release_disk_space(connection),
     }
+}
+
+fn run_checkpoint(connection: &Connection, statement: &str) -> Result<()> {
+    connection.busy_timeout(CHECKPOINT_BUSY_TIMEOUT)?;
+    let result = run_statement(connection, statement);
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    result
 }
 
 /// Removes the free pages and the WAL's contents from the files, and frees the page cache.
 pub(super) fn release_disk_space(connection: &Connection) -> Result<()> {
     run_statement(connection, "PRAGMA incremental_vacuum")?;
-    run_statement(connection, "PRAGMA wal_checkpoint(TRUNCATE)")?;
+    run_checkpoint(connection, "PRAGMA wal_checkpoint(TRUNCATE)")?;
     Ok(connection.release_memory()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_outlasts_a_lock_that_a_checkpoint_gives_up_on() {
+        let directory = tempfile::tempdir().unwrap();
+        File::create(directory.path().join(DATABASE_FILE)).unwrap();
+        let [writer, other] = [(); 2].map(|()| open_connection(directory.path(), 64).unwrap());
+        writer.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE numbers (number)").unwrap();
+        other.execute_batch("BEGIN IMMEDIATE").unwrap();
+        run_checkpoint(&writer, "PRAGMA wal_checkpoint(RESTART)").unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(10 * CHECKPOINT_BUSY_TIMEOUT);
+            drop(other);
+        });
+        assert_eq!(writer.execute("INSERT INTO numbers VALUES (1)", []).unwrap(), 1);
+    }
 }

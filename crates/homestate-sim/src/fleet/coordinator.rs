@@ -149,7 +149,7 @@ fn start_workers(
         (workload.count_devices() * DESCRIPTORS_PER_DEVICE).div_ceil(os::raise_descriptor_limit()? as usize);
     let default_count = needed_count.max(cores.len() / CORES_PER_WORKER);
     let worker_count = arguments.worker_count.unwrap_or(default_count).min(workload.count_households()).max(1);
-    // A local write blocks its thread while its device applies a download, so threads outnumber cores.
+    // Workers are unevenly loaded, so each can use more than its share of the cores.
     let thread_count = (3 * cores.len()).div_ceil(worker_count);
     let start_worker = |worker_index: usize| {
         let mut command = Command::new(std::env::current_exe()?);

@@ -28,7 +28,7 @@ use super::{
 /// The households that connect at once before the start.
 const CONNECT_CONCURRENCY: usize = 96;
 /// More would only make a thread that holds a lock wait longer for a core.
-const BLOCKING_THREADS_PER_THREAD: usize = 3;
+const BLOCKING_THREADS_PER_THREAD: usize = 8;
 
 struct Worker<'a> {
     arguments: &'a WorkerArguments,

@@ -119,8 +119,10 @@ impl Household {
                 return Ok(());
             }
             let log_index = household.log_submission(&planned, submitted_s);
-            let status = household.submit_action(&planned)?;
-            household.finish_action(planned, log_index, status).await
+            let submitter = household.clone();
+            let (status, planned) =
+                tokio::task::spawn_blocking(move || (submitter.submit_action(&planned), planned)).await?;
+            household.finish_action(planned, log_index, status?).await
         });
     }
 

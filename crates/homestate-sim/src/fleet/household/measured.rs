@@ -121,7 +121,10 @@ impl Household {
             self.spawn_task(async move {
                 household.record_lag(time_s);
                 match step {
-                    Step::Write => household.run_write(&mut rng, Some(time_s)),
+                    // A write waits for the store while its device applies a download.
+                    Step::Write => {
+                        tokio::task::spawn_blocking(move || household.run_write(&mut rng, Some(time_s))).await?
+                    }
                     Step::Action => household.start_action(rng, Some(time_s)),
                     Step::Event(index) => household.run_event(index, time_s, rng).await?,
                 }

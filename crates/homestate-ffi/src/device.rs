@@ -38,7 +38,7 @@ fn build_options(guard_directory: Option<String>) -> Options {
 }
 
 impl Device {
-    fn get_handle(&self) -> Result<homestate::Device> {
+    pub(crate) fn get_handle(&self) -> Result<homestate::Device> {
         Ok(self.device.lock().clone().ok_or(homestate::Error::DeviceClosed)?)
     }
 
@@ -69,6 +69,11 @@ impl Device {
     pub fn shut_down(&self) {
         let device = self.device.lock().take();
         device.into_iter().for_each(|device| RUNTIME.block_on(device.close()));
+    }
+
+    /// Only for the Python package, which passes it to `homestate_call_packed`.
+    pub fn get_address(&self) -> u64 {
+        std::ptr::from_ref(self).expose_provenance() as u64
     }
 
     pub fn get_item(&self, key: String) -> Result<Item> {

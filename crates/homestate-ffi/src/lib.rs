@@ -7,6 +7,7 @@ mod action;
 mod device;
 mod error;
 mod item;
+mod packed;
 
 pub use self::{action::*, device::Device, error::HomestateError, item::*};
 

@@ -22,12 +22,11 @@ from ._ffi.homestate_ffi import (
     Budget,
     Consistency,
     Executor,
-    ItemVersion,
     Outcome,
     Status,
     SyncReport,
 )
-from ._types import Action, Effect, Item, ItemList, Spend
+from ._types import Action, Effect, Item, ItemList, ItemVersion, Spend
 
 __all__ = [
     "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "Device", "Effect",

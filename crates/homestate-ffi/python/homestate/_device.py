@@ -14,6 +14,7 @@ from typing import Any, Literal
 
 from ._errors import EffectFailed, ResetError, translate_errors
 from ._ffi import homestate_ffi as ffi
+from ._packed import GET, LIST, LIST_CONFLICTS, PUT, call_packed
 from ._types import (
     Action,
     Effect,
@@ -39,14 +40,14 @@ def _build_write(key: str, value: Value | None, replaces: Read | None) -> ffi.Wr
     return ffi.Write(key=key, value=encode_value(value), replaces=None if replaces is None else get_token(replaces))
 
 
-def _build_put(key: str, value: Value, replaces: Read | None) -> ffi.Write:
+def _encode_put_value(value: Value) -> bytes:
     if not isinstance(value, (str, bytes)):
         raise TypeError(f"value must be str or bytes, not {type(value).__name__}")
-    return _build_write(key, value, replaces)
+    return value.encode() if isinstance(value, str) else value
 
 
-def _convert_list(items: ffi.ItemList) -> ItemList:
-    return ItemList([Item(item) for item in items.items], items.token)
+def _convert_list(packed: tuple[str, Any]) -> ItemList:
+    return ItemList(list(map(Item, packed[1])), packed[0])
 
 
 def _convert_path(path: Path | None) -> str | None:
@@ -75,7 +76,7 @@ class Transaction:
         self._writes: list[ffi.Write] = []
 
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> None:
-        self._writes.append(_build_put(key, value, replaces))
+        self._writes.append(_build_write(key, _encode_put_value(value), replaces))
 
     def delete(self, key: str, *, replaces: Read | None = None) -> None:
         self._writes.append(_build_write(key, None, replaces))
@@ -112,6 +113,7 @@ class Device:
     def __init__(self, directory: Path, *, guard_directory: Path | None = None) -> None:
         """Opens a store without connecting."""
         self._device = ffi.Device(os.fspath(directory), _convert_path(guard_directory))
+        self._address = self._device.get_address()
 
     @classmethod
     @translate_errors
@@ -119,6 +121,7 @@ class Device:
         """Redeems `invite` and creates a store. It does not sync."""
         device = cls.__new__(cls)
         device._device = ffi.Device.join(os.fspath(directory), name, invite, _convert_path(guard_directory))
+        device._address = device._device.get_address()
         return device
 
     def close(self) -> None:
@@ -131,22 +134,19 @@ class Device:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    @translate_errors
     def get(self, key: str) -> Item:
-        return Item(self._device.get_item(key))
+        return Item(call_packed(self._address, GET, key))
 
-    @translate_errors
     def list(self, prefix: str = "") -> ItemList:
-        return _convert_list(self._device.list_items(prefix))
+        return _convert_list(call_packed(self._address, LIST, prefix))
 
-    @translate_errors
     def list_conflicts(self) -> ItemList:
-        return _convert_list(self._device.list_conflicts())
+        return _convert_list(call_packed(self._address, LIST_CONFLICTS, ""))
 
-    @translate_errors
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> str:
         """Saves durably and returns the version. It supersedes exactly what the read `replaces` saw."""
-        return self._device.save_write(_build_put(key, value, replaces))
+        token = b"" if replaces is None else get_token(replaces).encode()
+        return str(call_packed(self._address, PUT, key, _encode_put_value(value), token))
 
     @translate_errors
     def delete(self, key: str, *, replaces: Read | None = None) -> str:

@@ -47,7 +47,7 @@ class EffectFailed(Exception):
     """Raised by an effect handler to state that certainly nothing happened."""
 
 
-_ERROR_TYPES: dict[str, type[HomestateError]] = {
+ERROR_TYPES: dict[str, type[HomestateError]] = {
     "InvalidInput": InvalidInputError,
     "PermissionDenied": PermissionDeniedError,
     "NotFound": NotFoundError,
@@ -67,6 +67,6 @@ def translate_errors(function: Callable[_Parameters, _Result]) -> Callable[_Para
         try:
             return function(*arguments, **keywords)
         except ffi.HomestateError as error:
-            raise _ERROR_TYPES[type(error).__name__](str(error)) from None
+            raise ERROR_TYPES[type(error).__name__](str(error)) from None
 
     return call_function

@@ -19,26 +19,38 @@ def encode_json(document: Any) -> str | None:
     return None if document is None else json.dumps(document)
 
 
+class ItemVersion(NamedTuple):
+    """A put, or a delete if `value` is None. `synced` says that it has reached the cloud."""
+
+    version: str
+    device: str
+    value: bytes | None
+    synced: bool
+    timestamp_ms: int
+
+
 class Item:
     """All live versions of one key. It is false if the key is absent."""
 
-    __slots__ = ("key", "token", "versions")
+    __slots__ = ("key", "token", "_versions")
 
-    def __init__(self, item: ffi.Item) -> None:
-        self.key: str = item.key
-        self.versions: list[ffi.ItemVersion] = item.versions
-        self.token: str = item.token
+    def __init__(self, packed: tuple[str, str, Sequence[Any]]) -> None:
+        self.key, self.token, self._versions = packed
+
+    @property
+    def versions(self) -> list[ItemVersion]:
+        return list(map(ItemVersion._make, self._versions))
 
     @property
     def conflict(self) -> bool:
-        return len(self.versions) > 1
+        return len(self._versions) > 1
 
     @property
     def value(self) -> bytes | None:
         """The only value, or None if the key is absent. Raises ConflictError if there are several."""
         if self.conflict:
-            raise ConflictError(f"{self.key!r} has {len(self.versions)} versions; read `versions` and write with `replaces`")
-        return self.versions[0].value if self.versions else None
+            raise ConflictError(f"{self.key!r} has {len(self._versions)} versions; read `versions` and write with `replaces`")
+        return self.versions[0].value if self._versions else None
 
     @property
     def text(self) -> str | None:
@@ -47,7 +59,7 @@ class Item:
         return None if value is None else value.decode()
 
     def __bool__(self) -> bool:
-        return bool(self.versions)
+        return bool(self._versions)
 
     def __repr__(self) -> str:
         return f"Item({self.key!r}, values={[version.value for version in self.versions]})"

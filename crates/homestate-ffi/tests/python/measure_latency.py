@@ -5,6 +5,7 @@ The stores and the calls are those of crates/homestate-cli/tests/end_to_end/late
 
 import os
 import random
+import statistics
 import sys
 import tempfile
 import time
@@ -12,6 +13,7 @@ import time
 from conftest import run_admin_command
 
 import homestate
+from homestate import _packed
 
 
 def format_key(index):
@@ -26,6 +28,18 @@ def measure_calls(call, inputs):
         durations.append((time.perf_counter_ns() - started_at_ns) // 1000)
     durations.sort()
     return f"{durations[len(durations) // 2]} / {durations[len(durations) * 99 // 100]}"
+
+
+def measure_overhead(device, call, operation, key, value=b""):
+    """Returns the median microseconds that `call` adds to its one foreign call. The two alternate."""
+    encoded_key, differences = key.encode(), []
+    for _ in range(500):
+        started_at_ns = time.perf_counter_ns()
+        call(key)
+        called_at_ns = time.perf_counter_ns()
+        _packed._call(device._address, operation, encoded_key, len(encoded_key), value, len(value), b"", 0)
+        differences.append((called_at_ns - started_at_ns) - (time.perf_counter_ns() - called_at_ns))
+    return f"{statistics.median(differences) / 1000:.0f}"
 
 
 def measure_store(directory, item_count):
@@ -45,6 +59,11 @@ def measure_store(directory, item_count):
         get = measure_calls(device.get, keys)
         listed = measure_calls(device.list, [key[:-2] for key in keys])
         print(f"| Python, {item_count} items | {put} | {get} | {listed} | {gated} |")
+        device.set_background_sync(False)
+        put = measure_overhead(device, lambda key: device.put(key, b"a" * 250), _packed.PUT, "new/key", b"a" * 250)
+        get = measure_overhead(device, device.get, _packed.GET, keys[0])
+        listed = measure_overhead(device, device.list, _packed.LIST, keys[0][:-2])
+        print(f"| Interpreter overhead | {put} | {get} | {listed} | |")
 
 
 if __name__ == "__main__":

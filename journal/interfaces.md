@@ -1,0 +1,40 @@
+# Interfaces: one operation table, and thin layers over it
+
+## Problem
+
+The CLI, the daemon, MCP and the cloud service expose the same nouns. Four implementations would drift, and the OpenAPI document would be a fifth.
+
+## Decisions
+
+**One typed table** (`homestate-api`). Each operation is a request and a response type. The routes and the OpenAPI document are generated from it, and `get`, `list` and `changes` are written once over `ItemView`. The same test functions run against the daemon and the nodes. Routes are RPC-style because keys contain slashes and tokens are long.
+
+**The change cursor is a prefix read token.** The alternative, a change table per store, costs a write per write and does not exist on a node. The cost: a page rescans the changes since the cursor, and intermediate values are skipped.
+
+**A paged list carries the first page's knowledge, and only the last page has the token.** A token from the last page's snapshot would miss a write to an earlier page.
+
+**`--exec` through a daemon runs in the caller.** Passing the command to the daemon would have made the HTTP token a shell. The effect stream replaced it, and also lets HTTP clients execute effects.
+
+**MCP opens the store per call.** Holding it would lock out every other command for the agent's whole session. The cost is a `recall` of 12 to 17 ms, against 2.5 to 2.9 ms through a daemon. Reads are never cleared after a commit, because the second action of a plan would lose them. To keep the model's own write from making its read stale, adding that version to the token was rejected: a daemon's clients share one actor, so it would also cover another client's earlier writes. The session asks the change feed instead.
+
+**A device's last sync is an item that the device writes**, from the daemon and the `sync` command, at most every 15 minutes. Writing it at the authority would add a read and a write to each reconnect. That alternative was not built.
+
+## Python call overhead
+
+Medians in us on one hot key of a 200,000-item store, three alternating runs, load average about 150:
+
+| | get | list of 20 |
+|---|---|---|
+| UniFFI's generated Python | 57, 85, 57 | 197, 331, 201 |
+| One C call that returns a pickle (`packed.rs`) | 51, 39, 40 | 101, 69, 72 |
+
+`put` was 821 to 1,523 before and 773 to 3,988 after: the disk sync hides any difference. The generated buffer also copies one byte per Python statement; it is replaced with `memmove`, and that change was not measured by itself.
+
+Timing the wrapper and the bare foreign call in separate loops gave a negative overhead on the loaded machine. Alternating them call by call gave 1 to 2 us for `get` and 10 to 11 us for the list.
+
+## Open
+
+The goal for loopback HTTP is 200 us over the library. `get` measured +139 us in one run on the small store, +186 us in another, and +295 us on the large store. A list of 20 is at +554 to +978 us, including the client's parse into a generic JSON tree. All runs were on a loaded machine, and nothing was profiled.
+
+## Wrong guess
+
+The TLS configuration kept the provider's default key exchange on the assumption that it was X25519. A fleet profile showed P-384. The group is now named explicitly.

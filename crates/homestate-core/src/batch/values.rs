@@ -9,7 +9,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::build_error;
 use crate::{Result, limits::MAX_BATCH_VALUE_BYTES};
 
-const COMPRESSION_LEVEL: i32 = 3;
+const COMPRESSION_LEVEL: i32 = 1;
 /// Below this size compression saves less than it costs.
 const MIN_COMPRESSED_INPUT_BYTES: usize = 1024;
 /// A larger scratch buffer is freed after use.

@@ -1,0 +1,50 @@
+# The peers in `bench/`
+
+The targets are ratios to PostgreSQL in the same run, so a weak PostgreSQL would fake a gain. Each
+peer got the cheapest design that still does the job. `bench/README.md` lists what each one omits.
+
+## First comparison
+
+Commit 8f712c1, before any speed work. Three 8-core AMD EPYC virtual machines each ran every system
+once, one after another: three servers on two cores each, and all clients on the other two. The
+machines differ in speed by about 1.6 times, so compare within a column. PostgreSQL 18.6, Loro 1.17,
+Automerge 0.12.
+
+| Server CPU per reconnect, ms | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| homestate, 3 copies | 11.1 | 13.3 | 8.1 |
+| PostgreSQL, 3 copies | 41.3 | 43.3 | 26.3 |
+| PostgreSQL without its checkpoint | 33.9 | 36.0 | 21.9 |
+| Loro, 1 copy in memory | 4.9 | 6.3 | 4.8 |
+| Automerge, 1 copy in memory | 134 | 191 | 100 |
+
+Two earlier homestate runs, whose PostgreSQL failed to start, gave 11.6 (machine 1) and 9.7
+(machine 3).
+
+| Gate, 64 clients | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| homestate, commits per server CPU second | 859 | 686 | 1,296 |
+| PostgreSQL, commits per server CPU second | 2,099 | 1,573 | 2,692 |
+| homestate, commits per second | 846 | 783 | 1,269 |
+| PostgreSQL, commits per second | 4,341 | 3,305 | 5,616 |
+
+Both targets were missed at this commit. A reconnect cost 0.27 to 0.31 of PostgreSQL's CPU, against
+a target of 0.1. The gate reached 0.41 to 0.48 of PostgreSQL's commits per CPU second, against 4.
+
+homestate's servers used only about one of their six cores in the gate benchmark. Its clients are
+real devices with a SQLite store, and two cores probably limit them, which leaves the servers little
+to batch. With eight client cores on a shared and heavily loaded 32-core machine, one 5 s run of an
+earlier commit gave 1,797 for homestate and 1,845 for PostgreSQL. A profile of the servers there was
+flat: 43% in the kernel, led by context switches and wakeups; by thread, 39% in the workers, 37% in
+Raft and 21% in the WAL.
+
+## Choices and wrong guesses
+
+| Choice | Why |
+|---|---|
+| Loro imports with `detach()` | The first version let the server compute the merged state: 40 ms per reconnect. A relay does not need that state, and without it the same machine measured 6.2 and 4.5 ms. The first number would have been a slowed baseline. |
+| PostgreSQL stores one log row per upload, compressed by the device | homestate does the same. A row per write would add 1,000 heap and index inserts per reconnect on each of three servers. That variant was not measured. |
+| `MERGE` with sorted, merged keys, under an advisory lock | An advisory lock writes no WAL, and with it the upsert needs no speculative insertion. |
+| `ANY 1` of two standbys | It waits for two disks, as Raft does. Waiting for both would be stricter than homestate. |
+| The checkpoint is counted, and also reported without | homestate's figure counts its own deferred flushes. |
+| A gate client reads its keys before each action | The first version took all tokens once at the start. The gate scans the writes after a token's cursor, its own decisions included, so the cost grew with the run: 1,797 commits per CPU second in a 5 s run and 1,333 in a 15 s run (the machine's load also differed). An action planned long before its submission does pay that scan. |

@@ -5,6 +5,9 @@ use std::process::Command;
 use homestate_sim::simulate::run_seeds;
 use serde_json::Value;
 
+/// Those from 200 on; lower ones run anyway.
+const PREVIOUSLY_FAILED_SEEDS: &[u64] = &[725, 1_600, 2_830];
+
 #[test]
 fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
     let summary = run_seeds(0, 200, 2, false);
@@ -25,6 +28,14 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
     }
     assert!(summary.counts["cloud.authority_started"] > 2 * summary.seed_count);
+}
+
+/// A change to the scenario changes what a seed does, so each bug also needs a test of its own.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for &seed in PREVIOUSLY_FAILED_SEEDS {
+        assert_eq!(run_seeds(seed, 1, 1, false).failures, [].into());
+    }
 }
 
 #[test]

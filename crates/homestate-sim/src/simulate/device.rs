@@ -51,11 +51,13 @@ pub struct SimulatedDevice {
     pub store: Store,
     pub clock: Arc<SimulatedClock>,
     guard: Arc<MemoryGuard>,
-    backup: Option<Store>,
+    /// With the actions that were held at the time.
+    backup: Option<(Store, Vec<ActionId>)>,
     /// Changes when the store is restored.
     pub history_index: DeviceIndex,
     pub has_cloud_link: bool,
     pub has_peer_link: bool,
+    pub last_peer_step_ms: u64,
     /// Grows whenever the store may have changed, so that its connections take a step.
     pub revision: u64,
     /// Recent reads, whose tokens later writes and actions name.
@@ -91,6 +93,7 @@ impl SimulatedDevice {
             history_index,
             has_cloud_link: true,
             has_peer_link: true,
+            last_peer_step_ms: 0,
             revision: 0,
             reads: Vec::new(),
             submitted: Vec::new(),
@@ -112,12 +115,15 @@ impl SimulatedDevice {
 
     pub fn take_backup(&mut self, seed: u64) -> Result<()> {
         let guard = Arc::new(MemoryGuard::clone(&self.guard));
-        self.backup = Some(self.store.copy_to_memory(&build_options(&self.clock, guard, seed))?);
+        let store = self.store.copy_to_memory(&build_options(&self.clock, guard, seed))?;
+        self.backup = Some((store, self.held.keys().copied().collect()));
         Ok(())
     }
 
-    pub fn has_backup(&self) -> bool {
-        self.backup.is_some()
+    /// The checker assumes that an action is decided after all its store's writes. A restored store would send an
+    /// undecided one without those that it lost. It does resend the decided ones, which must not run again.
+    pub fn has_restorable_backup(&self) -> bool {
+        self.backup.as_ref().is_some_and(|(_, held)| held.iter().all(|action| !self.held.contains_key(action)))
     }
 
     /// Replaces the store with its backup, and keeps the guard. Its connections must be closed.
@@ -125,7 +131,7 @@ impl SimulatedDevice {
         // The restored store carries the retired one's writes and actions over its own links.
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
-        self.store = self.backup.take().expect("checked by the caller");
+        self.store = self.backup.take().expect("checked by the caller").0;
         (self.history_index, self.is_restored) = (history_index, true);
         (self.reads, self.submitted, self.held) = Default::default();
         self.restart(seed)

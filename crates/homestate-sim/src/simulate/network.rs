@@ -46,6 +46,12 @@ impl Stream {
     }
 }
 
+fn is_lost_catch_up(error: &homestate::Error) -> bool {
+    let text = error.to_string();
+    error.is_transient()
+        && ["another sender took over", "a chunk starts after"].iter().any(|cause| text.contains(cause))
+}
+
 /// A device's end of a connection.
 struct Endpoint {
     device: usize,
@@ -53,6 +59,7 @@ struct Endpoint {
     incoming: Stream,
     /// The device's revision at the last step, or `None` if a step is due anyway.
     revision: Option<u64>,
+    opened_ms: u64,
     /// When the requested sync began.
     sync_start_ns: Option<u64>,
     /// The last time at which a message arrived or no reply was owed.
@@ -61,7 +68,15 @@ struct Endpoint {
 
 impl Endpoint {
     fn new(device: usize, exchange: Exchange, now_ms: u64) -> Self {
-        Self { device, exchange, incoming: Stream::default(), revision: None, sync_start_ns: None, progress_ms: now_ms }
+        Self {
+            device,
+            exchange,
+            incoming: Stream::default(),
+            revision: None,
+            opened_ms: now_ms,
+            sync_start_ns: None,
+            progress_ms: now_ms,
+        }
     }
 
     /// Returns whether the session is still open.
@@ -82,6 +97,9 @@ impl Endpoint {
             return Ok(true);
         }
         device.revision += u64::from(!messages.is_empty() || is_due);
+        if peer != Replica::Cloud {
+            device.last_peer_step_ms = context.now_ms;
+        }
         let max_output_bytes = *[1, usize::MAX].choose(context.random).expect("not empty");
         let step = self.exchange.run_step(&device.store, messages, max_output_bytes);
         self.revision = (!step.has_more).then_some(device.revision);
@@ -95,7 +113,7 @@ impl Endpoint {
         match step.error {
             None => Ok(true),
             // A store stages one catch-up at a time. The session that loses it ends, and the device reconnects.
-            Some(error) if error.to_string().contains("another sender took over") => {
+            Some(error) if device.last_peer_step_ms >= self.opened_ms && is_lost_catch_up(&error) => {
                 context.history.count_event("sync.catch_up_taken_over");
                 Ok(false)
             }

@@ -1,6 +1,9 @@
 //! Where a device command executes: in the store's daemon if one runs, otherwise in this process.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
@@ -14,6 +17,10 @@ use crate::{
     exec::EffectCommand,
     local::LocalBackend,
 };
+
+/// How long a command waits for another short command to release the store.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Args, Clone)]
 pub struct DirectoryArgs {
@@ -39,9 +46,22 @@ pub enum Target {
 
 impl Target {
     pub fn open(directory: &DirectoryArgs) -> Result<Self> {
-        match Endpoint::find(directory.get_path())? {
-            Some(endpoint) => Ok(Self::Daemon(DaemonClient::new(&endpoint).into())),
-            None => Ok(Self::Local(LocalBackend::open(directory.get_path())?)),
+        Self::open_path(directory.get_path())
+    }
+
+    /// The process that has the store locked may be a daemon that has not published its endpoint yet.
+    pub fn open_path(directory: &Path) -> Result<Self> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            if let Some(endpoint) = Endpoint::find(directory)? {
+                return Ok(Self::Daemon(DaemonClient::new(&endpoint).into()));
+            }
+            match LocalBackend::open(directory) {
+                Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL)
+                }
+                result => return Ok(Self::Local(result?)),
+            }
         }
     }
 

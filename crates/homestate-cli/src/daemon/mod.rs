@@ -22,7 +22,7 @@ use tokio::{
 };
 
 pub use self::{client::DaemonClient, endpoint::Endpoint};
-use crate::{exec::ExecArgs, local::LocalBackend, output::Output};
+use crate::{exec::ExecArgs, local::LocalBackend, output::Output, target::Target};
 
 #[derive(Args)]
 #[command(after_help = "Examples:\n  homestate serve --http 127.0.0.1:7401 --exec ./handler.sh\n  \
@@ -70,11 +70,11 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 
 pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -> Result<Output> {
     ensure!(arguments.http.ip().is_loopback(), "--http {} is not a loopback address", arguments.http);
-    if let Some(Endpoint { pid, .. }) = Endpoint::find(directory)? {
-        bail!("a daemon already runs on {} as process {pid}", directory.display());
-    }
     let shutdown_signal = listen_for_shutdown()?;
-    let backend = LocalBackend::open(directory)?.with_cloud_disabled(arguments.offline);
+    let Target::Local(backend) = Target::open_path(directory)? else {
+        bail!("a daemon already runs on {}; its process id is in daemon.json there", directory.display());
+    };
+    let backend = backend.with_cloud_disabled(arguments.offline);
     let device = backend.get_device().clone();
     let http_listener = bind_listener(arguments.http).await?;
     let peer_listener = match arguments.listen {

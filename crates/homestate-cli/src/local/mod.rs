@@ -2,13 +2,7 @@
 
 mod effects;
 
-use std::{
-    collections::BTreeSet,
-    io::BufRead,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, io::BufRead, path::Path, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream::BoxStream};
 use homestate::{Device, Options, PageRequest, StoreTransaction};
@@ -22,9 +16,6 @@ use tokio_stream::wrappers::WatchStream;
 use self::effects::EffectRouter;
 use crate::exec::EffectCommand;
 
-/// How long a command waits for another short command to release the store.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_UNSYNCED_ITEMS: usize = 50;
 
@@ -71,15 +62,7 @@ impl LocalBackend {
     }
 
     pub fn open(directory: &Path) -> homestate::Result<Self> {
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
-            match Device::open(directory, Options::default()) {
-                Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
-                    std::thread::sleep(LOCK_RETRY_INTERVAL)
-                }
-                result => return result.map(Self::new),
-            }
-        }
+        Device::open(directory, Options::default()).map(Self::new)
     }
 
     fn new(device: Device) -> Self {

@@ -31,6 +31,10 @@ Evidence against false alarms: 2,000 random histories of an independent in-memor
 tests. Evidence that the checks can fail: pairs of histories that differ by one violation, and five
 bugs seeded in that store.
 
+One false alarm was found later, by the deterministic simulator. The checker assumed that a gated
+action's write to an undeclared key supersedes what the authority holds at the commit. The store
+fixes that at submission and flags the concurrent write, which P1 allows. Both are now accepted.
+
 Size: one generated household of 65,000 preloaded items, 90,000 overwrites with their reads and five
 final states took 0.24 s to generate and record, 9.5 MB on disk, and 1.3 CPU seconds and 142 MB to
 check. Equal final states are stored once, by digest.

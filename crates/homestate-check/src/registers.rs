@@ -191,6 +191,10 @@ impl<'a> Registers<'a> {
         let (key, transaction) = (record.key, self.household.get_transaction(write));
         let past = &self.knowledge.pasts[record.transaction];
         let reachable = self.find_reachable(key, transaction.author, transaction.end_ns);
+        if transaction.action.is_some() && transaction.author != Author::Replica(transaction.client) {
+            // What the write supersedes may be fixed at any time from submission to commit.
+            return Superseded { certain: Clock::default(), possible: reachable };
+        }
         let get_author = |run: &Run| self.knowledge.chains[run.chain].author;
         let is_device = |author| matches!(author, Author::Replica(Replica::Device(_)));
         let select_past = |is_selected: &dyn Fn(&Run) -> bool| {

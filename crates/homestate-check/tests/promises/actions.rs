@@ -179,3 +179,15 @@ fn action_writes_exist_exactly_if_it_committed() {
     assert_eq!(run(Committed, false), [P1]);
     assert_eq!(run(Refused(RefusalReason::Other("policy".into())), true), [P5]);
 }
+
+#[test]
+fn action_write_to_an_undeclared_key_may_conflict_with_a_put_at_the_authority() {
+    let mut scenario = Scenario::new();
+    let concurrent = scenario.put(PHONE, "trip", None);
+    scenario.sync(&[PHONE]);
+    let stored = scenario.create_version("trip", true);
+    let write = Write { key: "trip".into(), value: stored.value, version: None, replaces: None };
+    scenario.run_action(Action { writes: vec![write], ..Action::default() }, Committed);
+    scenario.record_final_states(&[LAPTOP, PHONE], &[&concurrent, &stored]);
+    assert_eq!(scenario.check_complete(), []);
+}

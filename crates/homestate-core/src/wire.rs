@@ -16,6 +16,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::sync::packing::Packed;
 use crate::{
     ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result,
     batch::Batch,
@@ -72,13 +73,16 @@ pub enum Message {
         address: String,
     },
     Close(CloseReason),
+    /// Stands for a `Log` or `Writes`.
+    Packed(Box<Packed>),
 }
 
 impl Message {
     /// Returns the size of the batches in this message, for scheduling and admission control.
     pub fn get_bulk_bytes(&self) -> usize {
         match self {
-            Self::Log(chunk) => chunk.records.iter().map(|record| record.batch.get_encoded_bytes()).sum(),
+            Self::Log(chunk) => chunk.get_encoded_bytes(),
+            Self::Packed(packed) => packed.get_bulk_bytes(),
             Self::Writes(writes) => writes.batch.get_encoded_bytes(),
             _ => 0,
         }
@@ -92,6 +96,8 @@ pub struct Hello {
     /// The requests that follow the backlog. The authority starts the download once it has answered
     /// them, so that no decision waits behind bulk data on a slow link.
     pub request_count: u32,
+    /// Asks the authority for [`Message::Packed`], which costs it CPU time and saves bytes.
+    pub is_link_slow: bool,
     /// Present from a rewind until the next finished catch-up: one entry for each actor seen.
     pub recovery: Option<Vec<RecoveryActor>>,
 }
@@ -140,6 +146,12 @@ pub struct LogChunk {
     /// In position order. The first may start at or before `after`.
     pub records: Vec<Record>,
     pub assignments: Vec<Assignment>,
+}
+
+impl LogChunk {
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.records.iter().map(|record| record.batch.get_encoded_bytes()).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -134,6 +134,12 @@ impl Exchange {
         }
     }
 
+    /// Sets the link's round trip before the first step. It affects only pacing and compression.
+    pub fn with_round_trip(mut self, round_trip: std::time::Duration) -> Self {
+        self.session.set_round_trip_ms(round_trip.as_millis() as u64);
+        self
+    }
+
     /// Queues `request` behind every saved write, and returns the id of its [`Event::Response`].
     pub fn send_request(&mut self, request: Request) -> u64 {
         let id = self.session.send_request(request);
@@ -177,6 +183,7 @@ impl Exchange {
         let mut step = Step::default();
         let now = store.get_clock().get_boot_time();
         self.started_at.get_or_insert(now);
+        self.session.set_time_ms(now.uptime_ms);
         if let Counterpart::Cloud(actions @ None) = &mut self.counterpart {
             *actions = Some(Box::new(ActionSession::new(store, self.is_welcomed)));
         }

@@ -143,7 +143,13 @@ impl Client {
         let connector = Connector::for_node(credentials, Protocol::Sync).unwrap();
         let stream = connector.connect(connect_tcp(address).await.unwrap()).await.unwrap().stream;
         let mut framed = Framed::new(stream, MAX_MESSAGE_BYTES);
-        let hello = Hello { knowledge: Default::default(), staged: None, request_count: 0, recovery: None };
+        let hello = Hello {
+            knowledge: Default::default(),
+            staged: None,
+            request_count: 0,
+            is_link_slow: false,
+            recovery: None,
+        };
         framed.queue(&Message::Hello(hello)).unwrap();
         let _ = framed.send(&Message::BacklogEnd).await;
         Self { framed, hints: Vec::new(), received_keys: Vec::new() }

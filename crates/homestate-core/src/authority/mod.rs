@@ -31,6 +31,7 @@ use crate::{
     log::HouseholdLog,
     membership,
     record::Append,
+    sync::packing::pack_message,
     system,
     view::ItemView,
     wire::{CloseReason, Message},
@@ -225,7 +226,8 @@ impl Authority {
         if log_sender.get_sent_position() < repair_horizon && repair_horizon <= log.get_head()?.position {
             log_sender.start_staging();
         }
-        log_sender.poll_message(log)
+        let message = log_sender.poll_message(log)?;
+        Ok(if session.is_link_slow { message.map(pack_message) } else { message })
     }
 
     fn is_timer_due(&self, now_ms: i64) -> bool {

@@ -10,7 +10,7 @@ use crate::{
     batch::Batch,
     contract, limits, membership,
     request::{Context, Request, Response},
-    sync::{LogSender, check_sequences, get_seen},
+    sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
     system::{self, PURGE_HORIZON_KEY},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Welcome, Writes},
@@ -33,7 +33,7 @@ impl Evaluator<'_> {
     /// failure is an error; any other failure closes the session.
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
         while let Some(message) = session.inbox.pop_front_if(|message| match message {
-            Message::Writes(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
+            Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
             Message::BacklogEnd => session.recovery.is_none() || self.upload_bytes == 0,
             _ => true,
         }) {
@@ -55,7 +55,7 @@ impl Evaluator<'_> {
 
     fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {
         let is_cloud = session.principal.device == DeviceId::CLOUD;
-        match (session.phase, message) {
+        match (session.phase, unpack_message(message)?) {
             (Phase::AwaitingHello, Message::Hello(hello)) => self.evaluate_hello(session, hello)?,
             (Phase::AwaitingHello, _) if !is_cloud => {}
             (Phase::ReceivingBacklog | Phase::Synchronized, Message::Writes(writes)) => {
@@ -98,7 +98,7 @@ impl Evaluator<'_> {
         session.phase = Phase::ReceivingBacklog;
         session.log_sender = Some(log_sender);
         session.awaited_request_count = hello.request_count;
-        session.recovery = hello.recovery;
+        (session.recovery, session.is_link_slow) = (hello.recovery, hello.is_link_slow);
         (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
         Ok(())
     }

@@ -32,6 +32,7 @@ pub(super) struct Session {
     /// The requests to answer before the download starts.
     pub awaited_request_count: u32,
     pub is_downloading: bool,
+    pub is_link_slow: bool,
     pub recovery: Option<Vec<RecoveryActor>>,
     /// The upload of a rewound device, until its end.
     pub recovery_batches: Vec<Batch>,
@@ -54,6 +55,7 @@ impl Session {
             log_sender: None,
             awaited_request_count: 0,
             is_downloading: false,
+            is_link_slow: false,
             recovery: None,
             recovery_batches: Vec::new(),
             fork: 0,

@@ -45,6 +45,10 @@ impl KeyColumn {
         (self.has_system_key || !is_system_key(prefix)) && memchr::memmem::find(&self.rows, prefix.as_bytes()).is_some()
     }
 
+    pub(crate) fn replace_rows(&mut self, rows: Bytes) -> Bytes {
+        std::mem::replace(&mut self.rows, rows)
+    }
+
     pub(super) fn decode(&self) -> KeyDecoder<'_> {
         KeyDecoder { column: self, input: &self.rows, index: 0, value_offset: 0 }
     }

@@ -31,7 +31,7 @@ pub struct ValueColumn {
 }
 
 impl ValueColumn {
-    pub(super) fn compress(values: Vec<u8>) -> Self {
+    pub(crate) fn compress(values: Vec<u8>) -> Self {
         let raw_length = u32::try_from(values.len()).expect("a batch holds less than 4 GiB of values");
         let compress = || {
             let mut compressor = COMPRESSOR.take().or_else(|| Compressor::new(COMPRESSION_LEVEL).ok())?;

@@ -6,8 +6,10 @@
 mod chunk_builder;
 mod log_receiver;
 mod log_sender;
+pub(crate) mod packing;
 mod session;
 mod uploader;
+mod window;
 
 pub(crate) use self::log_sender::LogSender;
 pub use self::session::{Event, Session, SessionKind, Statistics};

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{
     LogSender, check_sequences,
     log_receiver::{build_divergence_error, receive_catch_up_end, receive_chunk},
+    packing::{pack_message, unpack_message},
     uploader::{Upload, Uploader},
 };
 use crate::{
@@ -18,6 +19,9 @@ use crate::{
     request::{Request, Response},
     wire::{CloseReason, Hello, LogChunk, Message, StagedCatchUp, Welcome, Writes},
 };
+
+/// A link with a longer round trip is taken to be slow, as cellular and Bluetooth links are.
+const MAX_FAST_ROUND_TRIP_MS: u64 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
@@ -94,6 +98,8 @@ pub struct Session {
     /// A peer session is synchronized once both backlogs are complete.
     open_backlog_count: u8,
     next_id: u64,
+    round_trip_ms: u64,
+    now_ms: u64,
     statistics: Statistics,
 }
 
@@ -110,8 +116,20 @@ impl Session {
             deferred_events: Vec::new(),
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
             next_id: 0,
+            round_trip_ms: 0,
+            now_ms: 0,
             statistics: Statistics::default(),
         }
+    }
+
+    /// Sets the link's round trip, before the first poll. It affects only pacing and compression.
+    pub fn set_round_trip_ms(&mut self, round_trip_ms: u64) {
+        self.round_trip_ms = round_trip_ms;
+    }
+
+    /// Sets the reading of a monotonic clock. It affects only pacing.
+    pub fn set_time_ms(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
     }
 
     /// Queues `request` behind every write that the replica holds, and returns its id. Requests
@@ -157,6 +175,16 @@ impl Session {
     }
 
     pub fn poll_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
+        let Some(message) = self.build_next_message(replica)? else { return Ok(None) };
+        self.statistics.sent_writes += count_user_writes(&message);
+        Ok(Some(if self.is_link_slow() { pack_message(message) } else { message }))
+    }
+
+    fn is_link_slow(&self) -> bool {
+        self.round_trip_ms > MAX_FAST_ROUND_TRIP_MS
+    }
+
+    fn build_next_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
         let Some(exchange) = &mut self.exchange else { return self.start_exchange(replica).map(Some) };
         if let Some(message) = self.control_messages.pop_front() {
             return Ok(Some(message));
@@ -165,7 +193,6 @@ impl Session {
         if self.kind == SessionKind::Peer {
             let Some(log_sender) = &mut self.log_sender else { return Ok(None) };
             if let Some(message) = log_sender.poll_message(replica)? {
-                self.statistics.sent_writes += count_user_writes(&message);
                 return Ok(Some(message));
             }
         }
@@ -179,12 +206,11 @@ impl Session {
             if !exchange.is_welcomed {
                 return Ok(None);
             }
-            match exchange.uploader.poll_upload(replica)? {
+            match exchange.uploader.poll_upload(replica, self.now_ms)? {
                 Upload::Message(message) => {
                     if let (Some(log_sender), Message::Writes(writes)) = (&mut self.log_sender, &*message) {
                         log_sender.add_held(writes.batch.versions.iter_last_versions());
                     }
-                    self.statistics.sent_writes += count_user_writes(&message);
                     return Ok(Some(*message));
                 }
                 Upload::WindowFull => return Ok(None),
@@ -203,6 +229,7 @@ impl Session {
             let hello = self.start_exchange(replica)?;
             self.control_messages.push_back(hello);
         }
+        let message = unpack_message(message)?;
         self.statistics.received_writes += count_user_writes(&message);
         let is_peer = self.kind == SessionKind::Peer;
         match message {
@@ -257,6 +284,7 @@ impl Session {
             staged: replica.get_staged()?,
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32,
+            is_link_slow: self.is_link_slow(),
             recovery: replica.get_recovery()?,
         };
         if self.kind == SessionKind::Peer && hello.recovery.is_some() {
@@ -265,7 +293,7 @@ impl Session {
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
             offered_staged: hello.staged,
-            uploader: Uploader::new(&hello.knowledge.unpositioned, hello.recovery.is_some()),
+            uploader: Uploader::new(&hello.knowledge.unpositioned, hello.recovery.is_some(), self.round_trip_ms),
             is_welcomed: false,
             is_backlog_end_sent: false,
         });
@@ -324,7 +352,7 @@ impl Session {
 
     /// Records that the other side durably has `versions`.
     fn acknowledge(&mut self, versions: impl Iterator<Item = Version> + Clone) {
-        self.exchange.iter_mut().for_each(|exchange| exchange.uploader.acknowledge(versions.clone()));
+        self.exchange.iter_mut().for_each(|exchange| exchange.uploader.acknowledge(versions.clone(), self.now_ms));
         self.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(versions.clone()));
     }
 

@@ -1,11 +1,12 @@
 //! Sends a replica's writes that have no position, within a window of unacknowledged bytes.
 //!
-//! After an outage several devices hold the same relayed history. Such a backlog goes out in small
-//! batches under a small window, so that acknowledgements of another device's upload let this one
-//! skip ahead. A backlog of one device's writes goes out in few large batches.
+//! A backlog of several actors may be relayed history that other devices are uploading too. It goes
+//! out in small batches under an adaptive [`Window`], so that acknowledgements of their uploads let
+//! this one skip ahead. A backlog of one actor goes out in few large batches.
 
 use std::collections::VecDeque;
 
+use super::window::Window;
 use crate::{
     Result, Version,
     knowledge::VersionVector,
@@ -13,26 +14,29 @@ use crate::{
     wire::{Message, Writes},
 };
 
-#[derive(Clone, Copy, Debug)]
-struct Pacing {
-    batch_raw_bytes: usize,
-    window_bytes: usize,
+const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
+const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+enum Pacing {
+    Fixed { window_bytes: usize },
+    Adaptive(Window),
 }
 
-const EXCLUSIVE_PACING: Pacing = Pacing { batch_raw_bytes: 384 << 10, window_bytes: 1 << 20 };
-const RELAYED_PACING: Pacing = Pacing { batch_raw_bytes: 32 << 10, window_bytes: 48 << 10 };
-/// The authority acknowledges the upload of a rewound device only at its end.
-const RECOVERY_PACING: Pacing = Pacing { window_bytes: usize::MAX, ..EXCLUSIVE_PACING };
+#[derive(Debug)]
+struct SentBatch {
+    last_versions: VersionVector,
+    byte_count: usize,
+    sent_at_ms: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct Uploader {
-    is_recovery: bool,
     pacing: Pacing,
     /// Writes that the receiver has or has been sent.
     delivered: VersionVector,
     acknowledged: VersionVector,
-    /// The last versions and the size of each unacknowledged batch.
-    in_flight: VecDeque<(VersionVector, usize)>,
+    in_flight: VecDeque<SentBatch>,
 }
 
 pub(super) enum Upload {
@@ -42,10 +46,17 @@ pub(super) enum Upload {
 }
 
 impl Uploader {
-    pub fn new(backlog: &VersionVector, is_recovery: bool) -> Self {
+    pub fn new(backlog: &VersionVector, is_recovery: bool, round_trip_ms: u64) -> Self {
+        let pacing = if is_recovery {
+            // The authority acknowledges the upload of a rewound device only at its end.
+            Pacing::Fixed { window_bytes: usize::MAX }
+        } else if backlog.iter().count() > 1 {
+            Pacing::Adaptive(Window::new(round_trip_ms))
+        } else {
+            Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
+        };
         Self {
-            is_recovery,
-            pacing: if backlog.iter().count() > 1 { RELAYED_PACING } else { EXCLUSIVE_PACING },
+            pacing,
             delivered: VersionVector::default(),
             acknowledged: VersionVector::default(),
             in_flight: VecDeque::new(),
@@ -64,26 +75,45 @@ impl Uploader {
         !self.in_flight.is_empty()
     }
 
-    pub fn acknowledge(&mut self, versions: impl IntoIterator<Item = Version>) {
+    pub fn acknowledge(&mut self, versions: impl IntoIterator<Item = Version>, now_ms: u64) {
+        let mut is_overtaken = false;
         for version in versions {
+            is_overtaken |= !self.in_flight.is_empty() && !self.delivered.contains(version);
             self.delivered.insert(version);
             self.acknowledged.insert(version);
         }
-        self.in_flight.retain(|(last_versions, _)| !self.acknowledged.contains_all(last_versions));
+        self.in_flight.retain(|batch| {
+            let is_acknowledged = self.acknowledged.contains_all(&batch.last_versions);
+            if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_acknowledged) {
+                window.record_acknowledgement(batch.byte_count, now_ms.saturating_sub(batch.sent_at_ms));
+            }
+            !is_acknowledged
+        });
+        if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_overtaken) {
+            window.record_overtaking();
+        }
     }
 
-    pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Upload> {
-        let pacing = if self.is_recovery { RECOVERY_PACING } else { self.pacing };
-        if self.in_flight.iter().map(|(_, byte_count)| byte_count).sum::<usize>() >= pacing.window_bytes {
+    pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized), now_ms: u64) -> Result<Upload> {
+        let window_bytes = match &self.pacing {
+            Pacing::Fixed { window_bytes } => *window_bytes,
+            Pacing::Adaptive(window) => window.get_bytes(),
+        };
+        if self.in_flight.iter().map(|batch| batch.byte_count).sum::<usize>() >= window_bytes {
             return Ok(Upload::WindowFull);
         }
-        let Some(batch) = replica.read_unpositioned(&self.delivered, pacing.batch_raw_bytes)? else {
+        // Values compress to about half, so a window holds about three batches.
+        let batch_raw_bytes = (window_bytes / 3 * 2).min(MAX_BATCH_RAW_BYTES);
+        let Some(batch) = replica.read_unpositioned(&self.delivered, batch_raw_bytes)? else {
             return Ok(Upload::Exhausted);
         };
-        let is_relayed = batch.versions.get_actors().windows(2).any(|pair| pair[0].device != pair[1].device);
-        self.pacing = if is_relayed { RELAYED_PACING } else { EXCLUSIVE_PACING };
-        self.delivered.extend(batch.versions.iter_last_versions());
-        self.in_flight.push_back((batch.versions.iter_last_versions().collect(), batch.get_encoded_bytes()));
+        let last_versions: VersionVector = batch.versions.iter_last_versions().collect();
+        self.delivered.extend(last_versions.iter());
+        self.in_flight.push_back(SentBatch {
+            last_versions,
+            byte_count: batch.get_encoded_bytes(),
+            sent_at_ms: now_ms,
+        });
         Ok(Upload::Message(Box::new(Message::Writes(Writes { cursor: replica.get_head()?, batch }))))
     }
 }

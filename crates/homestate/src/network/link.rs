@@ -77,7 +77,7 @@ impl Link {
             context: context.clone(),
             address: address.to_owned(),
             framed: Framed::new(stream, MAX_MESSAGE_BYTES),
-            exchange: Some(exchange),
+            exchange: Some(exchange.with_round_trip(round_trip)),
             liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
             commits: context.store.watch_commits(),
             action_changes: context.store.watch_actions(),

@@ -1,0 +1,132 @@
+//! Compresses the key columns of a bulk message for a slow link.
+//!
+//! Key columns are stored uncompressed, so that the gate can scan them and a node can forward them
+//! as they are. On a slow link their transfer takes far longer than compressing them does.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Result,
+    batch::{KeyColumn, ValueColumn},
+    limits::MAX_BATCH_VALUE_BYTES,
+    wire::{LogChunk, Message, Writes},
+};
+
+/// Fewer key bytes than this do not repay a compression frame.
+const MIN_PACKED_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Bulk {
+    Log(LogChunk),
+    Writes(Writes),
+}
+
+/// A `Log` or `Writes` whose key rows were moved into one compressed column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Packed {
+    bulk: Bulk,
+    row_lengths: Vec<u32>,
+    rows: ValueColumn,
+}
+
+impl Bulk {
+    fn list_key_columns(&mut self) -> Vec<&mut KeyColumn> {
+        match self {
+            Self::Log(chunk) => chunk.records.iter_mut().map(|record| &mut record.batch.keys).collect(),
+            Self::Writes(writes) => vec![&mut writes.batch.keys],
+        }
+    }
+
+    fn into_message(self) -> Message {
+        match self {
+            Self::Log(chunk) => Message::Log(chunk),
+            Self::Writes(writes) => Message::Writes(writes),
+        }
+    }
+}
+
+/// Returns `message` as [`Message::Packed`] if that is worthwhile, and otherwise unchanged.
+pub(crate) fn pack_message(message: Message) -> Message {
+    let mut bulk = match message {
+        Message::Log(chunk) => Bulk::Log(chunk),
+        Message::Writes(writes) => Bulk::Writes(writes),
+        other => return other,
+    };
+    let columns = bulk.list_key_columns();
+    let byte_count: usize = columns.iter().map(|column| column.get_encoded_bytes()).sum();
+    if !(MIN_PACKED_BYTES..=MAX_BATCH_VALUE_BYTES).contains(&byte_count) {
+        return bulk.into_message();
+    }
+    let rows: Vec<Bytes> = columns.into_iter().map(|column| column.replace_rows(Bytes::new())).collect();
+    let row_lengths = rows.iter().map(|rows| rows.len() as u32).collect();
+    Message::Packed(Box::new(Packed { bulk, row_lengths, rows: ValueColumn::compress(rows.concat()) }))
+}
+
+/// Reverses [`pack_message`]. The batches are validated later, as any others.
+pub(crate) fn unpack_message(message: Message) -> Result<Message> {
+    let Message::Packed(packed) = message else { return Ok(message) };
+    let Packed { mut bulk, row_lengths, rows } = *packed;
+    let (mut rows, columns) = (rows.decompress()?, bulk.list_key_columns());
+    let byte_count: u64 = row_lengths.iter().copied().map(u64::from).sum();
+    if row_lengths.len() != columns.len() || byte_count != rows.len() as u64 {
+        return Err(Error::Malformed("the packed keys do not match their message".to_owned()));
+    }
+    for (column, length) in columns.into_iter().zip(row_lengths) {
+        column.replace_rows(rows.split_to(length as usize));
+    }
+    Ok(bulk.into_message())
+}
+
+impl Packed {
+    pub(crate) fn get_bulk_bytes(&self) -> usize {
+        self.rows.get_encoded_bytes()
+            + match &self.bulk {
+                Bulk::Log(chunk) => chunk.get_encoded_bytes(),
+                Bulk::Writes(writes) => writes.batch.get_encoded_bytes(),
+            }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        ActorId, Cursor, DeviceId, Version,
+        batch::{BatchBuilder, Operation, WriteHeader},
+    };
+
+    fn build_upload(write_count: u64) -> Message {
+        let mut builder = BatchBuilder::default();
+        for sequence in 1..=write_count {
+            let header = WriteHeader {
+                version: Version { actor: ActorId(1), sequence },
+                device: DeviceId(1),
+                operation: Operation::Delete,
+                key: &format!("memory/conversation/{sequence}"),
+                supersedes: Default::default(),
+                read_position: 0,
+                timestamp_ms: 0,
+                ends_transaction: true,
+            };
+            builder.push(&header, &[]);
+        }
+        Message::Writes(Writes { cursor: Cursor::default(), batch: builder.finish() })
+    }
+
+    #[test]
+    fn large_message_shrinks_and_round_trips_and_a_small_one_is_unchanged() {
+        let (small, large) = (build_upload(3), build_upload(500));
+        assert_eq!(pack_message(small.clone()), small);
+        let packed = pack_message(large.clone());
+        assert!(packed.get_bulk_bytes() < large.get_bulk_bytes() / 2);
+        assert_eq!(unpack_message(packed), Ok(large));
+    }
+
+    #[test]
+    fn wrong_row_length_is_malformed() {
+        let Message::Packed(mut packed) = pack_message(build_upload(500)) else { panic!("not packed") };
+        packed.row_lengths[0] += 1;
+        assert!(matches!(unpack_message(Message::Packed(packed)), Err(Error::Malformed(_))));
+    }
+}

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Consistency, JsonText, Spend, Submission};
+use super::{ActionId, Consistency, JsonText, Spend, Submission};
 use crate::{DeviceId, Error, Position, Result, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -176,6 +176,14 @@ impl ActionStatus {
     /// Returns the status of a submission that has no record.
     pub fn for_submission(submission: &Submission, device: DeviceId, state: ActionState) -> Self {
         Self { spend: submission.spend.clone(), ..Self::new(&submission.request_id, device, &submission.kind, state) }
+    }
+
+    /// Returns the status of a commit that only the rollback guard shows. It is never stored, because a
+    /// sync may still deliver the real record.
+    pub fn for_lost_commit(id: &ActionId, kind: &str) -> Self {
+        let detail = "the action committed before the store was restored, which lost its record and its writes";
+        let status = Self::new(&id.request_id, id.device, kind, ActionState::Committed);
+        Self { outcome: Some(Outcome::Unknown), detail: Some(detail.to_owned()), ..status }
     }
 
     pub fn with_cause(self, cause: Cause) -> Self {

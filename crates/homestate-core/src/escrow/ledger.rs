@@ -99,7 +99,7 @@ pub struct Ledger {
     pub charged: u64,
     /// The part of `charged` that no spend explains: write-offs and overdrafts.
     pub(super) adjustment: i128,
-    /// In order of registration. A device's last account is its active one.
+    /// In order of activation. A device's last account is its active one.
     pub accounts: Vec<Account>,
     pub(super) reservations: Vec<Reservation>,
     pub(super) demand_decayed_at_ms: i64,
@@ -176,6 +176,14 @@ impl Ledger {
         if self.accounts.iter().all(|account| get_new_demand(account) == 0) {
             return;
         }
+        // A replaced holder that was denied a spend is still in use, and becomes active again. Otherwise
+        // a copy of its store that synchronized once would keep the device's target forever.
+        let is_denied = |account: &&Account| {
+            let is_replaced = self.get_active_account(account.device).is_some_and(|active| active != *account);
+            is_replaced && account.share == 0 && get_new_demand(account) > 0
+        };
+        let denied: Vec<HolderId> = self.accounts.iter().filter(is_denied).map(|account| account.holder).collect();
+        self.accounts.sort_by_key(|account| denied.contains(&account.holder));
         let day_count = (now_ms.saturating_sub(self.demand_decayed_at_ms) / DAY_MS).max(0);
         self.demand_decayed_at_ms += day_count * DAY_MS;
         for account in &mut self.accounts {

@@ -1,7 +1,10 @@
 //! This store's identity as an escrow holder, its standing with the rollback guard, and what it
 //! knows about the authority's clock.
 
-use homestate_core::escrow::{self, GuardState, HolderId};
+use homestate_core::{
+    contract::{ContentHash, Submission},
+    escrow::{self, GuardState, HolderId},
+};
 use serde::{Deserialize, Serialize};
 
 use super::RollbackGuard;
@@ -65,7 +68,7 @@ impl Holder {
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
-        let guarded = if is_guard_due { stored } else { guarded };
+        let guarded = if is_guard_due { GuardState { commits: guarded.commits, ..stored } } else { guarded };
         Ok((Self { document, saved, guarded, is_restored, is_guard_due }, is_restored))
     }
 
@@ -100,6 +103,16 @@ impl Holder {
             self.document.sequence = self.guarded.sequence;
         }
         self.save(transaction)
+    }
+
+    /// Adds a local or escrow commit to the guard. Call [`Self::record_guarded_change`] in the same step.
+    pub fn add_commit(&mut self, submission: &Submission) {
+        self.guarded.add_commit(submission);
+    }
+
+    /// Returns the content hash of a recent local or escrow commit, even if a restore has lost its record.
+    pub fn find_commit(&self, request_id: &str) -> Option<ContentHash> {
+        self.guarded.find_commit(request_id)
     }
 
     /// Mirrors the transaction that has just committed.

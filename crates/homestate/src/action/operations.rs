@@ -75,6 +75,7 @@ impl Store {
                 LocalVerdict::Commit(class) => {
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
+                    step.holder.add_commit(&submission);
                     step.watches.add_action(
                         step.transaction,
                         &action.request_id,
@@ -106,7 +107,14 @@ impl Store {
     pub fn get_action_status(&self, request_id: &str) -> Result<ActionStatus> {
         self.actions.lock().run_query(self, |step, entries| match find_entry(entries, request_id) {
             Some(index) => entries[index].get_status(step.transaction),
-            None => Ok(contract::get_action_status(step.transaction, request_id, step.principal.device)?),
+            None => {
+                let id = ActionId::new(request_id, step.principal.device);
+                let is_guarded = step.holder.find_commit(request_id).is_some();
+                if is_guarded && contract::get_record(step.transaction, &id)?.is_none() {
+                    return Ok(ActionStatus::for_lost_commit(&id, ""));
+                }
+                Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
+            }
         })
     }
 
@@ -271,6 +279,10 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     }
     if let Some(record) = record {
         return Ok(Evaluation::Known(record.get_status(&id).into()));
+    }
+    if let Some(content_hash) = step.holder.find_commit(&action.request_id) {
+        id.check_content(&content_hash, &submission.content_hash)?;
+        return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
     }
     let verdict = if step.is_removed()? {
         LocalVerdict::Refuse(contract::build_removal_cause())

@@ -38,6 +38,41 @@ fn restored_store_runs_nothing_locally_until_a_sync_merges_the_guard() {
 }
 
 #[test]
+fn local_commit_that_a_restore_has_lost_does_not_run_again() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let backup = world.take_backup(WATCH);
+    let purchase = Action { executor: Executor::Device, ..build_purchase("milk", 100) };
+    let timer = Action { executor: Executor::Device, ..Action::new("timer", "timer") };
+    for action in [&purchase, &timer] {
+        assert_committed(&world.submit(WATCH, action.clone()));
+    }
+    world.reopen_device(WATCH, Some(&backup));
+    // The first pass precedes the sync that merges the guard, and the second follows it.
+    for _ in 0..2 {
+        for action in [&purchase, &timer] {
+            let status = world.submit(WATCH, action.clone());
+            assert_committed(&status);
+            assert_eq!(status.outcome, Some(Outcome::Unknown));
+        }
+        assert!(world.get_store(WATCH).submit_action(build_purchase("milk", 1)).is_err(), "other content");
+        world.sync(WATCH);
+        world.restart_device(WATCH);
+    }
+    assert_eq!((world.effects.len(), world.get_budget().spent), (2, 100));
+}
+
+#[test]
+fn original_store_gets_a_share_again_after_its_copy_is_discarded() {
+    let mut world = World::create_with_shares([0, 0, 200]);
+    let copy = world.copy_device(WATCH);
+    [copy, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_eq!((world.get_share(WATCH), world.get_share(copy)), (0, 200));
+    assert_held(&world.submit(WATCH, build_purchase("milk", 10)), Reason::InsufficientShare);
+    world.sync(WATCH);
+    assert_eq!(world.get_share(WATCH), 200);
+}
+
+#[test]
 fn guard_that_is_behind_its_store_is_repaired() {
     let mut world = World::create_with_shares([0, 0, 400]);
     let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));

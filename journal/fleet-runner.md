@@ -23,7 +23,7 @@ All figures below come from a machine on which compilers and other tests ran at 
 | `storm.toml` exceeded its 300 s setup timeout. | About a quarter of all CPU samples were P-384 arithmetic: the TLS provider's first key exchange group. Setup also reconnected for each pass of a synchronization. | X25519 first, and one connection per synchronization. Together, setup took 112 s on the next run and 73 s on a quieter machine; they were not measured separately. |
 | Verification of `storm-capacity.toml` took 56 s. | A replica digest read 500 items at a time, and each read decompressed most of the log (15% of all samples). | Reads of up to 32 MB. |
 | One of 20,000 devices never connected. | Found by reading, not reproduced: a standby connection was queued for the step lock inside a future that was not polled while the active session waited behind it. | Each attempt is its own task. |
-| Three local writes of 4.3 million failed with "database is locked". | The 20 ms busy timeout that was meant for checkpoints also applied to transactions. | Separate timeouts. |
+| Three local writes of 4.3 million failed with "database is locked". | Wrong guess: the 20 ms busy timeout; with 60 s, seven failed in a later run. Transactions began deferred, and SQLite does not wait when one that has read needs the write lock. | `BEGIN IMMEDIATE`, and the longer timeout. |
 | The mean gate excess was negative. | Actions that the device refused itself counted as gate samples of about 0 ms minus a round trip. | They give no sample. |
 | Load generator lag was 770 ms at p99, and the online cohort's gate p99 in the storm 4.5 s. | A reconnect costs the devices about 35 ms of CPU, so 1,000 a second saturate their 20 cores. Real devices do not share processors. | Households with outages get their own workers, whose store work runs at idle priority: gate p99 22 ms, lag 147 ms (on a less loaded machine, too). |
 

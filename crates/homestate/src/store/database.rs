@@ -166,19 +166,21 @@ pub(super) fn release_disk_space(connection: &Connection) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard};
 
     #[test]
-    fn a_write_outlasts_a_lock_that_a_checkpoint_gives_up_on() {
+    fn a_write_waits_for_a_lock_that_another_connection_holds() {
         let directory = tempfile::tempdir().unwrap();
-        File::create(directory.path().join(DATABASE_FILE)).unwrap();
-        let [writer, other] = [(); 2].map(|()| open_connection(directory.path(), 64).unwrap());
-        writer.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE numbers (number)").unwrap();
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: std::sync::Arc::new(MemoryGuard::default()), ..Options::default() };
+        let store = Store::create(directory.path(), principal, &options).unwrap();
+        let other = open_connection(directory.path(), 64).unwrap();
         other.execute_batch("BEGIN IMMEDIATE").unwrap();
-        run_checkpoint(&writer, "PRAGMA wal_checkpoint(RESTART)").unwrap();
         std::thread::spawn(move || {
             std::thread::sleep(10 * CHECKPOINT_BUSY_TIMEOUT);
             drop(other);
         });
-        assert_eq!(writer.execute("INSERT INTO numbers VALUES (1)", []).unwrap(), 1);
+        store.put("seat", "aisle").unwrap();
+        assert!(!store.get("seat").unwrap().item.is_absent());
     }
 }

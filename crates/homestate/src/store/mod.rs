@@ -282,7 +282,7 @@ impl Store {
         let mut writer = self.writer.lock();
         let Writer { connection, system_cache, state, last_local_version } = &mut *writer;
         let initial_change_count = connection.total_changes();
-        let scope = TransactionScope::begin(connection)?;
+        let scope = TransactionScope::begin_write(connection)?;
         let initial_state = get_or_load_state(state, connection)?;
         let mut transaction =
             StoreTransaction::new(self, connection, system_cache, initial_state.clone(), *last_local_version);
@@ -352,6 +352,11 @@ struct TransactionScope<'a>(&'a Connection);
 impl<'a> TransactionScope<'a> {
     fn begin(connection: &'a Connection) -> Result<Self> {
         database::run_statement(connection, "BEGIN").map(|()| Self(connection))
+    }
+
+    /// Takes the write lock first. A transaction that has read would fail at once if it were busy.
+    fn begin_write(connection: &'a Connection) -> Result<Self> {
+        database::run_statement(connection, "BEGIN IMMEDIATE").map(|()| Self(connection))
     }
 
     fn commit(self) -> Result<()> {

@@ -45,6 +45,12 @@ impl ReadLog {
         self.item_tokens.get(key).cloned()
     }
 
+    /// Returns the read of the longest prefix of `key`. If the model has no item token, it saw `key` absent.
+    pub fn get_prefix_token(&self, key: &str) -> Option<ReadToken> {
+        let covering = self.declared.iter().rfind(|((name, is_prefix), _)| *is_prefix && key.starts_with(name));
+        covering.map(|(_, token)| token.clone())
+    }
+
     pub fn iter_tokens(&self) -> impl Iterator<Item = &ReadToken> {
         self.declared.values()
     }

@@ -62,6 +62,7 @@ impl Session {
             let is_flagged = replaces.as_ref().is_some_and(|token| token.read.is_flagged);
             ensure!(!is_flagged, "{key:?} is in conflict; call resolve_conflict");
         }
+        let replaces = replaces.or_else(|| self.reads.get_prefix_token(&key));
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
         let version = target.call(Write { writes: vec![write] }).await?.versions[0];
         self.reads.absorb_own_writes(target, &[(key.clone(), version)].into()).await?;

@@ -92,3 +92,16 @@ fn conflict_blocks_actions_until_the_model_resolves_it() {
     assert_eq!(agent.call_tool("submit_action", build_booking("resolved"))["outcome"], "succeeded");
     assert_eq!(laptop.get_values("rule/seat"), ["aisle"]);
 }
+
+#[test]
+fn write_under_a_recalled_prefix_does_not_overwrite_an_unseen_insert() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    laptop.set_up_contracts();
+    let agent = Agent::connect(&laptop);
+    agent.call_tool("recall", json!({ "prefix": "rule/" }));
+    phone.call(&["put", "rule/red-eye", "never"]);
+    sync_devices(&[&phone, &laptop]);
+    assert_eq!(agent.call_tool("remember", json!({ "key": "rule/red-eye", "value": "allowed" }))["conflict"], true);
+    assert_eq!(agent.call_tool("submit_action", build_booking("trip"))["reason"], "stale_read");
+}

@@ -42,14 +42,14 @@ fn collect_values(items: &[Item]) -> BTreeMap<String, Vec<Bytes>> {
     items.iter().map(|item| (item.key.clone(), item.iter_values().cloned().collect())).collect()
 }
 
-/// Returns the deletes that `log` has seen and that are no longer live in it.
-fn list_dropped_deletes(reference: &Reference, log: &mut MemoryLog) -> BTreeSet<Version> {
+/// Returns the deletes that `log` has purged: it has seen them, and no write that supersedes them.
+fn list_purged_deletes(reference: &Reference, log: &mut MemoryLog) -> BTreeSet<Version> {
     let live_versions: BTreeSet<Version> = log.iter_items().flat_map(|item| item.get_version_ids()).collect();
-    let deletes = reference.writes.iter().filter(|(_, write)| write.value.is_none()).map(|(version, _)| *version);
-    deletes
-        .filter(|version| {
-            !live_versions.contains(version) && log.get_highest_sequence(version.actor).unwrap() >= version.sequence
-        })
+    let is_seen = |version: &Version| log.get_highest_sequence(version.actor).unwrap() >= version.sequence;
+    let seen: VersionVector = reference.writes.keys().copied().filter(is_seen).collect();
+    let unsuperseded = reference.compute_live_versions(&seen).into_values().flatten();
+    unsuperseded
+        .filter(|version| reference.writes[version].value.is_none() && !live_versions.contains(version))
         .collect()
 }
 
@@ -165,9 +165,9 @@ impl History {
             55 if self.faults.restores_cloud => match self.cloud_backup.take() {
                 Some(mut backup) => {
                     self.trace(format_args!("restore the cloud"));
-                    let retained = list_dropped_deletes(&self.reference, &mut backup);
-                    let dropped = list_dropped_deletes(&self.reference, &mut self.network.log);
-                    self.reference.lost_deletes.extend(dropped.difference(&retained));
+                    let retained = list_purged_deletes(&self.reference, &mut backup);
+                    let purged = list_purged_deletes(&self.reference, &mut self.network.log);
+                    self.reference.lost_deletes.extend(purged.difference(&retained));
                     self.network.restart_cloud(Some(backup));
                     self.is_cloud_restored = true;
                 }

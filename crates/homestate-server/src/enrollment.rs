@@ -20,6 +20,7 @@ pub(crate) async fn serve_request(node: &Arc<Node>, accepted: Accepted<TcpStream
     let response: enrollment::Response = match issue_certificate(node, framed.receive().await?, client).await {
         Ok(certificate) => Ok(Issued { certificate, addresses: node.list_public_addresses() }),
         Err(NodeError::Unavailable(cause)) => Err(Refusal::Unavailable(cause)),
+        Err(NodeError::Core(Error::PermissionDenied(cause))) => Err(Refusal::Rejected(cause)),
         Err(error) => Err(Refusal::Rejected(error.to_string())),
     };
     framed.queue(&response)?;

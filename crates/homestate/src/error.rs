@@ -22,7 +22,7 @@ pub enum Error {
     #[error("the disk is full; nothing was saved")]
     DiskFull,
     #[error("store failure: {0}")]
-    Database(#[source] rusqlite::Error),
+    Database(rusqlite::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
     /// The connection could not be made, or it broke.

@@ -83,9 +83,10 @@ pub(super) fn open_connection(directory: &Path, cache_kib: u32) -> Result<Connec
 pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> Result<()> {
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(64);
+    // On Apple platforms only `fullfsync` flushes the drive's cache. It has no effect elsewhere.
     Ok(connection.execute_batch(&format!(
         "PRAGMA cache_size = -{cache_kib}; PRAGMA secure_delete = ON; PRAGMA wal_autocheckpoint = 0;
-         PRAGMA temp_store = MEMORY; PRAGMA synchronous = FULL;"
+         PRAGMA temp_store = MEMORY; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
     ))?)
 }
 

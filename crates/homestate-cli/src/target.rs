@@ -44,6 +44,14 @@ pub enum Target {
     Daemon(Box<DaemonClient>),
 }
 
+impl Drop for Target {
+    fn drop(&mut self) {
+        if let Self::Local(backend) = self {
+            backend.get_device().finish_maintenance();
+        }
+    }
+}
+
 impl Target {
     pub fn open(directory: &DirectoryArgs) -> Result<Self> {
         Self::open_path(directory.get_path())

@@ -68,12 +68,12 @@ impl Device {
         Ok(Self { _shutdown: Arc::new(context.shutdown.clone().drop_guard()), context })
     }
 
-    /// Ends all connections and waits for their tasks. The store is released with the last handle.
+    /// Ends all connections, waits for their tasks and completes a due compaction. The store is released with the last handle.
     pub async fn close(self) {
         self.context.shutdown.cancel();
         self.context.tasks.close();
         self.context.tasks.wait().await;
-        network::run_blocking(move || drop(self)).await;
+        network::run_blocking(move || self.finish_maintenance()).await;
     }
 
     pub fn get_device_id(&self) -> DeviceId {

@@ -40,7 +40,7 @@ impl Read for ProgressReader<'_> {
 
 pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Result<Output> {
     let text = input::read_text(&arguments.file)?;
-    let result = match Target::open(directory)? {
+    let result = match &Target::open(directory)? {
         Target::Daemon(client) => client.import_lines(text).await,
         Target::Local(backend) => {
             let reader =

@@ -71,10 +71,12 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -> Result<Output> {
     ensure!(arguments.http.ip().is_loopback(), "--http {} is not a loopback address", arguments.http);
     let shutdown_signal = listen_for_shutdown()?;
-    let Target::Local(backend) = Target::open_path(directory)? else {
-        bail!("a daemon already runs on {}; its process id is in daemon.json there", directory.display());
+    let backend = match &Target::open_path(directory)? {
+        Target::Local(backend) => backend.clone().with_cloud_disabled(arguments.offline),
+        Target::Daemon(_) => {
+            bail!("a daemon already runs on {}; its process id is in daemon.json there", directory.display())
+        }
     };
-    let backend = backend.with_cloud_disabled(arguments.offline);
     let device = backend.get_device().clone();
     let http_listener = bind_listener(arguments.http).await?;
     let peer_listener = match arguments.listen {

@@ -65,3 +65,20 @@ fn export_and_import_round_trip_with_conflicts_and_binary_values() {
     assert_eq!(items.as_array().unwrap().len(), 12_000);
     assert_eq!((&items[11_999]["key"], &items[11_999]["versions"][0]["value"]), (&json!("n/11999"), &json!("ü11999")));
 }
+
+#[test]
+fn disk_use_follows_live_data_without_a_daemon() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    // Each round overwrites 2 MB of hexadecimal digits, which is more than one compaction step.
+    for _ in 0..25 {
+        let generate_value = || (0..32).map(|_| format!("{:032x}", rand::random::<u128>())).collect::<String>();
+        let build_line = |index| format!("{}\n", json!({ "key": format!("n/{index}"), "value": generate_value() }));
+        phone.run_with_input(&["import", "-"], (0..2000).map(build_line).collect::<String>()).expect_json(0);
+        sync_devices(&[&phone, &laptop]);
+    }
+    for device in [phone, laptop] {
+        let stored_bytes = device.call(&["status"])["stored_bytes"].as_u64().unwrap();
+        assert!(stored_bytes < 6_000_000, "{stored_bytes} bytes for 2 MB of live values");
+    }
+}

@@ -29,6 +29,9 @@ pub(super) struct CompactionPass {
     end: Cursor,
     /// The records through this position are done.
     position: Position,
+    /// The store's count at the start. It is subtracted only at the end, so that a pass which its
+    /// process does not finish is still due at the next open.
+    reclaimable_bytes: u64,
     /// Drops every superseded write, whatever the cost.
     is_exhaustive: bool,
 }
@@ -66,8 +69,8 @@ impl StoreTransaction<'_> {
 
     pub(super) fn start_compaction(&mut self, is_exhaustive: bool) -> Result<CompactionPass> {
         let live_positions = self.get_live_positions()?;
-        self.state.reclaimable_bytes = 0;
-        Ok(CompactionPass { live_positions, end: self.state.head, position: 0, is_exhaustive })
+        let (end, reclaimable_bytes) = (self.state.head, self.state.reclaimable_bytes);
+        Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive })
     }
 
     /// Runs one step of `pass`, and returns whether the pass is complete.
@@ -93,7 +96,11 @@ impl StoreTransaction<'_> {
             }
         }
         builder.flush(self.connection)?;
-        Ok(step_bytes < STEP_BYTES)
+        let is_complete = step_bytes < STEP_BYTES;
+        if is_complete {
+            self.state.reclaimable_bytes = self.state.reclaimable_bytes.saturating_sub(pass.reclaimable_bytes);
+        }
+        Ok(is_complete)
     }
 
     fn rewrite_record(

@@ -303,9 +303,19 @@ impl Store {
     /// Does a bounded amount of compaction and checkpointing, and returns whether more is due.
     /// Writes and sync call it, so an application need not.
     pub fn run_maintenance_step(&self) -> bool {
-        let Some(mut pass) = self.compaction.try_lock() else { return false };
-        let result =
-            self.continue_compaction(&mut pass).and_then(|()| database::limit_wal(&self.writer.lock().connection));
+        self.compaction.try_lock().is_some_and(|mut pass| self.advance_maintenance(&mut pass))
+    }
+
+    /// Completes the compaction that is due, unless this handle has changed nothing. A pass does not
+    /// resume in another process, so a short-lived process calls this or [`crate::Device::close`].
+    pub fn finish_maintenance(&self) {
+        let mut pass = self.compaction.lock();
+        let has_changed = *self.commit_count.borrow() > 0;
+        while has_changed && self.advance_maintenance(&mut pass) {}
+    }
+
+    fn advance_maintenance(&self, pass: &mut Option<CompactionPass>) -> bool {
+        let result = self.continue_compaction(pass).and_then(|()| database::limit_wal(&self.writer.lock().connection));
         if let Err(error) = result {
             tracing::warn!(%error, "store maintenance failed and will be retried");
         }

@@ -158,7 +158,20 @@ pub struct SelectorSet<'a> {
     pub prefixes: Vec<&'a str>,
 }
 
-impl SelectorSet<'_> {
+impl<'a> SelectorSet<'a> {
+    pub fn for_reads(reads: impl IntoIterator<Item = &'a Read>) -> Self {
+        let mut selectors = Self::default();
+        for read in reads {
+            match &read.selector {
+                Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),
+                Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
+            }
+        }
+        selectors.prefixes.sort_unstable();
+        selectors.prefixes.dedup();
+        selectors
+    }
+
     /// The empty prefix matches every user key and no system key.
     #[inline]
     pub fn matches(&self, key: &[u8]) -> bool {
@@ -263,13 +276,7 @@ fn find_unseen_changes(
     reads: &[Read],
     ignored: &[Version],
 ) -> Result<BTreeSet<String>> {
-    let mut selectors = SelectorSet::default();
-    for read in reads {
-        match &read.selector {
-            Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),
-            Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
-        }
-    }
+    let selectors = SelectorSet::for_reads(reads);
     let mut changed_keys = BTreeSet::new();
     view.scan_changes(knowledge.cursor.position, &selectors, &mut |key, version| {
         if !knowledge.unpositioned.contains(version) && !ignored.contains(&version) && !changed_keys.contains(key) {

@@ -17,6 +17,7 @@ mod maintenance;
 mod overlay;
 mod round;
 mod session;
+mod shared_scan;
 
 use std::collections::BTreeMap;
 

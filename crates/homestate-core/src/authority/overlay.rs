@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use super::shared_scan::SharedScan;
 use crate::{
     ActorId, Cursor, DeviceId, EpochId, Knowledge, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader, find_entries},
@@ -48,6 +49,8 @@ impl PendingWrite {
 pub(super) struct Overlay<'a> {
     pub log: &'a mut dyn HouseholdLog,
     pub now_ms: i64,
+    /// Answers the scans of `log` that it includes.
+    pub shared_scan: Option<SharedScan>,
     epoch: EpochId,
     committed_head: Cursor,
     records: Vec<Record>,
@@ -65,6 +68,7 @@ impl<'a> Overlay<'a> {
         Ok(Self {
             log,
             now_ms,
+            shared_scan: None,
             epoch,
             committed_head,
             records: Vec::new(),
@@ -206,7 +210,8 @@ impl ItemView for Overlay<'_> {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version),
     ) -> Result<()> {
-        if after < self.committed_head.position {
+        let is_replayed = self.shared_scan.as_ref().is_some_and(|scan| scan.replay(after, selectors, visit));
+        if !is_replayed && after < self.committed_head.position {
             self.log.scan_changes(after, selectors, visit)?;
         }
         self.records.iter().for_each(|record| record.scan_changes(after, selectors, visit));

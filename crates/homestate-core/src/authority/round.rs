@@ -4,6 +4,7 @@ use super::{
     Household, ingest, maintenance,
     overlay::Overlay,
     session::{Phase, Session},
+    shared_scan::SharedScan,
 };
 use crate::{
     DeviceId, Error, Position, Principal, Result,
@@ -32,6 +33,7 @@ impl Evaluator<'_> {
     /// Evaluates the session's messages in order, as far as the round has room. Only a storage
     /// failure is an error; any other failure closes the session.
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
+        let mut has_seen_request = false;
         while let Some(message) = session.inbox.pop_front_if(|message| match message {
             Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
             Message::BacklogEnd => session.recovery.is_none() || self.upload_bytes == 0,
@@ -39,6 +41,10 @@ impl Evaluator<'_> {
         }) {
             if self.household.marker_rules.removed_devices.contains(&session.principal.device) {
                 return Ok(());
+            }
+            if matches!(message, Message::Request { .. }) && !std::mem::replace(&mut has_seen_request, true) {
+                let messages = std::iter::once(&message).chain(&session.inbox);
+                self.overlay.shared_scan = SharedScan::run(self.overlay.log, messages)?;
             }
             match self.evaluate_message(session, message) {
                 Err(error @ Error::Storage(_)) => return Err(error),
@@ -172,11 +178,8 @@ impl Evaluator<'_> {
         }
         session.phase = Phase::Synchronized;
         let device = session.principal.device;
-        if device != DeviceId::CLOUD {
-            if !self.connected_devices.contains(&device) {
-                self.connected_devices.push(device);
-            }
-            self.handle_event(&session.principal, contract::Event::Synchronized)?;
+        if device != DeviceId::CLOUD && !self.connected_devices.contains(&device) {
+            self.connected_devices.push(device);
         }
         session.unconfirmed_replies.push(Message::BacklogConfirmed { head: self.overlay.get_head_position() });
         Ok(())

@@ -153,8 +153,6 @@ pub enum Response {
 /// A change in the household that held actions, budgets or effects may be waiting for.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The principal's whole backlog is in. Precedes the session's requests.
-    Synchronized,
     /// The principal uploaded writes to these system keys.
     SystemWrites(Vec<String>),
     /// The principal's cursor showed that the cloud has lost part of its log.
@@ -289,8 +287,6 @@ fn begin_write_off(context: &mut Context<'_>, name: &str, device: DeviceId) -> R
 
 pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
     match event {
-        // A device that has a budget or a ticket follows its backlog with `Request::Settle`.
-        Event::Synchronized => Ok(()),
         Event::SystemWrites(keys) => {
             if keys.iter().any(|key| escrow::is_escrow_key(key)) {
                 escrow::reconcile_ledgers(context, None)?;

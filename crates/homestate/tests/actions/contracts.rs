@@ -39,6 +39,28 @@ fn new_rule_under_a_read_prefix_refuses_the_held_action() {
 }
 
 #[test]
+fn actions_held_together_are_each_judged_by_their_own_reads() {
+    let mut world = World::create();
+    let plans = [("a", "a"), ("b", "b"), ("c", "c/"), ("d", "d/")];
+    for (request_id, name) in plans {
+        let mut plan = world.get_store(LAPTOP).begin_plan();
+        if name.ends_with('/') { plan.list(name).map(drop) } else { plan.get(name).map(drop) }.unwrap();
+        let action = plan.declare_reads(Action::new(request_id, "book"));
+        assert_held(&world.submit(LAPTOP, action), Reason::NeedsGate);
+    }
+    for key in ["b", "d/new"] {
+        world.get_store(PHONE).put(key, "changed").unwrap();
+    }
+    world.sync(PHONE);
+    world.sync(LAPTOP);
+    let statuses = plans.map(|(request_id, _)| world.get_status(LAPTOP, request_id));
+    let outcomes: Vec<_> = statuses.iter().map(|status| (status.state, status.changed_keys.concat())).collect();
+    let (committed, refused) = (ActionState::Committed, ActionState::Refused);
+    let expected = [(committed, ""), (refused, "b"), (committed, ""), (refused, "d/new")];
+    assert_eq!(outcomes, expected.map(|(state, keys)| (state, keys.to_owned())));
+}
+
+#[test]
 fn own_write_before_the_read_neither_refuses_nor_hides_a_foreign_one() {
     for has_foreign_rule in [false, true] {
         let mut world = World::create();

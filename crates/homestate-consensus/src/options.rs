@@ -19,6 +19,9 @@ pub struct Options {
     pub repair_delay_ms: u64,
     /// The time that a node must be reachable before leadership returns to it.
     pub leader_return_delay_ms: u64,
+    /// The time between two shards' returns to one node. Each return makes all of a shard's clients
+    /// reconnect. 0 returns all shards at once.
+    pub leader_return_interval_ms: u64,
     /// The uncommitted bulk bytes that may precede an interactive entry. One larger entry is admitted alone.
     pub max_bulk_bytes: usize,
     /// The proposal bytes of one shard that may be queued or uncommitted.
@@ -59,6 +62,7 @@ impl Default for Options {
             peer_timeout_ms: 350,
             repair_delay_ms: 300_000,
             leader_return_delay_ms: 1_000,
+            leader_return_interval_ms: 1_000,
             max_bulk_bytes: 256 << 10,
             max_queued_bytes: 256 << 20,
             max_message_bytes: 256 << 10,

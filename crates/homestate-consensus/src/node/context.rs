@@ -93,6 +93,7 @@ pub(super) struct Context {
     pub last_apply_ms: u64,
     /// Leadership transfers are spread out, because each one closes the shard's sessions.
     pub next_transfer_ms: u64,
+    pub started_ms: u64,
     pub has_membership_change: bool,
     pub has_leadership_change: bool,
     pub outputs: Vec<Output>,

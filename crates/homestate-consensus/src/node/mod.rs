@@ -110,6 +110,7 @@ impl Node {
             applied_bytes: 0,
             last_apply_ms: time.monotonic_ms,
             next_transfer_ms: 0,
+            started_ms: time.monotonic_ms,
             has_membership_change: true,
             has_leadership_change: false,
             outputs: vec![Output::MapChanged(map.clone())],

@@ -9,6 +9,8 @@ use crate::{Error, NodeId, ReplicaId, Result};
 /// A leader's sync latency must be this many times a peer's to count as slow.
 const SLOW_DISK_RATIO: u64 = 4;
 const TRANSFER_RETRY_MS: u64 = 2_000;
+/// A node that started this recently has few clients, so it gives up its shards without pacing.
+const STARTUP_MS: u64 = 10_000;
 
 /// Proposals are held during a transfer, so that those in the log complete and the others fail without effect.
 pub(super) struct Transfer {
@@ -42,7 +44,9 @@ impl Replica {
             let delay_ms = context.options.leader_return_delay_ms;
             let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
                 && context.peers.get_uptime_ms(target.get_node(), now_ms) >= Some(delay_ms);
-            if is_urgent || is_stable && now_ms >= context.next_transfer_ms {
+            if is_urgent
+                || is_stable && now_ms >= context.next_transfer_ms && self.is_return_due(target.get_node(), context)
+            {
                 context.next_transfer_ms = now_ms + context.options.tick_interval_ms / 2;
                 self.start_transfer(target, context);
                 return true;
@@ -53,6 +57,22 @@ impl Replica {
             return true;
         }
         !self.matches_targets(&targets) || targets.first() != Some(&context.node) || !context.accepts_leadership()
+    }
+
+    /// The shards that prefer `node` return to it one at a time, in turn. Their leaders agree on the
+    /// turns without messages, because they all saw the node become reachable at about the same time.
+    fn is_return_due(&self, node: NodeId, context: &mut Context) -> bool {
+        let (now_ms, interval_ms) = (context.get_now_ms(), context.options.leader_return_interval_ms);
+        if interval_ms == 0 || now_ms - context.started_ms < STARTUP_MS {
+            return true;
+        }
+        let shards = (0..context.map.shard_count)
+            .filter(|&shard| context.placement.get_targets(&context.map, shard).first() == Some(&node));
+        let shards: Vec<_> = shards.collect();
+        let Some(index) = shards.iter().position(|&shard| shard == self.shard) else { return true };
+        let uptime_ms = context.peers.get_uptime_ms(node, now_ms).unwrap_or(0);
+        uptime_ms.saturating_sub(context.options.leader_return_delay_ms) / interval_ms % shards.len() as u64
+            == index as u64
     }
 
     fn plan_membership_change(&self, targets: &[NodeId], context: &Context) -> Option<MembershipChange> {

@@ -89,6 +89,24 @@ fn slow_full_or_resigning_node_gives_up_leadership() {
 }
 
 #[test]
+fn shards_return_to_a_restarted_node_one_at_a_time() {
+    let mut world = World::start(1, 6, 48, Options::default());
+    let preferred = list_leader_nodes(&world);
+    world.kill_node(1);
+    world.run_for(15_000);
+    world.start_node(1);
+    let count_led = |world: &World| {
+        (0..48).filter(|&shard| world.list_leaders(shard).iter().any(|leader| leader.node == 1)).count()
+    };
+    for _ in 0..40 {
+        let led_count = count_led(&world);
+        world.run_for(500);
+        assert!(count_led(&world) <= led_count + 1);
+    }
+    assert_eq!(list_leader_nodes(&world), preferred);
+}
+
+#[test]
 fn equally_slow_disks_keep_their_leaders() {
     let mut world = World::start(1, 3, 3, Options::default());
     (1..=3).for_each(|node| world.get_machine(node).sync_delay_ms = 200);

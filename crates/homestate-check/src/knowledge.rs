@@ -21,6 +21,8 @@ pub struct Knowledge {
     pub dots: Vec<Option<Dot>>,
     /// Per transaction: what its author must have held when it ran.
     pub pasts: Vec<Clock>,
+    /// Per action: what its device must have held at the first submission.
+    pub submission_clocks: Vec<Clock>,
     /// Per read: what its replica must have held.
     pub read_clocks: Vec<Clock>,
     /// The transactions that have a dot, each after its past.
@@ -32,6 +34,7 @@ pub struct Knowledge {
 enum Step {
     StartRead(usize),
     StartSync(usize),
+    StartSubmission(usize),
     StartTransaction(usize),
     EndRead(usize),
     EndTransaction(usize),
@@ -62,6 +65,7 @@ impl Knowledge {
             knowledge: Self {
                 dots: vec![None; transaction_count],
                 pasts: vec![Clock::default(); transaction_count],
+                submission_clocks: vec![Clock::default(); household.actions.len()],
                 read_clocks: vec![Clock::default(); read_count],
                 ..Self::default()
             },
@@ -91,6 +95,9 @@ fn list_steps(household: &Household) -> Vec<(u64, Step)> {
     let mut steps = Vec::new();
     for (index, read) in household.reads.iter().enumerate().filter(|(_, read)| read.selector.is_some()) {
         steps.extend([(read.start_ns, Step::StartRead(index)), (read.end_ns, Step::EndRead(index))]);
+    }
+    for (index, record) in household.actions.iter().enumerate() {
+        steps.push((record.submitted_ns, Step::StartSubmission(index)));
     }
     for (index, transaction) in household.transactions.iter().enumerate() {
         steps.push((transaction.start_ns, Step::StartTransaction(index)));
@@ -124,6 +131,10 @@ impl Derivation<'_> {
                 self.resolve_read(read);
                 let clock = self.replicas.entry(household.reads[read].replica).or_default();
                 clock.merge(&self.knowledge.read_clocks[read]);
+            }
+            Step::StartSubmission(action) => {
+                let device = Replica::Device(household.actions[action].action.device);
+                self.knowledge.submission_clocks[action] = self.get_clock(device);
             }
             Step::StartTransaction(transaction) => self.start_transaction(transaction),
             Step::EndTransaction(transaction) => {
@@ -192,8 +203,14 @@ impl Derivation<'_> {
         }
         let household = self.household;
         let transaction = &household.transactions[index];
-        // The gate decides an action only after it has received the submitter's whole backlog.
-        let mut past = self.get_clock(transaction.client);
+        // The gate decides an action only after it has received the submitter's whole backlog. A
+        // restored backup that holds the action has lost any part of it that followed the submission.
+        let mut past = match transaction.action {
+            Some(action) if household.is_retired_before(transaction.client, transaction.end_ns) => {
+                self.knowledge.submission_clocks[action].clone()
+            }
+            _ => self.get_clock(transaction.client),
+        };
         if transaction.author == GATE {
             past.merge(&self.get_clock(Replica::Cloud));
         }

@@ -185,16 +185,20 @@ impl<'a> Registers<'a> {
     }
 
     /// A write that names no read supersedes the item's only version or, in a conflict, only its
-    /// own device's versions.
+    /// own device's versions. For an action, that is the item on its device at submission, so a write
+    /// that reaches the authority before the commit is concurrent with it.
     fn bound_blind_write(&self, write: usize) -> Superseded {
         let record = &self.household.writes[write];
         let (key, transaction) = (record.key, self.household.get_transaction(write));
-        let past = &self.knowledge.pasts[record.transaction];
-        let reachable = self.find_reachable(key, transaction.author, transaction.end_ns);
-        if transaction.action.is_some() && transaction.author != Author::Replica(transaction.client) {
-            // What the write supersedes may be fixed at any time from submission to commit.
-            return Superseded { certain: Clock::default(), possible: reachable };
-        }
+        let (past, time_ns) = match transaction.action {
+            Some(action) => {
+                let first_reply = self.household.actions[action].replies.first();
+                (&self.knowledge.submission_clocks[action], first_reply.map_or(transaction.end_ns, |reply| reply.0))
+            }
+            None => (&self.knowledge.pasts[record.transaction], transaction.end_ns),
+        };
+        let author = Author::Replica(transaction.client);
+        let reachable = self.find_reachable(key, author, time_ns);
         let get_author = |run: &Run| self.knowledge.chains[run.chain].author;
         let is_device = |author| matches!(author, Author::Replica(Replica::Device(_)));
         let select_past = |is_selected: &dyn Fn(&Run) -> bool| {
@@ -204,7 +208,7 @@ impl<'a> Registers<'a> {
             }
             selected
         };
-        let own = select_past(&|run| is_device(transaction.author) && get_author(run) == transaction.author);
+        let own = select_past(&|run| is_device(author) && get_author(run) == author);
 
         let is_state_known = !self.household.may_have_marker(key)
             && self.list_between(key, past, &reachable).all(|other| other == write);
@@ -217,9 +221,9 @@ impl<'a> Registers<'a> {
             if !is_conflict(&superseded.certain) {
                 return Superseded { certain: past.clone(), possible: past.clone() };
             }
-            if is_device(transaction.author) && is_conflict(&superseded.possible) {
+            if is_device(author) && is_conflict(&superseded.possible) {
                 // The gate may attribute an action's writes to the submitting device.
-                let may_be_own = |run: &Run| get_author(run) == transaction.author || !is_device(get_author(run));
+                let may_be_own = |run: &Run| get_author(run) == author || !is_device(get_author(run));
                 let mut possible = select_past(&may_be_own);
                 possible.merge(&self.merge_latest_bounds(key, past, may_be_own).possible);
                 return Superseded { certain: own, possible };

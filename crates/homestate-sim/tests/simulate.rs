@@ -19,6 +19,7 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         "cloud.next_budget_period",
         "device.crash_during_effect",
         "device.restore",
+        "device.restore_with_undecided_action",
         "gate.duplicate",
         "gate.over_budget",
         "gate.stale_read",

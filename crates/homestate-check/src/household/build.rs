@@ -141,19 +141,23 @@ impl<'a> Builder<'a, '_> {
         read
     }
 
+    /// An action's write replaces the first declared read of its key. Otherwise an unflagged prefix
+    /// read lists the versions that it supersedes, because a commit implies that the read is current.
+    fn find_replaced_read(&self, key: usize, declared_reads: &[usize]) -> Option<usize> {
+        let reads = &self.household.reads;
+        let mut covering = declared_reads.iter().copied().filter(|&read| reads[read].keys.contains(&key));
+        let key_read = covering.clone().find(|&read| matches!(reads[read].selector, Some(Selector::Key(_))));
+        key_read.or_else(|| covering.find(|&read| !self.read_items[read].iter().any(|item| item.conflict)))
+    }
+
     /// Adds the writes of the transaction that the caller pushes next.
     fn add_writes(&mut self, writes: &[Write], invoked_ns: u64, declared_reads: &[usize]) -> Range<usize> {
         let start = self.household.writes.len();
         for write in writes {
             let key = self.key_indexes[write.key.as_str()];
-            // A commit implies that its declared reads are current, so an unflagged declared read
-            // lists exactly the versions that the action's write supersedes.
             let read = match write.replaces {
                 Some(id) => self.resolve_read(id, invoked_ns),
-                None => declared_reads.iter().copied().find(|&read| {
-                    self.household.reads[read].keys.contains(&key)
-                        && !self.read_items[read].iter().any(|item| item.conflict)
-                }),
+                None => self.find_replaced_read(key, declared_reads),
             };
             if read.is_some_and(|read| !self.household.reads[read].keys.contains(&key)) {
                 self.report_invalid(format!("write of {:?} replaces a read of other keys", write.key));

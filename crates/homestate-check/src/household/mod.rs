@@ -139,6 +139,11 @@ impl Household<'_> {
         matches!(replica, Replica::Device(device) if self.retirement_times_ns.contains_key(&device))
     }
 
+    pub fn is_retired_before(&self, replica: Replica, time_ns: u64) -> bool {
+        let Replica::Device(device) = replica else { return false };
+        self.retirement_times_ns.get(&device).is_some_and(|&retired_ns| retired_ns < time_ns)
+    }
+
     pub fn get_transaction(&self, write: usize) -> &Transaction {
         &self.transactions[self.writes[write].transaction]
     }

@@ -52,7 +52,7 @@ pub struct SimulatedDevice {
     pub clock: Arc<SimulatedClock>,
     guard: Arc<MemoryGuard>,
     /// With the actions that were held at the time.
-    backup: Option<(Store, Vec<ActionId>)>,
+    backup: Option<(Store, BTreeMap<ActionId, String>)>,
     /// Changes when the store is restored.
     pub history_index: DeviceIndex,
     pub has_cloud_link: bool,
@@ -65,8 +65,6 @@ pub struct SimulatedDevice {
     pub submitted: Vec<(Action, history::Action)>,
     /// The request ids of the actions with no recorded decision.
     pub held: BTreeMap<ActionId, String>,
-    /// A restored store may not spend its share until a sync, so its share is not recorded.
-    pub is_restored: bool,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<MemoryGuard>, seed: u64) -> Options {
@@ -98,7 +96,6 @@ impl SimulatedDevice {
             reads: Vec::new(),
             submitted: Vec::new(),
             held: BTreeMap::new(),
-            is_restored: false,
         })
     }
 
@@ -116,14 +113,12 @@ impl SimulatedDevice {
     pub fn take_backup(&mut self, seed: u64) -> Result<()> {
         let guard = Arc::new(MemoryGuard::clone(&self.guard));
         let store = self.store.copy_to_memory(&build_options(&self.clock, guard, seed))?;
-        self.backup = Some((store, self.held.keys().copied().collect()));
+        self.backup = Some((store, self.held.clone()));
         Ok(())
     }
 
-    /// The checker assumes that an action is decided after all its store's writes. A restored store would send an
-    /// undecided one without those that it lost. It does resend the decided ones, which must not run again.
-    pub fn has_restorable_backup(&self) -> bool {
-        self.backup.as_ref().is_some_and(|(_, held)| held.iter().all(|action| !self.held.contains_key(action)))
+    pub fn has_backup(&self) -> bool {
+        self.backup.is_some()
     }
 
     /// Replaces the store with its backup, and keeps the guard. Its connections must be closed.
@@ -131,9 +126,13 @@ impl SimulatedDevice {
         // The restored store carries the retired one's writes and actions over its own links.
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
-        self.store = self.backup.take().expect("checked by the caller").0;
-        (self.history_index, self.is_restored) = (history_index, true);
-        (self.reads, self.submitted, self.held) = Default::default();
+        let (store, held) = self.backup.take().expect("checked by the caller");
+        if held.keys().any(|action| self.held.contains_key(action)) {
+            history.count_event("device.restore_with_undecided_action");
+        }
+        // Each action that the backup holds needs a decision again, which must equal any earlier one.
+        (self.store, self.held, self.history_index) = (store, held, history_index);
+        (self.reads, self.submitted) = Default::default();
         self.restart(seed)
     }
 

@@ -259,7 +259,7 @@ impl Scenario {
                     self.history.count_event("device.share_transfer");
                 }
             }
-            17 | 18 if self.allows_restores && self.devices[index].has_restorable_backup() => {
+            17 | 18 if self.allows_restores && self.devices[index].has_backup() => {
                 self.history.count_event("device.restore");
                 self.close_connections(|connection| connection.involves_device(index));
                 let history_index =

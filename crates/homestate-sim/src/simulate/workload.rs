@@ -137,7 +137,7 @@ impl Client<'_> {
         for _ in 0..self.random.random_range(0..if consistency == Escrow { 2 } else { 3 }) {
             let old_read = self.device.reads.choose(self.random).filter(|_| self.random.random_bool(0.2)).cloned();
             let read = old_read.map_or_else(|| self.read_random(), Ok)?;
-            read_key = read_key.or(read.key.zip(Some(read.id)));
+            read_key = read_key.or(read.key);
             action.reads.push(read.token);
             description.reads.push(read.id);
         }
@@ -150,19 +150,15 @@ impl Client<'_> {
             let key = self.random.random_range(0..2u64);
             (action.idempotency_key, description.idempotency_key) = (Some(key.to_string()), Some(key));
         }
-        // The checker cannot model an action's write to a key that it did not read: see `docs/simulator.md`.
-        if let Some((key, read_id)) = read_key.filter(|_| consistency == Gated && self.random.random_bool(0.6)) {
+        if consistency == Gated && self.random.random_bool(0.6) {
+            let key = read_key.filter(|_| self.random.random_bool(0.7)).unwrap_or_else(|| self.choose_key());
             let value = Bytes::from(self.generate_id().to_string());
             let hash = Some(hash_value(&value));
-            description.writes.push(history::Write {
-                key: key.clone(),
-                value: hash,
-                version: None,
-                replaces: Some(read_id),
-            });
+            description.writes.push(history::Write { key: key.clone(), value: hash, version: None, replaces: None });
             action.writes.push(ActionWrite { key, value: Some(value) });
         }
-        if consistency == Escrow && !self.device.is_restored {
+        if consistency == Escrow {
+            // A restored store reports a share of 0 until it may spend again.
             let (device, amount) = (self.device.history_index, self.device.store.get_budget(BUDGET)?.local_share);
             self.history.record(Operation::Share { device, budget: 0, amount, is_usable: true });
         }

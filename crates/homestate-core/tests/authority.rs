@@ -4,6 +4,7 @@ use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Principal, Role, Version,
     authority::{Authority, Round, SessionId},
     batch::{BatchBuilder, Operation, WriteHeader},
+    item::{Basis, PreparedWrite},
     log::LogSource,
     membership,
     memory_log::MemoryLog,
@@ -202,6 +203,22 @@ fn purge_flags_an_old_put_and_invalidates_only_the_reads_that_it_hides() {
     cloud.upload(LAPTOP, &overwrites);
     assert!(cloud.log.get_item("deleted").unwrap().is_conflict());
     assert!(!cloud.log.get_item("retained").unwrap().is_conflict());
+}
+
+#[test]
+fn put_of_the_cloud_service_from_below_the_purge_horizon_is_flagged() {
+    let mut cloud = Cloud::new();
+    let deleted = build_put(PHONE, 1, "deleted");
+    cloud.upload(PHONE, &[deleted]);
+    let basis = Basis { supersedes: vec![deleted.version], read_position: cloud.log.get_head().unwrap().position };
+    cloud.upload(PHONE, &[build_successor(PHONE, 2, deleted, None)]);
+    cloud.log.retained_tombstone_count = Some(0);
+    cloud.exchange(PHONE, [Message::Ping { id: 1 }]);
+    assert_eq!(cloud.log.get_item("deleted").unwrap().versions, []);
+
+    let write = PreparedWrite { key: "deleted".into(), value: Some("new".into()), basis };
+    cloud.exchange(OPERATOR, [Message::Request { id: 2, request: Request::Write(vec![write]) }]);
+    assert!(cloud.log.get_item("deleted").unwrap().is_conflict());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use homestate_sim::simulate::run_seeds;
 use serde_json::Value;
 
 /// Those from 200 on; lower ones run anyway.
-const PREVIOUSLY_FAILED_SEEDS: &[u64] = &[725, 1_600, 2_830];
+const PREVIOUSLY_FAILED_SEEDS: &[u64] = &[264, 711, 725, 827, 948, 1_273, 1_373, 1_459, 1_600, 2_830];
 
 #[test]
 fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {

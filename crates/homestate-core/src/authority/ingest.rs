@@ -9,10 +9,8 @@ use super::overlay::Overlay;
 use crate::{
     DeviceId, Error, Position, Result, Version,
     batch::{Batch, Operation},
-    item::{Basis, PreparedWrite},
     sync::get_seen,
     system::{PURGE_HORIZON_KEY, decode_value, is_system_key},
-    view::{ItemView, Transaction},
 };
 
 /// What decides whether a write needs a marker.
@@ -73,10 +71,7 @@ fn add_markers(overlay: &mut Overlay<'_>, candidates: &[Candidate]) -> Result<()
         if settled_keys.contains(&candidate.key) {
             continue;
         }
-        let versions = overlay.get_item(&candidate.key)?.versions.into_iter();
-        let superseded_value =
-            versions.filter(|live| candidate.supersedes.contains(&live.version)).find_map(|live| live.value);
-        let marker_value = match superseded_value {
+        let marker_value = match overlay.find_superseded_value(&candidate.key, &candidate.supersedes)? {
             // The value that a removed device overwrote or deleted stays beside its write.
             Some(value) => candidate.is_from_removed_device.then_some(Some(value)),
             // The put may bring back an item whose tombstone was purged.
@@ -86,8 +81,5 @@ fn add_markers(overlay: &mut Overlay<'_>, candidates: &[Candidate]) -> Result<()
         settled_keys.insert(&candidate.key);
         markers.extend(marker_value.map(|value| (candidate.key.clone(), value)));
     }
-    let basis = Basis { supersedes: Vec::new(), read_position: overlay.get_head_position() };
-    markers
-        .into_iter()
-        .try_for_each(|(key, value)| overlay.write(PreparedWrite { key, value, basis: basis.clone() }).map(drop))
+    markers.into_iter().try_for_each(|(key, value)| overlay.add_marker(key, value))
 }

@@ -51,6 +51,8 @@ pub(super) struct Overlay<'a> {
     pub now_ms: i64,
     /// Answers the scans of `log` that it includes.
     pub shared_scan: Option<SharedScan>,
+    /// A put through [`Transaction::write`] from below this position may get a marker, as an uploaded one does.
+    pub purge_horizon: Position,
     epoch: EpochId,
     committed_head: Cursor,
     records: Vec<Record>,
@@ -69,6 +71,7 @@ impl<'a> Overlay<'a> {
             log,
             now_ms,
             shared_scan: None,
+            purge_horizon: 0,
             epoch,
             committed_head,
             records: Vec::new(),
@@ -108,6 +111,21 @@ impl<'a> Overlay<'a> {
         self.push_write(Operation::Retire, key.to_owned(), Bytes::new(), basis).map(drop)
     }
 
+    /// Returns the value of a live put of `key` that is among `supersedes`.
+    pub fn find_superseded_value(&mut self, key: &str, supersedes: &[Version]) -> Result<Option<Bytes>> {
+        let versions = self.get_item(key)?.versions.into_iter();
+        Ok(versions.filter(|live| supersedes.contains(&live.version)).find_map(|live| live.value))
+    }
+
+    /// Adds a write of the cloud that supersedes nothing, so that `key` is in conflict after its next write.
+    pub fn add_marker(&mut self, key: String, value: Option<Bytes>) -> Result<()> {
+        let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
+        let basis = Basis { supersedes: Vec::new(), read_position: self.get_head_position() };
+        // Markers have their own actor, because the writes of one action must have consecutive sequences.
+        let author = (ActorId(!self.epoch.0), DeviceId::CLOUD);
+        self.push_write_of(author, operation, key, value.unwrap_or_default(), basis).map(drop)
+    }
+
     /// Appends a validated batch of writes that the log does not have.
     pub fn append_batch(&mut self, batch: Batch) {
         self.seal_writes();
@@ -124,6 +142,17 @@ impl<'a> Overlay<'a> {
         let device = if is_system_key(&key) { DeviceId::CLOUD } else { self.device };
         // An actor belongs to one device. Both ids are random, and no epoch survives a restart.
         let actor = ActorId(self.epoch.0 ^ device.0.rotate_left(29));
+        self.push_write_of((actor, device), operation, key, value, basis)
+    }
+
+    fn push_write_of(
+        &mut self,
+        (actor, device): (ActorId, DeviceId),
+        operation: Operation,
+        key: String,
+        value: Bytes,
+        basis: Basis,
+    ) -> Result<Version> {
         let version = Version { actor, sequence: self.get_highest_sequence(actor)? + 1 };
         self.sequences.insert(actor, version.sequence);
         self.writes.push(PendingWrite { version, device, operation, key, value, basis, ends_transaction: false });
@@ -227,6 +256,13 @@ impl ItemView for Overlay<'_> {
 impl Transaction for Overlay<'_> {
     fn write(&mut self, write: PreparedWrite) -> Result<Version> {
         let operation = if write.value.is_some() { Operation::Put } else { Operation::Delete };
+        if operation == Operation::Put
+            && write.basis.read_position < self.purge_horizon
+            && !is_system_key(&write.key)
+            && self.find_superseded_value(&write.key, &write.basis.supersedes)?.is_none()
+        {
+            self.add_marker(write.key.clone(), None)?;
+        }
         self.push_write(operation, write.key, write.value.unwrap_or_default(), write.basis)
     }
 }

@@ -206,6 +206,7 @@ impl Evaluator<'_> {
     }
 
     fn run_step<T>(&mut self, principal: &Principal, step: impl FnOnce(&mut Context<'_>) -> Result<T>) -> Result<T> {
+        self.overlay.purge_horizon = self.household.marker_rules.purge_horizon;
         let (now_ms, connected_devices) = (self.overlay.now_ms, &self.connected_devices[..]);
         self.overlay.run_transaction(principal.device, |transaction| {
             step(&mut Context { transaction, principal, now_ms, connected_devices })

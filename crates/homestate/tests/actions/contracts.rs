@@ -351,3 +351,29 @@ fn reconnect_with_nothing_to_do_writes_nothing() {
     world.sync_all();
     assert_eq!(world.get_head(), head);
 }
+
+#[test]
+fn held_write_from_below_the_purge_horizon_is_flagged_unless_it_supersedes_a_live_put() {
+    let mut world = World::create();
+    for key in ["deleted", "retained"] {
+        world.get_store(PHONE).put(key, "old").unwrap();
+    }
+    world.sync_all();
+    let writes = [build_write("retained", "new"), build_write("deleted", "new")].concat();
+    assert_held(&world.submit(LAPTOP, Action { writes, ..Action::new("night", "book") }), Reason::NeedsGate);
+    world.get_store(PHONE).delete("deleted").unwrap();
+    world.log.retained_tombstone_count = Some(0);
+    world.sync(PHONE);
+    world.sync(PHONE);
+    assert_eq!(world.get_store(PHONE).get("deleted").unwrap().item.versions, [], "the tombstone was not purged");
+
+    world.sync_all();
+    assert_committed(&world.get_status(LAPTOP, "night"));
+    // The marker is not the laptop's own version, so a write that names no read does not supersede it.
+    world.get_store(LAPTOP).put("deleted", "newer").unwrap();
+    world.sync_all();
+    for index in [LAPTOP, PHONE] {
+        let is_conflict = |key| world.get_store(index).get(key).unwrap().item.is_conflict();
+        assert_eq!((is_conflict("deleted"), is_conflict("retained")), (true, false));
+    }
+}

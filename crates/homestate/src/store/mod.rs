@@ -275,7 +275,7 @@ impl Store {
     }
 
     /// As [`Self::write`], for a caller that calls [`Self::run_maintenance_step`] at a better time.
-    pub(crate) fn write_without_maintenance<T>(
+    pub fn write_without_maintenance<T>(
         &self,
         write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<T> {

@@ -2,7 +2,11 @@
 //!
 //! `catch-up` serves the log from one device to another over TLS on loopback. The receiver is a
 //! child process with real disk syncs, so that its memory is its own. `year` applies 365 days of
-//! history to one store and prints its size as CSV.
+//! history to one store and prints its size as CSV. `operations DIRECTORY ITEM_COUNT` prints the CPU
+//! time of each store operation of a reconnect and of a live session.
+
+mod generator;
+mod operations;
 
 use std::{
     error::Error,
@@ -16,96 +20,17 @@ use std::{
 };
 
 use homestate::{
-    Device, DeviceId, HouseholdId, Options, Principal, Role, Store, Version,
+    Device, DeviceId, HouseholdId, Options, Principal, Role, 
     action::MemoryGuard,
-    core::{
-        ActorId, Cursor, EpochId,
-        batch::{BatchBuilder, Operation, WriteHeader},
-        knowledge::Epoch,
-        log::Replica,
-        record::{Positions, Record},
-        wire::LogChunk,
-    },
 };
 use homestate_net::{CertificateAuthority, DeviceIdentity};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::generator::{LogGenerator, format_key};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 /// With 32-byte keys and values of 338 bytes on average, 50 MB.
 const ITEM_COUNT: usize = 135_000;
-const BATCH_WRITE_COUNT: usize = 1000;
-const EPOCH: Epoch = Epoch { id: EpochId(1), first_position: 1 };
-
-/// Consecutive indexes give unrelated keys, the worst order for the index.
-fn format_key(index: usize) -> String {
-    format!("memory/{:025x}", (index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
-}
-
-/// Stands for the cloud's log.
-struct LogGenerator {
-    random: StdRng,
-    /// The live version of each key.
-    versions: Vec<Version>,
-    last_version: Version,
-    head: Cursor,
-}
-
-impl LogGenerator {
-    fn new() -> Self {
-        let last_version = Version { actor: ActorId(1), sequence: 0 };
-        Self { random: StdRng::seed_from_u64(1), versions: Vec::new(), last_version, head: Cursor::default() }
-    }
-
-    /// Applies puts to `store` in batches. Those that insert no key overwrite a uniformly random one.
-    fn append_writes(&mut self, store: &Store, write_count: usize, insert_share: f64) -> Result {
-        for start in (0..write_count).step_by(BATCH_WRITE_COUNT) {
-            let (batch_count, mut builder) = (BATCH_WRITE_COUNT.min(write_count - start), BatchBuilder::default());
-            (0..batch_count).for_each(|_| self.push_write(&mut builder, insert_share));
-            let record = Record {
-                positions: Positions::new_contiguous(self.head.position + 1, batch_count),
-                batch: builder.finish(),
-            };
-            let through = Cursor { epoch: EPOCH.id, position: record.positions.get_last() };
-            let after = std::mem::replace(&mut self.head, through);
-            let chunk = LogChunk {
-                after,
-                through,
-                required_head: None,
-                epochs: vec![EPOCH],
-                records: vec![record],
-                assignments: Vec::new(),
-            };
-            store.write(|transaction| Ok(transaction.apply_chunk(&chunk)?))?;
-        }
-        Ok(())
-    }
-
-    fn push_write(&mut self, builder: &mut BatchBuilder, insert_share: f64) {
-        self.last_version.sequence += 1;
-        let (mut index, mut supersedes) = (self.versions.len(), Vec::new());
-        if self.random.random_bool(insert_share) {
-            self.versions.push(self.last_version);
-        } else {
-            index = self.random.random_range(0..index);
-            supersedes.push(std::mem::replace(&mut self.versions[index], self.last_version));
-        }
-        // Ten symbols compress about 2.4 times, as the workloads' values do.
-        let value: Vec<u8> =
-            (0..self.random.random_range(100..=576)).map(|_| self.random.random_range(b'0'..=b'9')).collect();
-        let header = WriteHeader {
-            version: self.last_version,
-            device: DeviceId(9),
-            operation: Operation::Put,
-            key: &format_key(index),
-            supersedes: supersedes.into(),
-            read_position: self.head.position,
-            timestamp_ms: 1_800_000_000_000 + self.head.position as i64,
-            ends_transaction: true,
-        };
-        builder.push(&header, &value);
-    }
-}
 
 fn build_options(sync_to_disk: bool) -> Options {
     Options { sync_to_disk, guard: Arc::new(MemoryGuard::default()), ..Options::default() }
@@ -198,7 +123,7 @@ fn run_year(directory: &Path) -> Result {
             println!("{day},{},{},{value_bytes},{actor_bytes}", status.live_bytes, status.stored_bytes);
         }
         for _ in 0..50 {
-            generator.last_version = Version { actor: ActorId(generator.random.random()), sequence: 0 };
+            generator.start_actor();
             generator.append_writes(&device, 30, 0.0)?;
         }
     }
@@ -211,7 +136,10 @@ async fn main() -> Result {
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["catch-up", directory] => run_catch_ups(tempfile::tempdir_in(directory)?.path()).await,
         ["year", directory] => run_year(tempfile::tempdir_in(directory)?.path()),
+        ["operations", directory, item_count] => {
+            operations::measure_operations(tempfile::tempdir_in(directory)?.path(), item_count.parse()?)
+        }
         ["receive", directory, address] => receive_catch_up(Path::new(directory), address).await,
-        _ => Err("usage: device_benchmark catch-up|year DIRECTORY".into()),
+        _ => Err("usage: device_benchmark catch-up DIRECTORY | year DIRECTORY | operations DIRECTORY ITEM_COUNT".into()),
     }
 }

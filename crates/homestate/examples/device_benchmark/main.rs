@@ -19,10 +19,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use homestate::{
-    Device, DeviceId, HouseholdId, Options, Principal, Role, 
-    action::MemoryGuard,
-};
+use homestate::{Device, DeviceId, HouseholdId, Options, Principal, Role, action::MemoryGuard};
 use homestate_net::{CertificateAuthority, DeviceIdentity};
 
 use crate::generator::{LogGenerator, format_key};
@@ -140,6 +137,8 @@ async fn main() -> Result {
             operations::measure_operations(tempfile::tempdir_in(directory)?.path(), item_count.parse()?)
         }
         ["receive", directory, address] => receive_catch_up(Path::new(directory), address).await,
-        _ => Err("usage: device_benchmark catch-up DIRECTORY | year DIRECTORY | operations DIRECTORY ITEM_COUNT".into()),
+        _ => {
+            Err("usage: device_benchmark catch-up DIRECTORY | year DIRECTORY | operations DIRECTORY ITEM_COUNT".into())
+        }
     }
 }

@@ -106,7 +106,10 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
 
     fn store_record(&mut self, record: &Record) -> Result<()> {
         self.builder.flush(self.transaction.connection)?;
-        record.visit_writes(|position, entry, value| self.index_write(position, &entry.header, value.len()))?;
+        record.visit_writes(|position, entry, value| {
+            let was_pending = self.delete_pending_copy(entry.header.version)?;
+            self.index_write(position, &entry.header, value.len(), was_pending)
+        })?;
         records::insert_record(self.transaction.connection, record, true)
     }
 
@@ -133,44 +136,73 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
         }
         sources.retain(|(position, _)| *position > self.start);
         sources.sort_by_key(|(position, _)| *position);
-        for (position, source) in sources {
-            match source {
-                Source::Record(header, value) => self.store_write(position, &header, &value)?,
-                Source::Pending(version) => self.store_assigned(position, version)?,
+        let is_same_run = |(_, left): &(_, Source<'_>), (_, right): &(_, Source<'_>)| {
+            matches!((left, right), (Source::Pending(left), Source::Pending(right))
+                if left.actor == right.actor && left.sequence + 1 == right.sequence)
+        };
+        for run in sources.chunk_by(is_same_run) {
+            match &run[0] {
+                (position, Source::Record(header, value)) => {
+                    let was_pending = self.delete_pending_copy(header.version)?;
+                    self.store_write(*position, header, value, was_pending)?;
+                }
+                (_, Source::Pending(first)) => self.store_assigned(*first, run)?,
             }
         }
         Ok(())
     }
 
-    fn store_assigned(&mut self, position: Position, version: Version) -> Result<()> {
-        let copy = pending::read_write(self.transaction.connection, version, |header, value| {
-            (header.key.to_owned(), WriteHeader { key: "", ..header }, value.to_vec())
-        })?;
-        match copy {
-            Some((key, header, value)) => self.store_write(position, &WriteHeader { key: &key, ..header }, &value),
-            // This store dropped the write as superseded, before a restored cloud received it again.
-            None => {
-                let state = &mut self.transaction.state;
-                state.compaction_horizon = state.compaction_horizon.max(position);
-                Ok(())
+    /// `run` has the positions of consecutive versions from `first`.
+    fn store_assigned(&mut self, first: Version, run: &[(Position, Source<'_>)]) -> Result<()> {
+        let connection = self.transaction.connection;
+        let (mut next_index, mut found_count, mut last_missing_index) = (0, 0, None);
+        pending::scan_run(connection, first, run.len(), |header, value| {
+            let index = (header.version.sequence - first.sequence) as usize;
+            if index > next_index {
+                last_missing_index = Some(index - 1);
             }
+            (next_index, found_count) = (index + 1, found_count + 1);
+            self.store_write(run[index].0, &header, value, true)
+        })?;
+        // This store dropped these writes as superseded, before a restored cloud received them again.
+        if let Some(index) = (next_index < run.len()).then_some(run.len() - 1).or(last_missing_index) {
+            let state = &mut self.transaction.state;
+            state.compaction_horizon = state.compaction_horizon.max(run[index].0);
         }
+        if self.is_staged { Ok(()) } else { pending::delete_run(connection, first, run.len(), found_count) }
     }
 
-    fn store_write(&mut self, position: Position, header: &WriteHeader<'_>, value: &[u8]) -> Result<()> {
+    /// Returns whether the write was pending. A staged write stays pending until its catch-up ends.
+    fn delete_pending_copy(&mut self, version: Version) -> Result<bool> {
+        Ok(!self.is_staged
+            && self.transaction.state.unpositioned.contains(version)
+            && pending::delete_write(self.transaction.connection, version)?)
+    }
+
+    fn store_write(
+        &mut self,
+        position: Position,
+        header: &WriteHeader<'_>,
+        value: &[u8],
+        was_pending: bool,
+    ) -> Result<()> {
         self.builder.store_write(self.transaction.connection, position, header, value)?;
-        self.index_write(position, header, value.len())
+        self.index_write(position, header, value.len(), was_pending)
     }
 
-    fn index_write(&mut self, position: Position, header: &WriteHeader<'_>, value_bytes: usize) -> Result<()> {
+    fn index_write(
+        &mut self,
+        position: Position,
+        header: &WriteHeader<'_>,
+        value_bytes: usize,
+        was_pending: bool,
+    ) -> Result<()> {
         let placement = if self.is_staged {
             Placement::Staged { position }
         } else {
             self.record_actor(position, header.version, header.device);
             self.summary.has_purge_horizon |= header.key == PURGE_HORIZON_KEY;
             self.transaction.system_changes.record_key(header.key);
-            let was_pending = self.transaction.state.unpositioned.contains(header.version)
-                && pending::delete_write(self.transaction.connection, header.version)?;
             Placement::Log { position, was_pending }
         };
         self.transaction.updates.push(header, value_bytes, placement);

@@ -12,7 +12,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Error, Result};
 
 /// Stored as SQLite's `user_version`. Any change to a table or a stored document changes it.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
 const LOCK_FILE: &str = "store.lock";
@@ -36,8 +36,10 @@ const SCHEMA: &str = "
     CREATE TABLE pending (
         id INTEGER PRIMARY KEY, actor INTEGER NOT NULL, sequence INTEGER NOT NULL,
         ends_transaction INTEGER NOT NULL, header BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (actor, sequence));
-    CREATE TABLE items (key BLOB PRIMARY KEY, is_conflict INTEGER NOT NULL, entries BLOB NOT NULL) WITHOUT ROWID;
-    CREATE INDEX conflicts ON items (key) WHERE is_conflict;
+";
+pub(super) const INDEX_SCHEMA: &str = "
+    CREATE TABLE index_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);
+    CREATE TABLE conflict_keys (key BLOB PRIMARY KEY) WITHOUT ROWID;
 ";
 
 pub(super) struct DirectoryLock(File);
@@ -93,7 +95,7 @@ pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> R
 /// Returns 0 for a database without a schema.
 pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        version @ (0 | FORMAT_VERSION) => Ok(version),
+        version @ 0..=FORMAT_VERSION => Ok(version),
         found => Err(Error::UnsupportedFormat { found, supported: FORMAT_VERSION }),
     }
 }
@@ -103,6 +105,7 @@ pub(super) fn create_schema(connection: &Connection, initialize: impl FnOnce() -
     connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;")?;
     let transaction = connection.unchecked_transaction()?;
     connection.execute_batch(SCHEMA)?;
+    connection.execute_batch(INDEX_SCHEMA)?;
     connection.execute_batch(crate::action::SCHEMA)?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     initialize()?;

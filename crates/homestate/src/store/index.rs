@@ -3,7 +3,9 @@
 //! A row overlays the pending writes on the positioned log. A positioned write that only a pending
 //! write supersedes stays in the row as *shadowed*, because the log must remain self-contained for
 //! peers. An entry whose position is above the head is staged, so moving the head reveals a whole
-//! catch-up at once. Updates are buffered and applied in key order, which visits each page once.
+//! catch-up at once. Updates are buffered and applied in key order, which visits each block once.
+//!
+//! The rows are in [`blocks`]. The keys of those in conflict are also in the table `conflict_keys`.
 
 use std::ops::{ControlFlow, Range};
 
@@ -16,7 +18,11 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{database::get_blob, state::State};
+use super::{
+    blocks::{self, BlockEditor},
+    database::get_blob,
+    state::State,
+};
 use crate::{Error, Result};
 
 /// Bounds the memory of buffered updates to about 3 MB.
@@ -185,22 +191,14 @@ impl UpdateBuffer {
             .map(|(index, update)| (&self.keys[update.key_range.clone()], index))
             .collect();
         order.sort_unstable();
-        let mut writer = RowWriter::new(connection)?;
+        let mut writer = RowWriter::new(connection);
         let head = state.head.position;
         for group in order.chunk_by(|left, right| left.0 == right.0) {
-            let (key, first_index) = group[0];
+            let key = group[0].0;
             let apply_updates = |row: &mut IndexRow| {
                 group.iter().for_each(|&(_, index)| row.apply_update(&self.updates[index], head));
             };
-            let first = &self.updates[first_index];
-            let is_probably_new = first.supersedes.is_empty()
-                && matches!(
-                    first.placement,
-                    Placement::Pending { .. } | Placement::Staged { .. } | Placement::Log { was_pending: false, .. }
-                );
-            if !(is_probably_new && writer.try_insert_row(key, state, apply_updates)?) {
-                writer.update_row(key, state, apply_updates)?;
-            }
+            writer.update_row(key, state, apply_updates)?;
             for &(_, index) in group {
                 let update = &self.updates[index];
                 if matches!(update.placement, Placement::Log { .. } | Placement::Staged { .. }) {
@@ -209,101 +207,84 @@ impl UpdateBuffer {
                 }
             }
         }
-        writer.finish(state);
+        writer.finish(state)?;
         self.keys.clear();
         self.updates.clear();
         Ok(())
     }
 }
 
-/// Changes rows and keeps the byte counts of the [`State`] in step.
+/// Changes the rows of increasing keys, and keeps the byte counts of the [`State`] in step.
 pub(super) struct RowWriter<'a> {
     connection: &'a Connection,
-    select: rusqlite::CachedStatement<'a>,
-    insert: rusqlite::CachedStatement<'a>,
-    update: rusqlite::CachedStatement<'a>,
-    buffer: Vec<u8>,
+    editor: BlockEditor<'a>,
     /// The change in the size of the log's live writes.
     live_log_bytes_delta: i64,
 }
 
 impl<'a> RowWriter<'a> {
-    pub fn new(connection: &'a Connection) -> Result<Self> {
-        Ok(Self {
-            connection,
-            select: connection.prepare_cached(SELECT_ROW)?,
-            insert: connection.prepare_cached("INSERT OR IGNORE INTO items VALUES (?1, ?2, ?3)")?,
-            update: connection
-                .prepare_cached("UPDATE OR FAIL items SET is_conflict = ?2, entries = ?3 WHERE key = ?1")?,
-            buffer: Vec::new(),
-            live_log_bytes_delta: 0,
-        })
-    }
-
-    /// Inserts the row that `change` makes of an empty one. Returns `false` if `key` has a row.
-    fn try_insert_row(&mut self, key: &str, state: &mut State, change: impl FnOnce(&mut IndexRow)) -> Result<bool> {
-        let mut row = IndexRow::default();
-        change(&mut row);
-        if row.entries.is_empty() {
-            return Ok(false);
-        }
-        self.encode_row(&row)?;
-        let is_inserted = self.insert.execute((key.as_bytes(), row.is_conflict(state), &self.buffer))? == 1;
-        if is_inserted {
-            self.count_row(key, &row, 1, state);
-        }
-        Ok(is_inserted)
+    pub fn new(connection: &'a Connection) -> Self {
+        Self { connection, editor: BlockEditor::new(connection), live_log_bytes_delta: 0 }
     }
 
     pub fn update_row(&mut self, key: &str, state: &mut State, change: impl FnOnce(&mut IndexRow)) -> Result<()> {
-        let mut row = query_row(&mut self.select, key)?;
-        let has_row = !row.entries.is_empty();
-        self.count_row(key, &row, -1, state);
-        change(&mut row);
-        self.count_row(key, &row, 1, state);
-        if row.entries.is_empty() {
-            self.connection.prepare_cached("DELETE FROM items WHERE key = ?")?.execute([key.as_bytes()])?;
-            return Ok(());
-        }
-        self.encode_row(&row)?;
-        let statement = if has_row { &mut self.update } else { &mut self.insert };
-        statement.execute((key.as_bytes(), row.is_conflict(state), &self.buffer))?;
-        Ok(())
+        self.editor.edit_value(key.as_bytes(), |value, new_value| {
+            let (was_conflict, mut row) = value.map(decode_row).transpose()?.unwrap_or_default();
+            self.live_log_bytes_delta += count_row(key, &row, -1, state);
+            change(&mut row);
+            self.live_log_bytes_delta += count_row(key, &row, 1, state);
+            let is_conflict = row.is_conflict(state);
+            if !row.entries.is_empty() {
+                *new_value = postcard::to_extend(&(is_conflict, &row), std::mem::take(new_value))?;
+            }
+            let sql = match (was_conflict, is_conflict) {
+                (false, true) => "INSERT OR FAIL INTO conflict_keys VALUES (?)",
+                (true, false) => "DELETE FROM conflict_keys WHERE key = ?",
+                _ => return Ok(()),
+            };
+            self.connection.prepare_cached(sql)?.execute([key.as_bytes()])?;
+            Ok(())
+        })
     }
 
     /// What the log gained and its live writes did not is reclaimable.
-    pub fn finish(self, state: &mut State) {
+    pub fn finish(self, state: &mut State) -> Result<()> {
         state.reclaimable_bytes = state.reclaimable_bytes.saturating_add_signed(-self.live_log_bytes_delta);
-    }
-
-    fn encode_row(&mut self, row: &IndexRow) -> Result<()> {
-        self.buffer.clear();
-        self.buffer = postcard::to_extend(row, std::mem::take(&mut self.buffer))?;
-        Ok(())
-    }
-
-    fn count_row(&mut self, key: &str, row: &IndexRow, sign: i64, state: &mut State) {
-        for entry in &row.entries {
-            let raw_bytes = entry.get_raw_bytes(key) as i64;
-            state.live_bytes = state.live_bytes.saturating_add_signed(sign * raw_bytes);
-            if entry.get_position().is_some() {
-                self.live_log_bytes_delta += sign * (raw_bytes + WRITE_OVERHEAD_BYTES as i64);
-            }
-        }
+        self.editor.finish()
     }
 }
 
-const SELECT_ROW: &str = "SELECT entries FROM items WHERE key = ?";
-
-fn query_row(select: &mut rusqlite::Statement<'_>, key: &str) -> Result<IndexRow> {
-    match select.query([key.as_bytes()])?.next()? {
-        Some(row) => Ok(postcard::from_bytes(get_blob(row, 0)?)?),
-        None => Ok(IndexRow::default()),
+/// Adds `sign` times the row to `state.live_bytes`, and returns `sign` times its size in the log.
+fn count_row(key: &str, row: &IndexRow, sign: i64, state: &mut State) -> i64 {
+    let mut log_bytes = 0;
+    for entry in &row.entries {
+        let raw_bytes = entry.get_raw_bytes(key) as i64;
+        state.live_bytes = state.live_bytes.saturating_add_signed(sign * raw_bytes);
+        if entry.get_position().is_some() {
+            log_bytes += raw_bytes + WRITE_OVERHEAD_BYTES as i64;
+        }
     }
+    sign * log_bytes
+}
+
+/// Returns the stored conflict flag and the row.
+fn decode_row(value: &[u8]) -> Result<(bool, IndexRow)> {
+    Ok(postcard::from_bytes(value)?)
+}
+
+fn decode_key(key: &[u8]) -> Result<&str> {
+    std::str::from_utf8(key).map_err(Error::from_corruption)
 }
 
 pub(super) fn read_row(connection: &Connection, key: &str) -> Result<IndexRow> {
-    query_row(&mut *connection.prepare_cached(SELECT_ROW)?, key)
+    let mut row = IndexRow::default();
+    blocks::scan_entries(connection, key.as_bytes(), |found_key, value| {
+        if found_key == key.as_bytes() {
+            row = decode_row(value)?.1;
+        }
+        Ok(ControlFlow::Break(()))
+    })?;
+    Ok(row)
 }
 
 /// A half-open range of keys.
@@ -336,17 +317,21 @@ pub(super) fn scan_rows(
     filter: RowFilter,
     mut visit: impl FnMut(&str, IndexRow, bool) -> ControlFlow<()>,
 ) -> Result<()> {
-    let mut statement = connection.prepare_cached(match filter {
-        RowFilter::All => "SELECT key, entries, is_conflict FROM items WHERE key >= ? AND key < ? ORDER BY key",
-        RowFilter::Conflicts => {
-            "SELECT key, entries, is_conflict FROM items INDEXED BY conflicts
-             WHERE is_conflict AND key >= ? AND key < ? ORDER BY key"
-        }
-    })?;
+    if filter == RowFilter::All {
+        return blocks::scan_entries(connection, &range.0, |key, value| {
+            if *key >= *range.1 {
+                return Ok(ControlFlow::Break(()));
+            }
+            let (is_conflict, row) = decode_row(value)?;
+            Ok(visit(decode_key(key)?, row, is_conflict))
+        });
+    }
+    let mut statement =
+        connection.prepare_cached("SELECT key FROM conflict_keys WHERE key >= ? AND key < ? ORDER BY key")?;
     let mut rows = statement.query((&range.0, &range.1))?;
     while let Some(row) = rows.next()? {
-        let key = std::str::from_utf8(get_blob(row, 0)?).map_err(Error::from_corruption)?;
-        if visit(key, postcard::from_bytes(get_blob(row, 1)?)?, row.get(2)?).is_break() {
+        let key = decode_key(get_blob(row, 0)?)?;
+        if visit(key, read_row(connection, key)?, true).is_break() {
             break;
         }
     }
@@ -355,8 +340,7 @@ pub(super) fn scan_rows(
 
 /// Counts the conflicts in `range`, up to `limit`.
 pub(super) fn count_conflicts(connection: &Connection, range: &KeyRange, limit: u32) -> Result<u64> {
-    let mut statement = connection.prepare_cached(
-        "SELECT count(*) FROM (SELECT 1 FROM items INDEXED BY conflicts WHERE is_conflict AND key >= ? AND key < ? LIMIT ? + 0)",
-    )?;
+    let mut statement = connection
+        .prepare_cached("SELECT count(*) FROM (SELECT 1 FROM conflict_keys WHERE key >= ? AND key < ? LIMIT ? + 0)")?;
     Ok(statement.query_row((&range.0, &range.1, limit), |row| row.get(0))?)
 }

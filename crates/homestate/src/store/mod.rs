@@ -4,12 +4,13 @@
 //! |---|---|---|
 //! | `records` | the positioned log, in compressed batches | [`records`] |
 //! | `pending` | the writes that have no position yet | [`pending`] |
-//! | `items` | for each key, where its live versions are | [`index`] |
+//! | `index_blocks`, `conflict_keys` | for each key, where its live versions are | [`index`], [`blocks`] |
 //! | `actors`, `epochs` | what duplicate and divergence checks need | [`history`] |
 //!
 //! One connection writes. A read that finds it busy uses a second connection and sees the last
 //! commit, so sync never delays a read.
 
+mod blocks;
 mod changes;
 mod chunk;
 mod compaction;
@@ -26,6 +27,7 @@ mod state;
 mod status;
 mod transaction;
 mod transfer;
+mod upgrade;
 
 use std::{
     path::{Path, PathBuf},
@@ -144,8 +146,10 @@ impl Store {
         }
         let lock = database::lock_directory(directory)?;
         let connection = database::open_connection(directory, options.cache_kib)?;
-        if database::read_format_version(&connection)? == 0 {
-            return Err(build_error());
+        match database::read_format_version(&connection)? {
+            0 => return Err(build_error()),
+            1 => upgrade::upgrade_format_1(&connection)?,
+            _ => {}
         }
         if !options.sync_to_disk {
             connection.pragma_update(None, "synchronous", "OFF")?;

@@ -11,7 +11,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::database::get_blob;
+use super::database::{get_blob, query_count, run_statement};
 use crate::Result;
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +64,37 @@ pub(super) fn read_write<T>(
     )?;
     let mut rows = statement.query((version.actor.0 as i64, version.sequence))?;
     rows.next()?.map(|row| Ok(read(decode_header(row)?, get_blob(row, 4)?))).transpose()
+}
+
+/// Calls `visit` with the pending writes among the `count` consecutive versions from `first`.
+pub(super) fn scan_run(
+    connection: &Connection,
+    first: Version,
+    count: usize,
+    mut visit: impl FnMut(WriteHeader<'_>, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let mut statement = connection.prepare_cached(
+        "SELECT actor, sequence, ends_transaction, header, value FROM pending
+         WHERE actor = ?1 AND sequence >= ?2 AND sequence < ?2 + ?3 ORDER BY sequence",
+    )?;
+    let mut rows = statement.query((first.actor.0 as i64, first.sequence, count))?;
+    while let Some(row) = rows.next()? {
+        visit(decode_header(row)?, get_blob(row, 4)?)?;
+    }
+    Ok(())
+}
+
+/// Deletes the writes of a run, `found_count` of which [`scan_run`] has visited.
+pub(super) fn delete_run(connection: &Connection, first: Version, count: usize, found_count: usize) -> Result<()> {
+    // SQLite empties a whole table without rebalancing it after each row.
+    const SPAN_QUERY: &str = "SELECT (SELECT max(id) FROM pending) - (SELECT min(id) FROM pending) + 1";
+    if found_count > 1 && query_count(connection, SPAN_QUERY)? == found_count as u64 {
+        return run_statement(connection, "DELETE FROM pending");
+    }
+    let mut statement =
+        connection.prepare_cached("DELETE FROM pending WHERE actor = ?1 AND sequence >= ?2 AND sequence < ?2 + ?3")?;
+    statement.execute((first.actor.0 as i64, first.sequence, count))?;
+    Ok(())
 }
 
 /// Calls `visit` in arrival order with the writes that `excluded` does not cover. `unpositioned`

@@ -228,10 +228,9 @@ impl StoreTransaction<'_> {
             }
             ControlFlow::Continue(())
         })?;
-        let mut writer = RowWriter::new(self.connection)?;
+        let mut writer = RowWriter::new(self.connection);
         changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut self.state, &change))?;
-        writer.finish(&mut self.state);
-        Ok(())
+        writer.finish(&mut self.state)
     }
 
     /// Reloads the purge horizon, and updates the row of each pending write.

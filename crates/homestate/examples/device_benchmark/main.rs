@@ -21,6 +21,7 @@ use std::{
 
 use homestate::{Device, DeviceId, HouseholdId, Options, Principal, Role, action::MemoryGuard};
 use homestate_net::{CertificateAuthority, DeviceIdentity};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::generator::{LogGenerator, format_key};
 
@@ -28,6 +29,10 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 /// With 32-byte keys and values of 338 bytes on average, 50 MB.
 const ITEM_COUNT: usize = 135_000;
+
+fn get_cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
+}
 
 fn build_options(sync_to_disk: bool) -> Options {
     Options { sync_to_disk, guard: Arc::new(MemoryGuard::default()), ..Options::default() }
@@ -81,19 +86,21 @@ async fn receive_catch_up(directory: &Path, address: &str) -> Result {
     let is_done = Arc::new(AtomicBool::new(false));
     let reader = std::thread::spawn({
         let (device, is_done) = (device.clone(), is_done.clone());
-        move || measure_reads(&device, &is_done)
+        move || (measure_reads(&device, &is_done), get_cpu_time(ClockId::ThreadCPUTime))
     });
-    let start = Instant::now();
+    let (start, initial_cpu_time) = (Instant::now(), get_cpu_time(ClockId::ProcessCPUTime));
     let write_count = device.sync_peer(address).await?.received_writes;
     let sync_time = start.elapsed();
     is_done.store(true, Ordering::Relaxed);
-    let latencies = reader.join().expect("the reader panicked");
+    let (latencies, reader_cpu_time) = reader.join().expect("the reader panicked");
     device.clone().close().await;
+    let cpu_time = get_cpu_time(ClockId::ProcessCPUTime) - initial_cpu_time - reader_cpu_time;
     let (status, process_status) = (device.get_status()?, std::fs::read_to_string("/proc/self/status")?);
-    let peak_memory = process_status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
+    let get_field = |name| process_status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim();
+    let (peak_memory, code_memory) = (get_field("VmHWM:"), get_field("RssFile:"));
     println!(
-        "  open and first read {open_time:.1?}; {write_count} writes in {sync_time:.0?} = {:.0}/s; {} reads, p50 {:.0?}, p99 {:.0?}; \
-         peak process memory {peak_memory}; stored {:.2} x {:.1} MB live",
+        "  open and first read {open_time:.1?}; {write_count} writes in {sync_time:.1?} = {:.0}/s, CPU {cpu_time:.1?}; {} reads, p50 {:.1?}, p99 {:.1?}; \
+         peak process memory {peak_memory}, of which mapped code {code_memory}; stored {:.2} x {:.1} MB live",
         write_count as f64 / sync_time.as_secs_f64(),
         latencies.len(),
         latencies[latencies.len() / 2],

@@ -6,11 +6,12 @@ use homestate::{
     DeviceId, Principal, Role, Store, Write,
     core::{batch::Batch, log::Replica, wire::LogChunk},
 };
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
 
 use crate::{
     Result, build_options,
     generator::{LogGenerator, format_key},
+    get_cpu_time,
 };
 
 const ROUND_COUNT: usize = 9;
@@ -24,10 +25,9 @@ struct Timings(BTreeMap<&'static str, Vec<Duration>>);
 
 impl Timings {
     fn measure<T>(&mut self, name: &'static str, operation: impl FnOnce() -> T) -> T {
-        let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let start = get_cpu_time();
+        let start = get_cpu_time(ClockId::ThreadCPUTime);
         let result = operation();
-        self.0.entry(name).or_default().push(get_cpu_time() - start);
+        self.0.entry(name).or_default().push(get_cpu_time(ClockId::ThreadCPUTime) - start);
         result
     }
 }

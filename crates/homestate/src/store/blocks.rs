@@ -5,8 +5,6 @@
 //! above the previous block's `upper_bound`, through its own. An entry is three lengths (of the
 //! prefix shared with the previous key, the rest of the key, and the value) and those bytes.
 
-use std::ops::ControlFlow;
-
 use homestate_core::batch::varint;
 use rusqlite::Connection;
 
@@ -17,8 +15,28 @@ use crate::{Error, Result};
 const MAX_BLOCK_BYTES: usize = 3900;
 /// The bound of the last block. The byte 0xff occurs in no UTF-8 text.
 const MAX_BOUND: &[u8] = &[0xff];
-const SELECT_BLOCKS: &str =
-    "SELECT entries, upper_bound, rowid FROM index_blocks WHERE upper_bound >= ? ORDER BY upper_bound";
+
+/// The statements of one table of blocks.
+pub(super) struct BlockTable {
+    select: &'static str,
+    insert: &'static str,
+    update: &'static str,
+    delete: &'static str,
+}
+
+macro_rules! build_table {
+    ($name:literal) => {
+        BlockTable {
+            select: concat!("SELECT entries, upper_bound, rowid FROM ", $name, " WHERE upper_bound >= ? ORDER BY 2"),
+            insert: concat!("INSERT OR FAIL INTO ", $name, " VALUES (?, ?)"),
+            update: concat!("UPDATE OR FAIL ", $name, " SET entries = ? WHERE rowid = ?"),
+            delete: concat!("DELETE FROM ", $name, " WHERE rowid = ?"),
+        }
+    };
+}
+
+pub(super) const BASE_TABLE: BlockTable = build_table!("base_blocks");
+pub(super) const RECENT_TABLE: BlockTable = build_table!("recent_blocks");
 
 /// A position in a block.
 #[derive(Default)]
@@ -80,44 +98,101 @@ impl BlockBuilder {
     }
 }
 
-/// Calls `visit` in key order with each key from `start` on, and its value.
-pub(super) fn scan_entries(
-    connection: &Connection,
-    start: &[u8],
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>,
-) -> Result<()> {
-    let mut statement = connection.prepare_cached(SELECT_BLOCKS)?;
-    let mut rows = statement.query([start])?;
-    while let Some(row) = rows.next()? {
-        let (block, mut cursor) = (get_blob(row, 0)?, BlockCursor::default());
-        while cursor.advance(block)? {
-            if *cursor.key >= *start && visit(&cursor.key, cursor.get_value(block))?.is_break() {
-                return Ok(());
-            }
-        }
+/// Reads a table forward, one block at a time.
+pub(super) struct BlockReader<'a> {
+    connection: &'a Connection,
+    table: &'static BlockTable,
+    block: Vec<u8>,
+    /// Empty until a block is loaded.
+    upper_bound: Vec<u8>,
+    /// `None` past the last block.
+    row_id: Option<i64>,
+    cursor: BlockCursor,
+    /// The cursor is at an entry.
+    has_entry: bool,
+}
+
+impl<'a> BlockReader<'a> {
+    pub fn new(connection: &'a Connection, table: &'static BlockTable) -> Self {
+        let (block, upper_bound, cursor) = Default::default();
+        Self { connection, table, block, upper_bound, row_id: None, cursor, has_entry: false }
     }
-    Ok(())
+
+    /// Returns a reader at the first key that is not below `start`.
+    pub fn open_at(connection: &'a Connection, table: &'static BlockTable, start: &[u8]) -> Result<Self> {
+        let mut reader = Self::new(connection, table);
+        reader.find_value(start)?;
+        reader.leave_finished_block()?;
+        Ok(reader)
+    }
+
+    /// Returns the value of `key`, which is not below the key of an earlier call.
+    pub fn find_value(&mut self, key: &[u8]) -> Result<Option<&[u8]>> {
+        if !self.covers_key(key) {
+            self.load_block(key)?;
+        }
+        while self.get_key().is_some_and(|current_key| current_key < key) {
+            self.advance_in_block()?;
+        }
+        Ok((self.get_key() == Some(key)).then(|| self.get_value()))
+    }
+
+    pub fn get_key(&self) -> Option<&[u8]> {
+        self.has_entry.then_some(&self.cursor.key)
+    }
+
+    /// Returns the value of [`Self::get_key`].
+    pub fn get_value(&self) -> &[u8] {
+        self.cursor.get_value(&self.block)
+    }
+
+    pub fn advance(&mut self) -> Result<()> {
+        self.advance_in_block()?;
+        self.leave_finished_block()
+    }
+
+    fn advance_in_block(&mut self) -> Result<()> {
+        self.has_entry = self.cursor.advance(&self.block)?;
+        Ok(())
+    }
+
+    fn leave_finished_block(&mut self) -> Result<()> {
+        if self.has_entry || self.upper_bound == MAX_BOUND {
+            return Ok(());
+        }
+        self.load_block(&[&self.upper_bound[..], &[0]].concat())
+    }
+
+    fn covers_key(&self, key: &[u8]) -> bool {
+        !self.upper_bound.is_empty() && *key <= *self.upper_bound
+    }
+
+    /// Moves to the first entry of the block that would hold `key`. No stored block is empty.
+    fn load_block(&mut self, key: &[u8]) -> Result<()> {
+        let mut statement = self.connection.prepare_cached(self.table.select)?;
+        let mut rows = statement.query([key])?;
+        let (block, upper_bound, row_id) = match rows.next()? {
+            Some(row) => (get_blob(row, 0)?, get_blob(row, 1)?, Some(row.get(2)?)),
+            None => (&[][..], MAX_BOUND, None),
+        };
+        block.clone_into(&mut self.block);
+        upper_bound.clone_into(&mut self.upper_bound);
+        (self.row_id, self.cursor.end) = (row_id, 0);
+        self.advance_in_block()
+    }
 }
 
 /// Changes the values of increasing keys. The last changes are stored by [`Self::finish`].
 pub(super) struct BlockEditor<'a> {
-    connection: &'a Connection,
-    /// Of the block being edited. Empty if there is none.
-    upper_bound: Vec<u8>,
-    /// `None` if that block is new.
-    row_id: Option<i64>,
-    input: Vec<u8>,
-    cursor: BlockCursor,
-    /// The cursor is at an entry, which is not in `output` yet.
-    has_entry: bool,
+    /// At the first entry that is not in `output` yet.
+    input: BlockReader<'a>,
     output: BlockBuilder,
     value: Vec<u8>,
 }
 
 impl<'a> BlockEditor<'a> {
-    pub fn new(connection: &'a Connection) -> Self {
-        let (upper_bound, input, cursor, output, value) = Default::default();
-        Self { connection, upper_bound, row_id: None, input, cursor, has_entry: false, output, value }
+    pub fn new(connection: &'a Connection, table: &'static BlockTable) -> Self {
+        Self { input: BlockReader::new(connection, table), output: BlockBuilder::default(), value: Vec::new() }
     }
 
     /// Calls `change` with the value of `key` and an empty buffer for its new value. Leaving the
@@ -127,16 +202,17 @@ impl<'a> BlockEditor<'a> {
         key: &[u8],
         change: impl FnOnce(Option<&[u8]>, &mut Vec<u8>) -> Result<()>,
     ) -> Result<()> {
-        if self.upper_bound.is_empty() || *key > *self.upper_bound {
+        if !self.input.covers_key(key) {
             self.store_block()?;
-            self.load_block(key)?;
+            self.output.clear();
+            self.input.load_block(key)?;
         }
         self.copy_entries_before(key)?;
-        let has_key = self.has_entry && self.cursor.key == key;
+        let has_key = self.input.get_key() == Some(key);
         self.value.clear();
-        change(has_key.then(|| self.cursor.get_value(&self.input)), &mut self.value)?;
+        change(has_key.then(|| self.input.get_value()), &mut self.value)?;
         if has_key {
-            self.has_entry = self.cursor.advance(&self.input)?;
+            self.input.advance_in_block()?;
         }
         if !self.value.is_empty() {
             self.output.push(key, &self.value);
@@ -148,129 +224,52 @@ impl<'a> BlockEditor<'a> {
         self.store_block()
     }
 
-    fn load_block(&mut self, key: &[u8]) -> Result<()> {
-        let mut statement = self.connection.prepare_cached(SELECT_BLOCKS)?;
-        let mut rows = statement.query([key])?;
-        let (block, upper_bound, row_id) = match rows.next()? {
-            Some(row) => (get_blob(row, 0)?, get_blob(row, 1)?, Some(row.get(2)?)),
-            None => (&[][..], MAX_BOUND, None),
-        };
-        block.clone_into(&mut self.input);
-        upper_bound.clone_into(&mut self.upper_bound);
-        (self.row_id, self.cursor.end) = (row_id, 0);
-        self.output.clear();
-        self.has_entry = self.cursor.advance(&self.input)?;
-        Ok(())
-    }
-
     /// Only the first of these entries can have a new predecessor, so the others are copied as they are.
-    fn copy_entries_before(&mut self, key: &[u8]) -> Result<()> {
-        if !self.has_entry || *self.cursor.key >= *key {
-            return Ok(());
-        }
-        self.output.push(&self.cursor.key, self.cursor.get_value(&self.input));
-        let (start, mut end) = (self.cursor.end, self.cursor.end);
+    fn copy_entries_before(&mut self, end_key: &[u8]) -> Result<()> {
+        let Self { input, output, .. } = self;
+        let Some(first_key) = input.get_key().filter(|key| *key < end_key) else { return Ok(()) };
+        output.push(first_key, input.get_value());
+        let (start, mut end) = (input.cursor.end, input.cursor.end);
         loop {
-            self.has_entry = self.cursor.advance(&self.input)?;
-            if !self.has_entry || *self.cursor.key >= *key {
-                break;
-            }
-            self.output.last_key.clone_from(&self.cursor.key);
-            end = self.cursor.end;
+            input.advance_in_block()?;
+            let Some(key) = input.get_key().filter(|key| *key < end_key) else { break };
+            key.clone_into(&mut output.last_key);
+            end = input.cursor.end;
         }
-        self.output.bytes.extend_from_slice(&self.input[start..end]);
+        output.bytes.extend_from_slice(&input.block[start..end]);
         Ok(())
     }
 
     fn store_block(&mut self) -> Result<()> {
-        if self.upper_bound.is_empty() {
-            return Ok(());
-        }
-        if self.has_entry {
-            self.output.push(&self.cursor.key, self.cursor.get_value(&self.input));
-            self.output.bytes.extend_from_slice(&self.input[self.cursor.end..]);
+        if let Some(key) = self.input.get_key() {
+            self.output.push(key, self.input.get_value());
+            self.output.bytes.extend_from_slice(&self.input.block[self.input.cursor.end..]);
         }
         if self.output.bytes.len() > MAX_BLOCK_BYTES {
             self.split_output()?;
         }
-        let (connection, block) = (self.connection, &self.output.bytes);
-        match (self.row_id, block.is_empty()) {
-            (None, true) => {}
-            (None, false) => insert_block(connection, &self.upper_bound, block)?,
-            (Some(row_id), true) => {
-                connection.prepare_cached("DELETE FROM index_blocks WHERE rowid = ?")?.execute([row_id])?;
-            }
-            (Some(row_id), false) => {
-                let sql = "UPDATE OR FAIL index_blocks SET entries = ? WHERE rowid = ?";
-                connection.prepare_cached(sql)?.execute((block, row_id))?;
-            }
-        }
+        let (BlockReader { connection, table, upper_bound, row_id, .. }, block) = (&self.input, &self.output.bytes);
+        match (row_id, block.is_empty()) {
+            (None, true) => 0,
+            (None, false) => connection.prepare_cached(table.insert)?.execute((upper_bound, block))?,
+            (Some(row_id), true) => connection.prepare_cached(table.delete)?.execute([row_id])?,
+            (Some(row_id), false) => connection.prepare_cached(table.update)?.execute((block, row_id))?,
+        };
         Ok(())
     }
 
     /// Divides the output into equal parts, and inserts all but the last as new blocks.
     fn split_output(&mut self) -> Result<()> {
         let (block, mut cursor) = (std::mem::take(&mut self.output).bytes, BlockCursor::default());
-        let part_bytes = block.len() / block.len().div_ceil(MAX_BLOCK_BYTES * 7 / 8);
+        let part_bytes = block.len() / block.len().div_ceil(MAX_BLOCK_BYTES * 15 / 16);
+        let mut insert = self.input.connection.prepare_cached(self.input.table.insert)?;
         while cursor.advance(&block)? {
             if self.output.bytes.len() >= part_bytes {
-                insert_block(self.connection, &self.output.last_key, &self.output.bytes)?;
+                insert.execute((&self.output.last_key, &self.output.bytes))?;
                 self.output.clear();
             }
             self.output.push(&cursor.key, cursor.get_value(&block));
         }
         Ok(())
-    }
-}
-
-fn insert_block(connection: &Connection, upper_bound: &[u8], block: &[u8]) -> Result<()> {
-    connection.prepare_cached("INSERT OR FAIL INTO index_blocks VALUES (?, ?)")?.execute((upper_bound, block))?;
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
-
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    use super::*;
-    use crate::store::database::{INDEX_SCHEMA, query_count};
-
-    #[test]
-    fn random_edits_match_a_sorted_map() {
-        let (connection, mut random) = (Connection::open_in_memory().unwrap(), StdRng::seed_from_u64(1));
-        connection.execute_batch(INDEX_SCHEMA).unwrap();
-        let (mut expected, mut block_counts) = (BTreeMap::<Vec<u8>, Vec<u8>>::new(), Vec::new());
-        let format_key = |index: u32| format!("{}{index}", "k".repeat(index as usize % 3 * 150)).into_bytes();
-        for round in 0..300 {
-            let removes_all = round % 100 == 99;
-            let edit_count = [1, 20, 1500][round % 3];
-            let mut keys: BTreeSet<_> = (0..edit_count).map(|_| format_key(random.random_range(0..3000))).collect();
-            keys.extend(expected.keys().filter(|_| removes_all).cloned());
-            let mut editor = BlockEditor::new(&connection);
-            for key in keys {
-                let value_length = if random.random_bool(0.01) { 5000 } else { random.random_range(1..40) };
-                let new_value = (!removes_all && random.random_bool(0.7)).then(|| vec![random.random(); value_length]);
-                let change = |value: Option<&[u8]>, output: &mut Vec<u8>| {
-                    assert_eq!(value, expected.remove(&key).as_deref());
-                    output.extend(new_value.iter().flatten());
-                    Ok(())
-                };
-                editor.edit_value(&key, change).unwrap();
-                expected.extend(new_value.map(|value| (key, value)));
-            }
-            editor.finish().unwrap();
-            let start = if round % 2 == 0 { Vec::new() } else { format_key(random.random_range(0..3000)) };
-            let mut remaining = expected.range(start.clone()..);
-            scan_entries(&connection, &start, |key, value| {
-                assert_eq!(remaining.next().map(|(key, value)| (&key[..], &value[..])), Some((key, value)));
-                Ok(ControlFlow::Continue(()))
-            })
-            .unwrap();
-            assert_eq!(remaining.next(), None);
-            block_counts.push(query_count(&connection, "SELECT count(*) FROM index_blocks").unwrap());
-        }
-        assert!(block_counts[298] > 20 && block_counts[299] == 0, "{block_counts:?}");
     }
 }

@@ -11,6 +11,7 @@ use roaring::RoaringTreemap;
 
 use super::{
     StoreTransaction, database,
+    levels::MapEditor,
     records::{self, RecordBuilder, RecordHeader, TARGET_RECORD_BYTES},
 };
 use crate::{Error, Result};
@@ -69,6 +70,9 @@ impl StoreTransaction<'_> {
 
     pub(super) fn start_compaction(&mut self, is_exhaustive: bool) -> Result<CompactionPass> {
         let live_positions = self.get_live_positions()?;
+        if is_exhaustive {
+            MapEditor::new(self.connection, usize::MAX)?.finish()?;
+        }
         let (end, reclaimable_bytes) = (self.state.head, self.state.reclaimable_bytes);
         Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive })
     }

@@ -38,7 +38,8 @@ const SCHEMA: &str = "
         ends_transaction INTEGER NOT NULL, header BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (actor, sequence));
 ";
 pub(super) const INDEX_SCHEMA: &str = "
-    CREATE TABLE index_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);
+    CREATE TABLE base_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);
+    CREATE TABLE recent_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);
     CREATE TABLE conflict_keys (key BLOB PRIMARY KEY) WITHOUT ROWID;
 ";
 

@@ -5,7 +5,7 @@
 //! peers. An entry whose position is above the head is staged, so moving the head reveals a whole
 //! catch-up at once. Updates are buffered and applied in key order, which visits each block once.
 //!
-//! The rows are in [`blocks`]. The keys of those in conflict are also in the table `conflict_keys`.
+//! The rows are in [`levels`]. The keys of those in conflict are also in the table `conflict_keys`.
 
 use std::ops::{ControlFlow, Range};
 
@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    blocks::{self, BlockEditor},
     database::get_blob,
+    levels::{self, MapEditor},
     state::State,
 };
 use crate::{Error, Result};
@@ -191,7 +191,7 @@ impl UpdateBuffer {
             .map(|(index, update)| (&self.keys[update.key_range.clone()], index))
             .collect();
         order.sort_unstable();
-        let mut writer = RowWriter::new(connection);
+        let mut writer = RowWriter::new(connection, order.len())?;
         let head = state.head.position;
         for group in order.chunk_by(|left, right| left.0 == right.0) {
             let key = group[0].0;
@@ -217,14 +217,14 @@ impl UpdateBuffer {
 /// Changes the rows of increasing keys, and keeps the byte counts of the [`State`] in step.
 pub(super) struct RowWriter<'a> {
     connection: &'a Connection,
-    editor: BlockEditor<'a>,
+    editor: MapEditor<'a>,
     /// The change in the size of the log's live writes.
     live_log_bytes_delta: i64,
 }
 
 impl<'a> RowWriter<'a> {
-    pub fn new(connection: &'a Connection) -> Self {
-        Self { connection, editor: BlockEditor::new(connection), live_log_bytes_delta: 0 }
+    pub fn new(connection: &'a Connection, row_count: usize) -> Result<Self> {
+        Ok(Self { connection, editor: MapEditor::new(connection, row_count)?, live_log_bytes_delta: 0 })
     }
 
     pub fn update_row(&mut self, key: &str, state: &mut State, change: impl FnOnce(&mut IndexRow)) -> Result<()> {
@@ -277,14 +277,7 @@ fn decode_key(key: &[u8]) -> Result<&str> {
 }
 
 pub(super) fn read_row(connection: &Connection, key: &str) -> Result<IndexRow> {
-    let mut row = IndexRow::default();
-    blocks::scan_entries(connection, key.as_bytes(), |found_key, value| {
-        if found_key == key.as_bytes() {
-            row = decode_row(value)?.1;
-        }
-        Ok(ControlFlow::Break(()))
-    })?;
-    Ok(row)
+    Ok(levels::read_value(connection, key.as_bytes(), decode_row)?.transpose()?.unwrap_or_default().1)
 }
 
 /// A half-open range of keys.
@@ -318,10 +311,7 @@ pub(super) fn scan_rows(
     mut visit: impl FnMut(&str, IndexRow, bool) -> ControlFlow<()>,
 ) -> Result<()> {
     if filter == RowFilter::All {
-        return blocks::scan_entries(connection, &range.0, |key, value| {
-            if *key >= *range.1 {
-                return Ok(ControlFlow::Break(()));
-            }
+        return levels::scan_entries(connection, &range.0, &range.1, |key, value| {
             let (is_conflict, row) = decode_row(value)?;
             Ok(visit(decode_key(key)?, row, is_conflict))
         });

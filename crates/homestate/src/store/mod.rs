@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `records` | the positioned log, in compressed batches | [`records`] |
 //! | `pending` | the writes that have no position yet | [`pending`] |
-//! | `index_blocks`, `conflict_keys` | for each key, where its live versions are | [`index`], [`blocks`] |
+//! | `base_blocks`, `recent_blocks`, `conflict_keys` | for each key, where its live versions are | [`index`] |
 //! | `actors`, `epochs` | what duplicate and divergence checks need | [`history`] |
 //!
 //! One connection writes. A read that finds it busy uses a second connection and sees the last
@@ -18,6 +18,7 @@ mod database;
 mod history;
 mod index;
 mod items;
+mod levels;
 mod loader;
 mod pending;
 mod records;

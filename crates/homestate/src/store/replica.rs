@@ -228,7 +228,7 @@ impl StoreTransaction<'_> {
             }
             ControlFlow::Continue(())
         })?;
-        let mut writer = RowWriter::new(self.connection);
+        let mut writer = RowWriter::new(self.connection, changed_keys.len())?;
         changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut self.state, &change))?;
         writer.finish(&mut self.state)
     }

@@ -3,7 +3,7 @@
 use rusqlite::Connection;
 
 use super::{
-    blocks::BlockEditor,
+    blocks::{BASE_TABLE, BlockEditor},
     database::{INDEX_SCHEMA, get_blob},
 };
 use crate::Result;
@@ -21,7 +21,7 @@ pub(super) fn upgrade_format_1(connection: &Connection) -> Result<()> {
 
 fn copy_items_to_blocks(connection: &Connection) -> Result<()> {
     let mut statement = connection.prepare("SELECT key, is_conflict, entries FROM items ORDER BY key")?;
-    let (mut rows, mut editor) = (statement.raw_query(), BlockEditor::new(connection));
+    let (mut rows, mut editor) = (statement.raw_query(), BlockEditor::new(connection, &BASE_TABLE));
     while let Some(row) = rows.next()? {
         editor.edit_value(get_blob(row, 0)?, |_, value| {
             value.push(row.get(1)?);

@@ -35,7 +35,7 @@ impl Default for Options {
             guard: Arc::new(FileGuard::default()),
             dialer: Arc::new(TcpDialer),
             sync_to_disk: true,
-            cache_kib: 4096,
+            cache_kib: 2048,
             request_timeout: Duration::from_secs(30),
             keepalive_interval: Duration::from_secs(60),
             max_backoff: Duration::from_secs(15),

@@ -7,7 +7,10 @@
 //!
 //! The rows are in [`levels`]. The keys of those in conflict are also in the table `conflict_keys`.
 
-use std::ops::{ControlFlow, Range};
+use std::{
+    hash::BuildHasher,
+    ops::{ControlFlow, Range},
+};
 
 use homestate_core::{
     Position, Version,
@@ -15,6 +18,7 @@ use homestate_core::{
     limits::WRITE_OVERHEAD_BYTES,
 };
 use rusqlite::Connection;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -159,12 +163,14 @@ struct Update {
 pub(super) struct UpdateBuffer {
     keys: String,
     updates: Vec<Update>,
+    key_hashes: FxHashSet<u64>,
 }
 
 impl UpdateBuffer {
     pub fn push(&mut self, header: &WriteHeader<'_>, value_bytes: usize, placement: Placement) {
         let key_start = self.keys.len();
         self.keys.push_str(header.key);
+        self.key_hashes.insert(FxBuildHasher.hash_one(header.key));
         self.updates.push(Update {
             key_range: key_start..self.keys.len(),
             version: header.version,
@@ -173,6 +179,10 @@ impl UpdateBuffer {
             supersedes: SmallVec::from_slice(&header.supersedes),
             placement,
         });
+    }
+
+    pub fn may_contain(&self, key: &str) -> bool {
+        self.key_hashes.contains(&FxBuildHasher.hash_one(key))
     }
 
     pub fn is_full(&self) -> bool {
@@ -209,6 +219,7 @@ impl UpdateBuffer {
         }
         writer.finish(state)?;
         self.keys.clear();
+        self.key_hashes.clear();
         self.updates.clear();
         Ok(())
     }

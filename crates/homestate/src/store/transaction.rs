@@ -205,7 +205,10 @@ impl<'a> StoreTransaction<'a> {
     }
 
     pub(super) fn read_index_row(&mut self, key: &str) -> Result<index::IndexRow> {
-        self.flush_index()?;
+        self.check_failure()?;
+        if self.updates.may_contain(key) {
+            self.flush_index()?;
+        }
         index::read_row(self.connection, key)
     }
 }

@@ -28,3 +28,20 @@ All figures below come from a machine on which compilers and other tests ran at 
 | Load generator lag was 770 ms at p99, and the online cohort's gate p99 in the storm 4.5 s. | A reconnect costs the devices about 35 ms of CPU, so 1,000 a second saturate their 20 cores. Real devices do not share processors. | Households with outages get their own workers, whose store work runs at idle priority: gate p99 22 ms, lag 147 ms (on a less loaded machine, too). |
 
 Wrong guess: more runtime threads than cores would keep the load generator on time. The library already runs store work on the blocking pool, and the remaining lag came from runtime threads that waited for a store's lock.
+
+## Leadership returning to a node
+
+In `storm-failover.toml` the kill itself cost the online devices about 1 s, but the node's return cost up to 8.6 s, with all six servers at 1.5 to 2 cores. Its 8 shards returned at once, so about 3,300 devices reconnected to 2 cores. The likely amplifier, from reading the code: each slow device hedges to the other nodes, and each of those opens another TLS connection to the same leader.
+
+Shards now return one per second. One full run on each side; the later one also contains other speed work, which explains the lower lag:
+
+| | At once | One per second |
+|---|---|---|
+| Longest online gate excess in the 10 s after the return | 8,619 ms | under 300 ms |
+| Longest online gate excess of the run | 8,619 ms | 1,079 ms, during the pause |
+| Online gate excess, p99 from 26 to 69 s | 2,300 ms | 30 ms |
+| Reconnect excess, p99 | 2,786 ms | 657 ms |
+| Server CPU | 305 s | 203 s |
+| Load generator lag, p99 | 84 ms | 6 ms |
+
+The remaining 1,079 ms is presumably the device's probe, hedge and new handshake after a silent node. Hedging earlier was not tried.

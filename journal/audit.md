@@ -1,0 +1,65 @@
+# Release audit
+
+An independent review of the promises. The reviewer was a language model that wrote none of the code, so every verdict
+here is model-labelled. It drove the real command line against `cluster up` (three nodes, one loaded machine) with
+scripts written from the command-line contract and the design, and read the contract, escrow, gate, token, action,
+outbox, membership and HTTP authentication code. The scripts are not in the repository; each numbered bug has a test.
+The command and node-fault scripts ran again after the fixes, on a build of `d5677ed`'s changes.
+
+## Bugs found and fixed
+
+| | Bug | Cause | Fix and test |
+|---|---|---|---|
+| 1 | P3: back up a store, spend offline, restore, resubmit the `request_id`: the effect ran twice and was charged twice | The only duplicate record was in the store | The guard lists the last 500 local and escrow commits. `local_commit_that_a_restore_has_lost_does_not_run_again` |
+| 2 | Without a daemon, a store with 2 MB of live values reached 65 MB after 120 overwrites, and kept growing | A pass cleared the reclaimable count at its start and ended with its process. The existing test ran the maintenance loop itself | The count is cleared at the end, and closing completes the pass: 1.7 MB in the same run. `disk_use_follows_live_data_without_a_daemon` |
+| 3 | MCP `remember` overwrote an unseen insert under a recalled prefix, and then renewed the prefix read (found by reading) | A key that the model saw absent had no token | The prefix's token is used. `write_under_a_recalled_prefix_does_not_overwrite_an_unseen_insert` |
+| 4 | One sync of a copied store took the escrow target from the original forever | The last registered holder was always the active one | A replaced holder that reports a denied offline spend is active again. `original_store_gets_a_share_again_after_its_copy_is_discarded` |
+
+Also changed, with no test: SQLite's `fullfsync`, without which Apple platforms do not flush the drive's cache, and two
+error messages that repeated their cause.
+
+Options for bug 1. Storing a placeholder record was rejected, because it could merge with the real record that a later
+sync delivers. An error was rejected, because a caller would plan again under a new id. The answer is `committed` with
+the outcome `unknown`, and is not stored, so `action list` omits it and `action report` cannot settle it.
+
+## Checked, with no violation
+
+| Area | Cases |
+|---|---|
+| Gate | A new rule under a prefix with the reader's own later write; retry; other content; idempotency key and its release; every refusal reason of the contract; `fresh_from`; expiry; cancellation; `contested`; 10,000 reads; 7 MB of writes |
+| Effects | Exit 0, 10 and 3; SIGKILL of the submitter during the effect; no handler; the daemon's handler |
+| Escrow | Split, revocation, staleness, reports and refunds; recall from the submitter, a hub and a paused hub; restored store; copy without a guard |
+| Peers | Relay through an offline and an online hub; another household; a removed device |
+| Node faults | Eight devices incrementing counters through the gate during a kill of each node, a pause, two old disks, three empty disks and a kill of all nodes. In two runs (490 and 588 commits) each counter equaled its commits, no effect ran twice, and the slowest action took 2.3 s |
+| Cloud restore | All three disks rolled back unannounced: the gate held, the lost write returned, the duplicate was refused, the ledger was exact |
+| Full disk | Device, with and without a daemon: writes fail, reads work, nothing is spent. Node: the others serve, and it was healthy 1.3 s after space returned |
+| Volume | 1 MiB values, a 60 MB backlog with repeated SIGKILL of `sync`, 500,000 create and delete cycles (7 to 12 MB stored), a device behind the purge horizon |
+| Bad input | Limits, amounts, tokens, import files; truncated, random and newer stores (left unchanged); a second process; missing and swapped API tokens |
+
+Wrong guess: a node seemed never to recover from a full disk. Its 200 MB disk was too small for the backlog.
+
+Each of the 18 field failures has a test, judged mostly by its name. The million cycles run in full only on server
+storage; the device's test defaults to 40,000.
+
+## Changed tests
+
+| Commit | Verdict |
+|---|---|
+| `df251b7` | As strict. The old assertion read a follower, for which nothing immediate is promised. The new one requires the leader's refusal at once, and still requires the copy's deletion |
+| `4ca3ea6` | **Weaker.** It exempts a real departure from the reference model: after a cloud restore, a delete that only the lost log had purged may not flag a concurrent put. The exemption also covered superseded deletes; it now covers only purged ones, and both restore properties pass 400 seeds. The limit is listed in `docs/guarantees.md` |
+| `7bb24d6`, `25c93ee` | Both were weaker: the simulator avoided blind action writes and restored stores' shares, and the checker accepted any superseded set for such a write. `3a7762a` removes them, with negative tests. Its exemption for a restored store's lost backlog is right |
+| `802abce`, `acaea09`, `1ea07e6` | Stricter or equivalent |
+
+## Left as it is
+
+- Bug 1 remains for a copy with no guard, and beyond 500 commits.
+- A policy's `budget` does not make a spend mandatory, so a caller that omits `spend` avoids the budget and `max_amount`.
+- `writers` is checked against the device's own copy of the policy, and `join` does not synchronize. So a new member's
+  writes before its first sync are unrestricted, except for grants.
+- The cloud service's actions are never marked `contested`. No promise depends on that flag.
+- `fresh_from` counts from the gate's first receipt, which is stricter than the design's "first submitted".
+- An expired action reads as `held` until its device reaches the gate. It never runs.
+- A command waits without a timeout while its store's daemon is stopped by SIGSTOP.
+- A failed `join` leaves an empty store, which a retry reuses.
+- Not done here: wrong wall clocks, partitions, power loss, a real webhook target, several machines, and a reading of
+  consensus and server storage. See `checker.md` and `simulator.md`.

@@ -1,0 +1,84 @@
+# The cost and the tail of a reconnect
+
+Unless stated, figures are from two 8-core VMs (AMD EPYC, shared hosts), with one core per server. "Capacity" is
+`storm-capacity.toml` at scale 0.3 for 8 s. "Storm" is `storm.toml` at scale 0.1 on three servers, with a 30 s window.
+The two VMs differ by up to a factor of two from run to run, so only figures from the same VM are compared, and a
+difference under 10% means little. `docs/performance.md` has the full-size figures.
+
+## Roofline
+
+One capacity reconnect moves about 150 KB up and 600 KB down.
+
+| Work | Amount | Least CPU, ms |
+|---|---|---|
+| TLS handshake with two certificates | 1 | 0.3 |
+| Encryption and decryption | 1.35 MB | 0.2 |
+| Validation (zstd) | 250 KB | 0.2 |
+| Socket copies | 1.35 MB | 0.7 |
+| WAL and household file, three replicas | 0.9 MB | 0.9 |
+| Gate, three actions | 3,000 keys scanned | 0.1 |
+| Total | | 2.4 |
+
+The amounts are ours; the rates are the starting design's estimates and this profile's. The disk needs 0.9 MB and about
+four syncs per reconnect over the three nodes, so one 250 MB/s disk under all three caps the rate near 280 a second.
+
+## Where the time goes
+
+The first profile was flat: no symbol above 5%, and half of the time in the kernel. By thread, per reconnect: request
+workers 2.8 ms, Raft 2.4 ms, WAL 1.3 ms, household files 0.5 ms. A reconnect made 43 context switches, 47 `recv` calls,
+26 `writev` calls and 64 page faults. On these VMs a wakeup and a fresh page each cost far more than on bare metal, and
+the roofline counts neither.
+
+## Server CPU
+
+| Change | VM 1, ms | VM 2, ms | Kept |
+|---|---|---|---|
+| Start | 10.2, 8.8, 9.8 | 7.2, 7.7, 7.3 | |
+| Read-ahead under TLS, one `writev` per chunk, no read barrier for `Welcome`, and mimalloc | 13.2 | 8.3 | no |
+| The same with glibc's allocator, and batches decoded without a copy | 8.7, 9.9 | 6.7, 6.9 | yes |
+
+These four changes were not timed one by one. Raft's context switches fell from 4,300 to 3,200 per run, which is the
+read barrier.
+
+- **Wrong guess: the allocator.** mimalloc cut page faults from 18,000 to 3,200 but doubled the resident memory with
+  huge pages, and system time rose. Without huge pages it faulted twice as often as glibc. Preloaded into the devices of
+  a storm it gained nothing: 47.2 s against 48.0 s.
+- **Wrong guess: `perf record -p` shows the truth.** It put 10% in `finish_task_switch` and raised the total by a third.
+  Sampling the cores instead does not.
+- zstd level 3 was 14% of the devices' CPU in a storm. Level 1 is used; its gain was not separated from the noise.
+
+Not tried, with the gain that the profile suggests: `O_DIRECT` for the WAL (0.5 ms), and delaying bulk proposals by 25 ms
+so that several share a sync (at most 1 ms, and it adds that delay to every held decision). Neither reaches 4 ms.
+
+## The tail of the storm
+
+| Storm, VM 2 | Before | Adaptive window and packed keys |
+|---|---|---|
+| Reconnect excess p99, ms | 375, 395 | 221 |
+| Reconnect excess max, ms | 1,178, 1,226 | 384 |
+| Held decision excess p99, ms | 251, 272 | 124 |
+| Upload amplification | 1.53, 1.53 | 1.19 (1.23 on VM 1) |
+| Download amplification | 1.13, 1.14 | 1.03 (1.04 on VM 1) |
+
+VM 1 was disturbed during its run of the new version, and gave 369 ms against 397 ms. The download figure is the packed
+keys alone, since the window does not affect it.
+
+The slowest samples were the same devices in every run, so the cause was not load. There were three:
+
+1. The uploader switched to a 1 MB window whenever one batch held a single device's writes. A hub's relayed history
+   comes in long runs per device, so a watch queued seconds of data that the hub had already delivered.
+2. The fixed 48 KB window for relayed history was below a hub's bandwidth-delay product.
+3. A batch was 10 to 20% larger than the required bytes, which on a watch's link is hundreds of milliseconds. Storing
+   keys uncompressed had been a deliberate choice (`log.md`); they are now compressed on slow links only.
+
+## Weeks offline
+
+A few laptops waited 5 s for their held decisions.
+
+- **Wrong guess: the gate's scans.** Each held action scanned all writes since the laptop's cursor, so one scan now
+  serves them all. The median held decision did not move (330 ms against 342 ms, on different VMs), nor did the tail.
+  The change stays because it bounds the work by the history instead of by its product with the action count.
+- Logging showed a recall that timed out because one connected holder did not release. The likely cause, not confirmed:
+  the laptop's upload, 2.4 times its required bytes because superseded values are sent too, queues on the watch's
+  3 Mbit/s link ahead of the recall. Propagation and escrow updates have the same tail. Sending the other devices only
+  the live part of a large upload, or sending recalls outside the log, was not tried.

@@ -174,7 +174,8 @@ impl Evaluator<'_> {
             self.append_recovery_batches(session)?;
         }
         if let Some(actors) = session.recovery.take() {
-            self.household.repair_horizon = maintenance::repair_log(&mut self.overlay, &actors)?;
+            let may_have_lost_deletes = session.fork < self.household.marker_rules.purge_horizon;
+            self.household.repair_horizon = maintenance::repair_log(&mut self.overlay, &actors, may_have_lost_deletes)?;
         }
         session.phase = Phase::Synchronized;
         let device = session.principal.device;

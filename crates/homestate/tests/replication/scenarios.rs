@@ -181,6 +181,35 @@ fn a_restored_cloud_gets_back_writes_and_deletes_that_devices_have_compacted() {
 }
 
 #[test]
+fn a_delete_that_only_the_lost_log_purged_flags_an_edit_that_reached_the_restored_cloud_first() {
+    for is_delete_in_backup in [false, true] {
+        let mut network = Network::new(2);
+        network.stores[LAPTOP].save_transaction(&[Write::put("deleted", "old"), Write::put("edited", "old")]).unwrap();
+        network.sync_all();
+        let mut backup = network.log.clone();
+        network.stores[LAPTOP].delete("deleted").unwrap();
+        network.sync_cloud(LAPTOP);
+        if is_delete_in_backup {
+            backup = network.log.clone();
+        }
+        network.log.retained_tombstone_count = Some(0);
+        for value in ["1", "2"] {
+            network.stores[LAPTOP].put("other", value).unwrap();
+            network.sync_cloud(LAPTOP);
+        }
+        network.stores[LAPTOP].compact().unwrap();
+        network.restart_cloud(Some(backup));
+        let writes = ["deleted", "edited", "inserted"].map(|key| Write::put(key, "new"));
+        network.stores[PHONE].save_transaction(&writes).unwrap();
+        network.sync_cloud(PHONE);
+        network.sync_all();
+        assert_values_everywhere(&network, "deleted", &["deleted", "new"]);
+        assert_values_everywhere(&network, "edited", &["new"]);
+        assert_values_everywhere(&network, "inserted", &["new"]);
+    }
+}
+
+#[test]
 fn a_clock_that_is_wrong_by_a_year_changes_nothing() {
     #[derive(Debug)]
     struct FutureClock;

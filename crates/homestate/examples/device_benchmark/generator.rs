@@ -53,8 +53,15 @@ impl LogGenerator {
     /// Returns the next `write_count` puts as one record.
     pub fn generate_chunk(&mut self, write_count: usize, insert_share: f64) -> LogChunk {
         let mut builder = BatchBuilder::default();
-        (0..write_count).for_each(|_| self.push_write(&mut builder, insert_share));
-        let (mut chunk, positions) = self.advance_head(write_count);
+        for _ in 0..write_count {
+            let (index, value) = (self.draw_key_index(insert_share), self.draw_value());
+            self.push_write(&mut builder, index, &format_key(index), Some(&value));
+        }
+        self.finish_chunk(builder)
+    }
+
+    pub fn finish_chunk(&mut self, builder: BatchBuilder) -> LogChunk {
+        let (mut chunk, positions) = self.advance_head(builder.get_write_count());
         chunk.records.push(Record { positions, batch: builder.finish() });
         chunk
     }
@@ -94,20 +101,20 @@ impl LogGenerator {
         (LogChunk { after, through, required_head: None, epochs, records: vec![], assignments: vec![] }, positions)
     }
 
-    fn push_write(&mut self, builder: &mut BatchBuilder, insert_share: f64) {
+    /// Adds a put, or a delete if `value` is `None`, that supersedes the last write with this `index`.
+    pub fn push_write(&mut self, builder: &mut BatchBuilder, index: usize, key: &str, value: Option<&[u8]>) {
         self.last_version.sequence += 1;
-        let index = self.draw_key_index(insert_share);
         let previous_version = std::mem::replace(&mut self.versions[index], self.last_version);
         let header = WriteHeader {
             version: self.last_version,
             device: DeviceId(9),
-            operation: Operation::Put,
-            key: &format_key(index),
+            operation: if value.is_some() { Operation::Put } else { Operation::Delete },
+            key,
             supersedes: Some(previous_version).into_iter().filter(|version| version.sequence > 0).collect(),
             read_position: self.head.position,
             timestamp_ms: 1_800_000_000_000 + self.head.position as i64,
             ends_transaction: true,
         };
-        builder.push(&header, &self.draw_value());
+        builder.push(&header, value.unwrap_or_default());
     }
 }

@@ -7,6 +7,7 @@
 
 mod generator;
 mod operations;
+mod year;
 
 use std::{
     error::Error,
@@ -111,35 +112,12 @@ async fn receive_catch_up(directory: &Path, address: &str) -> Result {
     Ok(())
 }
 
-/// Each day has 50 launches, each a new actor that overwrites 30 items.
-fn run_year(directory: &Path) -> Result {
-    let (device, mut generator) =
-        (create_device(&CertificateAuthority::generate()?, directory, 1)?, LogGenerator::new());
-    generator.append_writes(&device, ITEM_COUNT, 1.0)?;
-    println!("day,live_bytes,stored_bytes,compressed_value_bytes,actor_table_bytes");
-    for day in 0..=365 {
-        if day % 30 == 5 {
-            let (value_bytes, actor_bytes): (u64, u64) = device.read(|transaction| {
-                let sql = "SELECT (SELECT sum(length(value_column)) FROM records), (SELECT sum(pgsize) FROM dbstat WHERE name = 'actors')";
-                Ok(transaction.get_connection().query_row(sql, [], |row| Ok((row.get(0)?, row.get(1)?)))?)
-            })?;
-            let status = device.get_status()?;
-            println!("{day},{},{},{value_bytes},{actor_bytes}", status.live_bytes, status.stored_bytes);
-        }
-        for _ in 0..50 {
-            generator.start_actor();
-            generator.append_writes(&device, 30, 0.0)?;
-        }
-    }
-    Ok(())
-}
-
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["catch-up", directory] => run_catch_ups(tempfile::tempdir_in(directory)?.path()).await,
-        ["year", directory] => run_year(tempfile::tempdir_in(directory)?.path()),
+        ["year", directory] => year::simulate_year(tempfile::tempdir_in(directory)?.path()),
         ["operations", directory, item_count] => {
             operations::measure_operations(tempfile::tempdir_in(directory)?.path(), item_count.parse()?)
         }

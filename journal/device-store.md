@@ -20,10 +20,37 @@ record once per page. The policy, which every write reads, has a small cache.
 - A change sequence per item would cost another index. The change feed uses a read token and the key columns instead.
 - Index updates are buffered and sorted by key.
 
-The benchmark (`examples/device_benchmark.rs`) has no results yet: the shared machine was reserved for the fleet runs.
-The expected bottleneck is the index. With random keys, a small catch-up on a large store dirties about one 4 KiB page
-per write, and writes it to the WAL and again at the checkpoint. If that misses the target, keep recent index changes
-in memory and rebuild them from the log at open.
+## The cost of applying writes
+
+`device_benchmark operations` on 20,000 items, median CPU ms in three alternating runs, at a load average of 100 to 150.
+Each row adds one commit to the row above.
+
+| Change | Assign 1,000 | Apply 4,000 | Maintenance | Save 1,000 in one commit |
+|---|---|---|---|---|
+| One SQL row per key | 14.7 to 16.5 | 19.0 to 20.3 | 6.6 to 7.3 | 23.4 to 25.4 |
+| Prefix-compressed blocks; pending writes read and deleted by runs | 12.0 to 13.1 | 12.6 to 13.6 | 6.6 to 7.4 | 28.0 to 29.6 |
+| A recent level in front of the base | 11.8 to 13.7 | 8.3 to 9.7 | 6.9 to 7.3 | 29.9 to 32.2 |
+| A read flushes the update buffer only for its own key; 2 MiB of cache, not 4 | 11.7 to 13.6 | 8.0 to 9.8 | 6.6 to 7.3 | 22.0 to 24.6 |
+
+The apply column shows the blocks alone. The assign column mixes them with the runs, which were not timed apart, and
+from the third row on it includes a merge of the recent level. On 500 items, all changes took the assignment from 8.3-10.3
+to 5.0-5.7 ms and the apply from 9.6-11.9 to 6.6-7.3 ms. In `catch-up`, thousands of writes a second went from 111-123 to
+143-182 (bootstrap), from 40-55 to 69-85 (4,000 writes) and from 47-58 to 107-115 (60,000 writes).
+
+The cost: a single put or received write takes 30 to 50 µs more (about 12%), because it rewrites a block, and 1,000 saves
+on 500 items take 16 to 18 ms, not 14. Those figures include an unrelated locking fix; an empty step grew by 3 µs.
+
+- Wrong guess: that SQL statements dominated. With the blocks, 40% of a bootstrap was still system calls, mostly for
+  index pages that every 1 MiB commit wrote again. That led to the recent level.
+- No gain: `fdatasync` in place of the bundled SQLite's `fsync` (put 281-409 µs against 269-360).
+- Not built: recent changes in memory, rebuilt at open. It moves the cost to the cold reconnect.
+- Not built: `secure_delete = FAST`. It would save writing the zeroed pages of the pending table, but could leave deleted
+  values in free pages.
+- What remains is mostly the kernel: two `pwrite` calls per WAL frame, extending a truncated WAL, and the checkpoint's
+  copy. A VFS that joins WAL writes, or records in files outside SQLite, is the next step. On 500 items the maintenance
+  after 5,000 writes takes 15 to 16 ms, and was not improved. A get decompresses its whole record.
+- The device's metadata is twice the server's. It keeps a second copy of each key in the index, and its key columns are
+  uncompressed. The server's series in `docs/images/year-metadata.svg` was read back from `server-metadata.svg`, not rerun.
 
 ## Silent nodes
 
@@ -40,7 +67,20 @@ committed in 420 ms with its leader paused, and in 32 ms with its leader killed.
 | After a cloud restore, other devices saw a prefix of a compacted upload before its repair | 2 of 600 seeds | The authority appends the upload and the repair in one round, up to 12 MiB |
 | A restored log reuses positions, so read positions and the purge horizon from the lost log were compared with new ones | 2 of 40 seeds with all faults | Clamp to the fork, and restate the horizon at the repair |
 | A staged catch-up from the lost log survived a chunk of the new log, and the session never became idle | 1 of 300 seeds with all faults | Discard it unless the epochs agree |
-| A delete purged only in the lost log cannot flag a put that reached the restored cloud first | 1 of 300 seeds with all faults | Not fixed. Flagging afterwards would flag nearly every put since the restore. The model exempts these deletes (`lost_deletes`), and the manual states the limit |
+| A delete purged only in the lost log cannot flag a put that reached the restored cloud first | 1 of 300 seeds with all faults | Partly fixed, see below |
 
 With the first two fixes, four of the five fault mixes passed 400 seeds each. With all fixes, all five pass the default
 seeds, and two (no faults, and cloud restores) passed 1,500 before that run was stopped. The first version of the harness had no step limit, so the fourth finding was a hang, not a failure.
+
+## Review of the two limits after a cloud restore
+
+**Lost deletes.** The first verdict was that flagging afterwards would flag nearly every put. That holds only for inserts.
+An edit names the version that it supersedes, and the rewound device reports which versions it has seen superseded. If it
+holds no successor, the successor was a purged delete. The repair now flags those edits. The exemption also hid a worse
+case: a delete that was in the backup and correctly in conflict was retired by the repair, which removed the flag. One
+scenario test covers both. `lost_deletes` stays in the model for what the log cannot show: an insert, an edit whose
+ancestors are compacted, and an edit that the rewound device holds itself. The last needs the device to report which of
+its writes had a position in the lost log.
+
+**Uploads above 12 MiB.** Kept. One append is one Raft entry, and hiding the parts from other devices would block the
+household for as long as the uploader is away. A fix needs an invisible staged upload on the server.

@@ -141,20 +141,6 @@ fn a_full_disk_fails_writes_and_leaves_reads_working() {
 }
 
 #[test]
-fn a_format_1_store_is_upgraded_with_its_items_and_conflicts() {
-    let directory = tempfile::tempdir().unwrap();
-    fs::write(directory.path().join("store.sqlite"), include_bytes!("fixtures/store-v1.sqlite")).unwrap();
-    for index in 300..302 {
-        let store = Store::open(&directory, &build_options()).unwrap();
-        assert_eq!(list_keys(&store), (1..index).map(|index| format!("item/{index:03}")).collect::<Vec<_>>());
-        assert!(store.get("item/299").unwrap().item.iter_values().eq(["299"]));
-        let conflicts = store.list_conflicts("", &PageRequest::default()).unwrap().items;
-        assert_eq!(conflicts, [store.get("item/007").unwrap().item]);
-        store.put(&format!("item/{index}"), "new").unwrap();
-    }
-}
-
-#[test]
 fn a_newer_format_is_refused_and_left_unchanged() {
     let (store, directory) = create_store();
     store

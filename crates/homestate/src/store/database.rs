@@ -12,7 +12,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Error, Result};
 
 /// Stored as SQLite's `user_version`. Any change to a table or a stored document changes it.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 1;
 pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
 const LOCK_FILE: &str = "store.lock";
@@ -96,7 +96,7 @@ pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> R
 /// Returns 0 for a database without a schema.
 pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        version @ 0..=FORMAT_VERSION => Ok(version),
+        version @ (0 | FORMAT_VERSION) => Ok(version),
         found => Err(Error::UnsupportedFormat { found, supported: FORMAT_VERSION }),
     }
 }

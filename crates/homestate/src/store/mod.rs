@@ -28,7 +28,6 @@ mod state;
 mod status;
 mod transaction;
 mod transfer;
-mod upgrade;
 
 use std::{
     path::{Path, PathBuf},
@@ -147,10 +146,8 @@ impl Store {
         }
         let lock = database::lock_directory(directory)?;
         let connection = database::open_connection(directory, options.cache_kib)?;
-        match database::read_format_version(&connection)? {
-            0 => return Err(build_error()),
-            1 => upgrade::upgrade_format_1(&connection)?,
-            _ => {}
+        if database::read_format_version(&connection)? == 0 {
+            return Err(build_error());
         }
         if !options.sync_to_disk {
             connection.pragma_update(None, "synchronous", "OFF")?;

@@ -18,8 +18,8 @@ pub struct ReferenceWrite {
 #[derive(Debug, Default)]
 pub struct Reference {
     pub writes: BTreeMap<Version, ReferenceWrite>,
-    /// Deletes that only the lost part of a restored cloud's log had purged. No replica may hold
-    /// them or know of the purge in time, so they cannot flag a concurrent put. This is the one
+    /// Deletes that only the lost part of a restored cloud's log had purged. The repair flags a
+    /// concurrent put only if the log still shows what the delete superseded. This is the one
     /// documented departure from the model.
     pub lost_deletes: BTreeSet<Version>,
 }

@@ -358,7 +358,8 @@ fn held_write_from_below_the_purge_horizon_is_flagged_unless_it_supersedes_a_liv
     for key in ["deleted", "retained"] {
         world.get_store(PHONE).put(key, "old").unwrap();
     }
-    world.sync_all();
+    world.sync(PHONE);
+    world.sync(LAPTOP);
     let writes = [build_write("retained", "new"), build_write("deleted", "new")].concat();
     assert_held(&world.submit(LAPTOP, Action { writes, ..Action::new("night", "book") }), Reason::NeedsGate);
     world.get_store(PHONE).delete("deleted").unwrap();

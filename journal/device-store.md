@@ -80,7 +80,7 @@ holds no successor, the successor was a purged delete. The repair now flags thos
 case: a delete that was in the backup and correctly in conflict was retired by the repair, which removed the flag. One
 scenario test covers both. `lost_deletes` stays in the model for what the log cannot show: an insert, an edit whose
 ancestors are compacted, and an edit that the rewound device holds itself. The last needs the device to report which of
-its writes had a position in the lost log.
+its writes had a position in the lost log. With all faults, 500 seeds pass, and one of them (32) needs the exemption.
 
 **Uploads above 12 MiB.** Kept. One append is one Raft entry, and hiding the parts from other devices would block the
 household for as long as the uploader is away. A fix needs an invisible staged upload on the server.

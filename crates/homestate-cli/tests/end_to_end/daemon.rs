@@ -1,5 +1,6 @@
 //! `serve`: live synchronization, commands that go through it, peers, and its HTTP API.
 
+use homestate_server::launcher::ClusterOptions;
 use serde_json::{Value, json};
 
 use crate::{
@@ -74,6 +75,27 @@ fn offline_hub_relays_between_peers() {
     assert_eq!(laptop.get_values("note"), ["relayed"]);
     hub.run(&["sync"]).expect_error("--offline");
     hub.submit_action(&json!({ "request_id": "1", "kind": "gated" }), &[]).expect_json(3);
+}
+
+#[test]
+fn daemon_follows_a_peer_in_both_directions_and_after_its_restart() {
+    let fixture = Fixture::start();
+    let [laptop, hub] = fixture.join_owners(["laptop", "hub"]);
+    // The port stays reserved while the hub is stopped.
+    let address = ClusterOptions::for_loopback(1, None).unwrap().nodes.remove(0).device_address;
+    let start_hub = || hub.start_daemon(&["--offline", "--listen", &address]);
+    laptop.call(&["put", "backlog", "laptop"]);
+    let _laptop_daemon = laptop.start_daemon(&["--offline", "--peer", &address]);
+    let hub_daemon = start_hub();
+    wait_until("the hub has the backlog", || hub.get_values("backlog") == ["laptop"]);
+    hub.call(&["put", "live", "hub"]);
+    wait_until("the laptop has the hub's write", || laptop.get_values("live") == ["hub"]);
+
+    drop(hub_daemon);
+    laptop.call(&["put", "outage", "laptop"]);
+    let _hub_daemon = start_hub();
+    wait_until("the laptop has reconnected", || hub.get_values("outage") == ["laptop"]);
+    assert_eq!(laptop.call(&["get", "live"])["versions"][0]["synced"], false);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod console;
 mod daemon;
 mod demo;
 mod failures;
+mod formats;
 mod http;
 mod items;
 mod latency;

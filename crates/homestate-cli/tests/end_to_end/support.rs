@@ -70,21 +70,26 @@ impl Drop for Process {
 pub struct Fixture {
     pub cluster: LocalCluster,
     pub household: String,
-    runtime: Runtime,
+    pub runtime: Runtime,
     directory: TempDir,
 }
 
 impl Fixture {
     pub fn start() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let mut options = ClusterOptions::for_loopback(3, None).unwrap();
-        options.worker_thread_count = Some(2);
-        let cluster_directory = ClusterDirectory::create(&directory.path().join("cluster"), options).unwrap();
-        let cluster = runtime.block_on(LocalCluster::start(cluster_directory, Path::new(PROGRAM))).unwrap();
-        let mut fixture = Self { cluster, household: String::new(), runtime, directory };
+        let mut fixture = Self::start_with(ClusterOptions::for_loopback(3, None).unwrap(), |_| {});
         fixture.household = fixture.create_household();
         fixture
+    }
+
+    /// Starts a cluster without creating a household. `prepare` may change its files first.
+    pub fn start_with(mut options: ClusterOptions, prepare: impl FnOnce(&ClusterDirectory)) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        options.worker_thread_count = Some(2);
+        let cluster_directory = ClusterDirectory::create(&directory.path().join("cluster"), options).unwrap();
+        prepare(&cluster_directory);
+        let cluster = runtime.block_on(LocalCluster::start(cluster_directory, Path::new(PROGRAM))).unwrap();
+        Self { cluster, household: String::new(), runtime, directory }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -92,20 +97,17 @@ impl Fixture {
     }
 
     pub fn create_household(&self) -> String {
-        self.run_admin_command(&["household", "create", "--name", "test"], "household")
+        self.run_admin_command(&["household", "create", "--name", "test"])["household"].as_str().unwrap().to_owned()
     }
 
     pub fn create_invite(&self, household: &str, role: &str) -> String {
         let member = if role == "owner" { "gisela" } else { "jonas" };
-        self.run_admin_command(
-            &["household", "invite", "--household", household, "--member", member, "--role", role],
-            "invite",
-        )
+        let arguments = ["household", "invite", "--household", household, "--member", member, "--role", role];
+        self.run_admin_command(&arguments)["invite"].as_str().unwrap().to_owned()
     }
 
-    fn run_admin_command(&self, arguments: &[&str], field: &str) -> String {
-        let result = self.get_device("operator").call(&[arguments, &["--cluster", "cluster"]].concat());
-        result[field].as_str().unwrap().to_owned()
+    pub fn run_admin_command(&self, arguments: &[&str]) -> Value {
+        self.get_device("operator").call(&[arguments, &["--cluster", "cluster"]].concat())
     }
 
     /// Returns a handle to a store directory, which need not exist.

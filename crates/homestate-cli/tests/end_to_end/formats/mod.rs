@@ -1,0 +1,173 @@
+//! What a release has stored or sent stays readable. `tests/fixtures/README.md` describes the files.
+
+mod generate;
+mod session;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use homestate::action::{FileGuard, HolderId, RollbackGuard};
+use homestate_core::wire::Message;
+use homestate_server::launcher::ClusterOptions;
+use serde_json::json;
+
+use crate::support::*;
+
+const RELEASE: &str = "0.1.0";
+const CREDENTIALS_DIRECTORY: &str = "test-only-credentials";
+/// Returns the existing household, because of the external id.
+const CREATE_HOUSEHOLD: [&str; 6] = ["household", "create", "--name", "test-only", "--external-id", "customer-1"];
+const NOTE_COUNT: usize = 200;
+
+fn get_fixture_directory(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release)
+}
+
+/// Copies the files under `source`, except lock files.
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let copy = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &copy);
+        } else if !entry.file_name().to_string_lossy().ends_with("lock") {
+            fs::copy(entry.path(), copy).unwrap();
+        }
+    }
+}
+
+/// Starts a one-node cluster on free ports, with the credentials in `fixtures` and a copy of `data_directory`.
+fn start_node(fixtures: &Path, data_directory: Option<&Path>) -> Fixture {
+    let mut options = ClusterOptions::for_loopback(1, None).unwrap();
+    options.shard_count = Some(2);
+    // The stored cluster map has the ports of the run that generated it.
+    options.public_addresses = vec![options.nodes[0].device_address.clone()];
+    Fixture::start_with(options, |cluster| {
+        for destination in [cluster.get_path(), &cluster.get_node_directory(1).join("credentials")] {
+            copy_directory(&fixtures.join(CREDENTIALS_DIRECTORY), destination);
+        }
+        data_directory.inspect(|source| copy_directory(source, &cluster.get_data_directory(1)));
+    })
+}
+
+fn start_stored_node() -> Fixture {
+    let fixtures = get_fixture_directory(RELEASE);
+    start_node(&fixtures, Some(&fixtures.join("node-data")))
+}
+
+fn copy_stored_device(fixture: &Fixture) -> Device {
+    let device = fixture.get_device("laptop");
+    copy_directory(&get_fixture_directory(RELEASE).join("test-only-device"), &device.directory);
+    device
+}
+
+/// Joins the household that has the external id, and downloads it.
+fn join_new_device(fixture: &Fixture) -> Device {
+    let household = fixture.run_admin_command(&CREATE_HOUSEHOLD)["household"].take();
+    let device = fixture.join_household(household.as_str().unwrap(), "reader", "owner");
+    device.call(&["sync"]);
+    device
+}
+
+/// Checks what the node, the backup and the device store all contain.
+fn check_household(device: &Device) {
+    let notes = device.call(&["list", "note/"])["items"].take();
+    let values: Vec<_> = notes.as_array().unwrap().iter().map(|item| item["versions"][0]["value"].clone()).collect();
+    assert_eq!(values, (0..NOTE_COUNT).map(|index| json!(format!("ü{index}"))).collect::<Vec<_>>());
+    assert_eq!(device.call(&["get", "binary"])["versions"][0]["value_base64"], "/wA=");
+    assert_eq!(device.get_values("seat"), ["aisle", "window"]);
+    assert_eq!(device.call(&["get", "deleted"])["versions"], json!([]));
+    assert_eq!(device.get_values("trip/booked"), ["booked"]);
+    assert_eq!(device.get_values("latest"), ["after the checkpoint"]);
+    let budget = device.call(&["budget", "show", "weekly"]);
+    assert_eq!((&budget["limit"], &budget["currency"]), (&json!(100_000), &json!("EUR")));
+    assert!(device.call(&["policy", "show"]).to_string().contains(r#""required_reads":["rule/"]"#));
+    let devices = device.call(&["device", "list"])["devices"].take();
+    for name in ["laptop", "phone"] {
+        assert!(devices.as_array().unwrap().iter().any(|device| device["name"] == name), "{devices}");
+    }
+}
+
+#[test]
+fn node_starts_from_its_checkpoint_and_wal() {
+    let fixture = start_stored_node();
+    check_household(&join_new_device(&fixture));
+    let config = get_fixture_directory(RELEASE).join("node.toml");
+    let checked = fixture.get_device("operator").call(&["server", "--check", "--config", config.to_str().unwrap()]);
+    assert_eq!(checked["cluster"]["initial_shard_count"], 2);
+}
+
+#[test]
+fn incremental_backup_is_restored() {
+    let fixtures = get_fixture_directory(RELEASE);
+    let fixture = start_node(&fixtures, None);
+    let location = fixture.get_path("backup");
+    copy_directory(&fixtures.join("backup"), &location);
+    let restored = fixture.run_admin_command(&["cluster", "restore", "--location", location.to_str().unwrap()]);
+    assert_eq!(restored["restored_count"], 1);
+    check_household(&join_new_device(&fixture));
+}
+
+#[test]
+fn device_store_opens_and_uploads_its_unsynced_write() {
+    let fixture = start_stored_node();
+    let laptop = copy_stored_device(&fixture);
+    check_household(&laptop);
+    let status = laptop.call(&["status"]);
+    assert_eq!((&status["unsynced_writes"], &status["held_actions"]), (&json!(1), &json!(1)));
+    let booked = laptop.call(&["action", "status", "booked"]);
+    assert_eq!((&booked["outcome"], &booked["charged"]), (&json!("succeeded"), &json!(10_000)));
+
+    let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+    assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+}
+
+#[test]
+fn rollback_guard_lists_the_local_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    copy_directory(&get_fixture_directory(RELEASE).join("guards"), directory.path());
+    let guard = FileGuard::new(directory.path());
+    let has_commit = |entry: fs::DirEntry| {
+        let holder = HolderId(u64::from_str_radix(entry.file_name().to_str().unwrap(), 16).unwrap());
+        guard.load_state(holder, Some(directory.path())).unwrap().unwrap().find_commit("timer").is_some()
+    };
+    assert!(fs::read_dir(directory.path()).unwrap().map(Result::unwrap).any(has_commit));
+}
+
+#[test]
+fn session_decodes_in_both_directions() {
+    let [upload, download] = session::FILE_NAMES.map(|name| {
+        let frames = session::read_frames(&get_fixture_directory(RELEASE).join(name));
+        frames.iter().map(session::decode_message).collect::<Vec<_>>()
+    });
+    assert!(matches!((&upload[0], &download[0]), (Message::Hello(_), Message::Welcome(_))));
+    assert_eq!(session::list_user_writes(&upload), [("unsynced".into(), "from the laptop".into())]);
+    assert!(session::list_user_writes(&download).contains(&("remote".into(), "from the phone".into())));
+
+    for (messages, pointer, expected) in [
+        (&upload, "/Request/request/Contract/Submit/submission/request_id", "held"),
+        (&download, "/Response/result/Ok/Contract/Verdict/verdict/Decided/record/kind", "book_flight"),
+    ] {
+        let has_field = |message| json!(message).pointer(pointer).is_some_and(|value| value == expected);
+        assert!(messages.iter().any(has_field), "expected {expected} at {pointer}: {}", json!(messages));
+    }
+}
+
+#[test]
+fn node_accepts_the_recorded_upload() {
+    let fixture = start_stored_node();
+    let credentials = session::issue_credentials(&fixture, &copy_stored_device(&fixture));
+    let frames = session::read_frames(&get_fixture_directory(RELEASE).join(session::FILE_NAMES[0]));
+    fixture.runtime.block_on(async {
+        let mut framed = session::connect_to_node(&fixture, &credentials).await;
+        frames.iter().for_each(|frame| framed.queue_frame(frame).unwrap());
+        framed.flush().await.unwrap();
+        let receive_confirmation =
+            async { while !matches!(framed.receive().await.unwrap(), Message::BacklogConfirmed { .. }) {} };
+        tokio::time::timeout(TIMEOUT, receive_confirmation).await.unwrap();
+    });
+    assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+}

@@ -125,3 +125,7 @@ impl Drop for TrackedDirectory {
         let _ = fs::remove_dir_all(&self.undo_directory);
     }
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/checker.md")]
+struct CheckerPage;

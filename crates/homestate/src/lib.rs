@@ -51,3 +51,7 @@ pub use self::{
     },
     subscription::Subscription,
 };
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct LibraryPage;

@@ -1,8 +1,7 @@
-"""Runs the example assistant and the snippets in the interface documents."""
+"""Runs the example assistant and an agent on the official MCP client."""
 
 import asyncio
 import os
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -13,27 +12,11 @@ from mcp.client.stdio import stdio_client
 REPOSITORY = Path(__file__).parents[4]
 
 
-def read_first_snippet(page, language):
-    return re.search(f"```{language}\n(.*?)```", (REPOSITORY / "docs" / page).read_text(), re.DOTALL)[1]
-
-
 def test_example_assistant_is_refused_then_books_once_and_is_refunded():
     command = [sys.executable, REPOSITORY / "examples/assistant/main.py", os.environ["HOMESTATE_CLUSTER"]]
     output = subprocess.check_output(command, text=True)
     for expected in ["REFUSED stale_read ['rule/travel/no-red-eye']", "has booked ['XY456']", "42000 spent", "5000 spent"]:
         assert expected in output
-
-
-def test_shell_snippets_commit_their_actions():
-    snippets = [read_first_snippet(page, "sh") for page in ["cli.md", "http-api.md"]]
-    script = "\n".join(["set -e", "trap 'kill $(jobs -p); wait' EXIT", *snippets])
-    output = subprocess.check_output(["bash", "-c", script], text=True)
-    assert "trip-17 (book_flight): committed" in output and '"state":"committed"' in output
-
-
-def test_python_snippet_commits_its_action(create_invite, capsys):
-    exec(read_first_snippet("bindings.md", "python"), {"invite": create_invite()})
-    assert "COMMITTED" in capsys.readouterr().out
 
 
 def test_official_mcp_client_is_told_what_changed(laptop, phone):

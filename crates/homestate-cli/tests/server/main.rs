@@ -6,6 +6,7 @@ mod devices;
 mod effects;
 mod escrow;
 mod fixture;
+mod isolation;
 mod measurements;
 mod operations;
 mod revocation;

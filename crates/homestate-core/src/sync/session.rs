@@ -42,7 +42,7 @@ pub enum Event {
         id: u64,
         result: Result<Response>,
     },
-    /// This replica shows the log as it was when the other side received [`Session::send_ping`].
+    /// This replica shows what the other side held when it received [`Session::send_ping`].
     Pong {
         id: u64,
     },
@@ -257,7 +257,9 @@ impl Session {
                 self.events.push_back(Event::Response { id, result });
             }
             Message::Ping { id } if is_peer => {
-                self.control_messages.push_back(Message::Pong { id, head: replica.get_head()?.position });
+                // `head` covers only the log, so the pong must follow the writes that have no position.
+                let message = Message::Pong { id, head: replica.get_head()?.position };
+                self.queued_requests.push_back(Queued { message, preceding_writes: None });
             }
             Message::Pong { id, head } => {
                 self.unanswered.remove(&id);

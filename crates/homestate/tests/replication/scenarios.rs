@@ -2,7 +2,7 @@
 
 use std::{fs, sync::Arc};
 
-use homestate::{BootTime, Clock, DeviceId, Options, Store, Write};
+use homestate::{BootTime, Clock, DeviceId, Exchange, Options, Store, Write, exchange::Event};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::network::{Network, build_principal};
@@ -304,4 +304,28 @@ fn deleted_and_overwritten_values_leave_the_files() {
         fs::read_dir(&directory).unwrap().flat_map(|entry| fs::read(entry.unwrap().path()).unwrap()).collect();
     let is_stored = values.map(|value| bytes.windows(32).any(|window| window == &value[value.len() - 32..]));
     assert_eq!(is_stored, [false, false, false, true]);
+}
+
+#[test]
+fn a_sync_on_an_open_peer_session_completes_after_the_peers_unpositioned_writes() {
+    let network = Network::new(2);
+    let stores = &network.stores;
+    let mut exchanges = [PHONE, LAPTOP].map(|peer| Exchange::for_peer(build_principal(peer).device));
+    let mut inboxes = [Vec::new(), Vec::new()];
+    // One message moves per step. Returns the laptop's item count at the moment its sync completes.
+    let mut run_sync = || {
+        exchanges[LAPTOP].request_sync();
+        for index in [LAPTOP, PHONE].into_iter().cycle().take(100) {
+            let step = exchanges[index].run_step(&stores[index], std::mem::take(&mut inboxes[index]), 1);
+            assert!(step.error.is_none(), "{:?}", step.error);
+            inboxes[1 - index].extend(step.messages);
+            if step.events.contains(&Event::SyncCompleted) {
+                return stores[LAPTOP].list("").unwrap().items.len();
+            }
+        }
+        panic!("the sync did not complete");
+    };
+    assert_eq!(run_sync(), 0);
+    stores[PHONE].put("rule", "no red-eye").unwrap();
+    assert_eq!(run_sync(), 1);
 }

@@ -93,19 +93,34 @@ impl Node {
         self.update_replica(shard, |replica, context| replica.tick_recovery(context));
     }
 
-    /// Replaces the replica with a tombstone, and deletes its data. `membership` is committed and excludes it.
+    /// Replaces the replica with a tombstone. `membership` is committed and excludes it.
     pub(super) fn remove_replica(&mut self, shard: ShardId, membership: Membership) {
         let mut replica = self.replicas.remove(&shard).expect("checked by the caller");
         if let Some(leadership) = replica.leadership.take() {
             leadership.fail_requests(shard, &mut self.context);
         }
         let tombstone = Tombstone { term: replica.get_term().max(membership.position.term), membership };
-        self.context.wal.push_operation(WalOperation::Remove { shard, tombstone: tombstone.clone() });
+        let write_sequence =
+            self.context.wal.push_operation(WalOperation::Remove { shard, tombstone: tombstone.clone() });
         self.context.has_membership_change = true;
         self.tombstones.insert(shard, tombstone);
         self.cancel_incoming(shard);
         if shard != METADATA_SHARD {
-            self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
+            self.pending_removals.insert(shard, write_sequence);
+        }
+    }
+
+    /// Deletes the data of each replica whose tombstone is durable. After a power loss before that, the others may
+    /// no longer know that the removal was committed, and then need this replica's vote.
+    pub(super) fn complete_removals(&mut self) {
+        let durable_sequence = self.context.wal.durable_sequence;
+        for (shard, _) in self.pending_removals.extract_if(.., |_, sequence| *sequence <= durable_sequence) {
+            if self.replicas.contains_key(&shard) || self.snapshots.is_receiving(shard) {
+                // A snapshot replaces the data. If it fails, the data is removed as an orphan's.
+                self.orphans.insert(shard);
+            } else {
+                self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
+            }
         }
     }
 

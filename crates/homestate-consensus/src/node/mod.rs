@@ -69,6 +69,8 @@ pub struct Node {
     tombstones: BTreeMap<ShardId, Tombstone>,
     bootstraps: BTreeMap<ShardId, lifecycle::Bootstrap>,
     orphans: BTreeSet<ShardId>,
+    /// Removed replicas whose data remains, each with the write that holds its tombstone.
+    pending_removals: BTreeMap<ShardId, u64>,
     /// The shards below this have been checked for orphans.
     scanned_shard_count: u32,
     /// Replicas that have had an input since the last flush.
@@ -125,6 +127,7 @@ impl Node {
             tombstones: stored.tombstones,
             bootstraps: BTreeMap::new(),
             orphans: BTreeSet::new(),
+            pending_removals: BTreeMap::new(),
             scanned_shard_count: 0,
             dirty_shards: BTreeSet::new(),
             active_shards: BTreeSet::new(),
@@ -239,6 +242,7 @@ impl Node {
             self.update_replica(shard, |replica, context| replica.complete_write(context));
         }
         self.context.release_deferred_messages();
+        self.complete_removals();
     }
 
     pub fn complete_task(&mut self, result: TaskResult) {

@@ -108,7 +108,9 @@ impl World {
                 world.list_nodes().into_iter().flat_map(|node| (0..world.map.shard_count).map(move |s| (node, s)));
             pairs.collect::<Vec<_>>().into_iter().all(|(node, shard)| {
                 let is_member = world.get_replica(node, shard).is_some();
-                let (machine, log) = (&world.machines[&node], &world.checker.logs[&shard]);
+                // A shard that was added after the cluster settled has no log yet.
+                let Some(log) = world.checker.logs.get(&shard) else { return false };
+                let machine = &world.machines[&node];
                 let payloads = machine.disk.state_machine.get_payloads(shard);
                 assert!(log.starts_with(&payloads), "node {node} has diverged in shard {shard}");
                 machine.process.is_none() || payloads.len() == if is_member { log.len() } else { 0 }

@@ -87,6 +87,22 @@ fn old_disk_whose_whole_group_has_moved_is_removed() {
 }
 
 #[test]
+fn removed_replica_keeps_its_data_until_its_tombstone_is_durable() {
+    let mut world = World::start(1, 4, 1, Options::default());
+    world.commit_entry(0, 8);
+    let leader = world.get_leader(0).node;
+    let removed = (1..=4).find(|node| *node != leader && world.get_replica(*node, 0).is_some()).unwrap();
+    world.get_machine(removed).sync_delay_ms = 300;
+    change_cluster(&mut world, leader, ClusterChange::DrainNode(removed));
+    world.wait_until("the removal", 1, |world| world.get_replica(removed, 0).is_none());
+    let get_applied_index = |world: &World| world.machines[&removed].disk.state_machine.get_applied_index(0);
+    world.run_for(100);
+    assert_ne!(get_applied_index(&world), 0);
+    world.run_for(1_000);
+    assert_eq!(get_applied_index(&world), 0);
+}
+
+#[test]
 fn snapshot_is_rate_limited_and_resumes_after_a_partition() {
     let options = Options { snapshot_bytes_per_second: 1 << 20, max_message_bytes: 16 << 10, ..Options::default() };
     let mut world = World::start(1, 3, 1, options);

@@ -5,8 +5,7 @@ use std::process::Command;
 use homestate_sim::simulate::run_seeds;
 use serde_json::Value;
 
-/// Those from 200 on; lower ones run anyway.
-const PREVIOUSLY_FAILED_SEEDS: &[u64] = &[264, 711, 725, 827, 948, 1_273, 1_373, 1_459, 1_600, 2_830];
+const FAILED_SEEDS: &str = include_str!("fixtures/failed-seeds.txt");
 
 #[test]
 fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
@@ -34,8 +33,8 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
 /// A change to the scenario changes what a seed does, so each bug also needs a test of its own.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for &seed in PREVIOUSLY_FAILED_SEEDS {
-        assert_eq!(run_seeds(seed, 1, 1, false).failures, [].into());
+    for seed in FAILED_SEEDS.lines().filter(|line| !line.starts_with('#')).flat_map(str::split_whitespace) {
+        assert_eq!(run_seeds(seed.parse().unwrap(), 1, 1, false).failures, [].into());
     }
 }
 

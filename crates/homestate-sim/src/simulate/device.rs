@@ -1,13 +1,14 @@
 //! A device: the production store in memory, with its clock, its rollback guard and what its application remembers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 use anyhow::Result;
 use homestate::{
     BootTime, Clock, Options, Principal, ReadToken, SeededRandom, Store,
-    action::{Action, ActionState, Effect, EffectResult, MemoryGuard},
+    action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard},
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
+use homestate_core::escrow::{GuardState, HolderId};
 use parking_lot::Mutex;
 
 use super::history::History;
@@ -67,7 +68,21 @@ pub struct SimulatedDevice {
     pub held: BTreeMap<ActionId, String>,
 }
 
-fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<MemoryGuard>, seed: u64) -> Options {
+/// Keeps a backup unchanged. A copy that opens with a working guard records its pending effects as not run.
+#[derive(Debug)]
+struct UnavailableGuard;
+
+impl RollbackGuard for UnavailableGuard {
+    fn load_state(&self, _: HolderId, _: Option<&Path>) -> io::Result<Option<GuardState>> {
+        Err(io::Error::other("a backup has no rollback guard"))
+    }
+
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, _: &GuardState) -> io::Result<()> {
+        self.load_state(holder, directory).map(drop)
+    }
+}
+
+fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
     Options { guard, clock: clock.clone(), random: Arc::new(SeededRandom::new(seed)), ..Options::default() }
 }
 
@@ -79,12 +94,10 @@ fn register_handler(store: Store) -> Store {
 
 impl SimulatedDevice {
     pub fn create(principal: Principal, history_index: DeviceIndex, wall_ms: i64, seed: u64) -> Result<Self> {
-        let (clock, guard) = (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::default());
+        let (clock, guard) =
+            (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::new(MemoryGuard::default()));
         Ok(Self {
-            store: register_handler(Store::create_in_memory(
-                principal,
-                &build_options(&clock, Arc::clone(&guard), seed),
-            )?),
+            store: register_handler(Store::create_in_memory(principal, &build_options(&clock, guard.clone(), seed))?),
             clock,
             guard,
             backup: None,
@@ -111,8 +124,7 @@ impl SimulatedDevice {
     }
 
     pub fn take_backup(&mut self, seed: u64) -> Result<()> {
-        let guard = Arc::new(MemoryGuard::clone(&self.guard));
-        let store = self.store.copy_to_memory(&build_options(&self.clock, guard, seed))?;
+        let store = self.store.copy_to_memory(&build_options(&self.clock, Arc::new(UnavailableGuard), seed))?;
         self.backup = Some((store, self.held.clone()));
         Ok(())
     }

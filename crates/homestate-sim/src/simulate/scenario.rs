@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, hash::Hasher as _};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use homestate::{
     DeviceId, Principal, Role,
     action::{BudgetDefinition, Outcome, PeriodLength},
@@ -297,8 +297,11 @@ impl Scenario {
             for connection in self.connections.iter_mut().filter(|connection| !connection.has_completed_sync()) {
                 connection.request_sync(&mut self.history);
             }
-            let held: Vec<_> = self.devices.iter().flat_map(|device| device.held.keys()).collect();
-            ensure!(self.cloud.world.now_ms < deadline_ms, "the devices did not finish a sync; held actions: {held:?}");
+            if self.cloud.world.now_ms >= deadline_ms {
+                self.cloud.world.build_reports().iter().for_each(|report| self.history.log(format_args!("{report:?}")));
+                let held: Vec<_> = self.devices.iter().flat_map(|device| device.held.keys()).collect();
+                bail!("the devices did not finish a sync; held actions: {held:?}");
+            }
             self.run_step(20)?;
         }
     }

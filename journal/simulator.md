@@ -2,9 +2,9 @@
 
 It reuses the Raft crate's simulation, and adds one household on top. A node's household log is rebuilt from the entries that its state machine has applied, so a crash or rollback of the Raft layer is a crash or rollback of the household too. Devices use the real SQLite store in memory instead of a model.
 
-Seeds 0 to 2,999 pass. They took about 53 ms of CPU each in the development profile, on a loaded machine. The run of 1,000,000 seeds has not been done. The simulator has not been tested against seeded bugs in the store; the Raft layer has (`consensus.md`).
+A seed takes about 42 ms of CPU in the release profile, on a loaded machine. The simulator has not been tested against seeded bugs in the store; the Raft layer has (`consensus.md`).
 
-## Failures so far
+## Failures in the first 3,000 seeds
 
 None was a bug in the store. Each was traced to the simulator or to the checker's model.
 
@@ -17,3 +17,32 @@ None was a bug in the store. Each was traced to the simulator or to the checker'
 | 1,600, 2,830 | A lost write of a restored store was required | The restored store sent a held action, and the checker made it depend on all writes of the retired store. This was inferred from the traces. | Such a backup is not restored. |
 
 The workload changed between these runs, so a seed number no longer reproduces its old failure.
+
+## Review of the three exclusions
+
+Someone other than the simulator's author reviewed the three changes that narrowed it. All three are undone.
+
+| Exclusion | Verdict | Fix |
+|---|---|---|
+| An action writes only keys that it read | A false positive of the checker | It bounds a blind write by what the device held at submission. A first fix allowed any time up to the commit, which would also accept a gate that overwrites a concurrent write. An action's write now replaces its first declared read of that key, so the history need not name the read (seed 175). |
+| A backup with an undecided action is not restored | A false positive of the checker | If the store was retired before the decision, the action depends only on what preceded its submission. The restored store must also obtain a decision, equal to any earlier one, for each action in its backup. |
+| A restored store records no share | A recording error | The store reports a share of 0 until it may spend again, so every share is recorded as usable. |
+
+The first exclusion had hidden a bug in the store. With blind writes back, 8 of the first 1,500 seeds violated P1 (58 was the first). Only uploaded puts got a marker when they came from below the purge horizon. A put that the authority applied itself, for a held action or for the cloud service, silently brought back an item whose concurrent delete had been purged. Both paths now add the marker.
+
+## 1,000,000 seeds
+
+Seeds 1,000,000 to 1,999,999 ran once on commit 24681b8, on 14 machines of 8 cores, in 375 s. The seeds that passed covered 68 million writes, 13 million commits, 22 million server faults or repairs and 557,077 device restores. 215 failed.
+
+| Seeds | Finding | Cause | Fix |
+|---|---|---|---|
+| 202 | A read (201) or a final state (1) lacked what a completed peer sync should have delivered | **Store.** A peer sent its pong ahead of its writes that had no position, so a sync on an open session completed early. | The pong is queued behind those writes. |
+| 1 (1,445,315) | A shard had no leader 120 s after the faults ended | **Store.** A removed replica deleted its data before its tombstone was durable. All nodes then lost power, and with it the knowledge that the removal was committed. The replica came back as a damaged voter, another disk was erased, and 2 of 4 voters could not elect a leader. | The data is deleted after the tombstone is durable. |
+| 4 | Two commits with one idempotency key (3), or spending above the limit (1) | **Simulator.** It opened each backup with a copy of the guard. That second process recorded a pending effect as `not_run`, the original ran it, and the restore then released its key and amount. Copying the guard is outside the fault model. | A backup is opened with no usable guard, so it stays unchanged. |
+| 8 | A panic | **Simulator.** The convergence check indexed the log of a shard that had just been added. | It waits for that log. |
+
+The first guess for the idempotency keys was a bug in the store's restore path. Printing each device's status at every step showed that the backup already held `not_run`. Only seed 1,118,709 was traced that far; the other three pass with that fix alone.
+
+A fix changes a seed's trace, so passing afterwards proves little. Each bug in the store therefore has its own test, which fails with the fix reverted. The 202 seeds also all pass on 24681b8 when peer syncs are left out of the history, which changes no message, so they hide no second finding of the other checks.
+
+After the fixes, all 215 seeds pass and are in `crates/homestate-sim/tests/fixtures/failed-seeds.txt`, and seeds 2,000,000 to 2,019,999 pass. The million was not run again, and 20,000 seeds are too few to find a failure as rare as the last three rows.

@@ -5,12 +5,15 @@ use std::{
     sync::LazyLock,
 };
 
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::support::{Daemon, TIMEOUT};
 
 /// Keeps connections open between requests.
-static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
+static AGENT: LazyLock<Mutex<ureq::Agent>> = LazyLock::new(|| Mutex::new(build_agent()));
+
+fn build_agent() -> ureq::Agent {
     ureq::Agent::config_builder()
         .http_status_as_error(false)
         .proxy(None)
@@ -18,7 +21,7 @@ static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
         .timeout_recv_body(Some(TIMEOUT))
         .build()
         .new_agent()
-});
+}
 
 pub struct HttpClient {
     pub base_url: String,
@@ -50,7 +53,13 @@ impl HttpClient {
     fn send_request(&self, method: &str, path: &str, body: String) -> ureq::http::Response<ureq::Body> {
         let request = ureq::http::Request::builder().method(method).uri(format!("{}/{path}", self.base_url));
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
-        AGENT.run(request.body(body).unwrap()).unwrap()
+        let agent = AGENT.lock().clone();
+        let response = agent.run(request.body(body).unwrap()).unwrap();
+        // A server that refuses a request before its body arrives closes the connection, and ureq does not retry.
+        if !response.status().is_success() {
+            *AGENT.lock() = build_agent();
+        }
+        response
     }
 
     /// Returns the status and the JSON body.

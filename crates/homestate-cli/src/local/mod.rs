@@ -212,8 +212,11 @@ impl LocalBackend {
         {
             Some(address) => self.device.sync_peer_with_timeout(&address, timeout).await?,
             None => {
-                let _connection = self.require_cloud()?.hold_connection();
-                let report = self.device.sync_with_timeout(timeout).await?;
+                let device = self.require_cloud()?;
+                // The sync starts the connection, so that its report counts every write.
+                let (report, _connection) =
+                    tokio::join!(biased; device.sync_with_timeout(timeout), async { device.hold_connection() });
+                let report = report?;
                 if self.record_sync_time()? {
                     self.try_sync().await;
                 }

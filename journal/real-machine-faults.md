@@ -24,6 +24,7 @@ least 3 ms, so the latencies are not comparable with a single-machine run.
 | from 189 | Run 1: one machine is destroyed and replaced. Run 3: one server loses power and returns with an empty disk |
 
 Run 2 had half the households, and two pauses, the slow disk, a zone's power loss and a total one.
+Run 4 has its own section below.
 
 ## Promises
 
@@ -32,6 +33,7 @@ Run 2 had half the households, and two pauses, the slow disk, a zone's power los
 | 1 | 8f712c1 | 20,000 | 4,396,975 | 1,839,749 | 58,518 (26,254) | 53,763 | 32,000 | 0 |
 | 2 | d4c4f3f | 10,000 | 2,200,399 | 906,621 | 29,399 (13,202) | 27,493 | 16,000 | 0 |
 | 3 | d4c4f3f | 20,000 | 4,397,276 | 1,839,492 | 58,438 (26,170) | 54,140 | 32,000 | 0 |
+| 4 | ffa5a91 | 20,000 | 4,398,675 | 1,833,279 | 58,605 (26,119) | 53,518 | 32,000 | 0 |
 
 Every action was decided, and all replicas converged.
 
@@ -56,7 +58,57 @@ A failure costs about a second. The *return* of the node costs far more, and onl
   The waits shrank, but they remain.
 - The remaining explanation, not confirmed: all eight shards move at once, so about 3,300 devices
   reconnect to one 2-core node within a second, and their hedged retries and backoff prolong the
-  overload. Moving one shard at a time, or keeping sessions open across a hand-back, was not tried.
+  overload. Run 4 moves one shard at a time. Keeping sessions open across a hand-back was not tried.
 
 Propagation to idle devices reached 61 s in run 3, probably because an idle device notices a
 silently lost server only at its 60 s keepalive.
+
+## Run 4: leadership returns one shard per second
+
+One run at full load on new machines, with `seed = 914420271` and a new fault order. The checker had
+no finding, and no server exited by itself. The waits are the `gate_excess_ms` of the always-online
+households, by the time of submission. Load generator lag was 1.75 ms at p99.
+
+| Time, s | Fault | Submitted, s | Longest gate wait | Waits above 2 s |
+|---|---|---|---|---|
+| | None | 0 to 10 | 18 ms | 0 of 398 |
+| 12 to 27 | One disk is limited to 20 operations per second | 10 to 38 | 0.5 s | 0 of 1,433 |
+| 40 to 50 | Pause of one server | 38 to 48 | 1.2 s | 0 of 489 |
+| | The end of that pause | 48 to 63 | 2.0 s | 0 of 760 |
+| 65 to 75 | One-way partition: one server hears no server and no device | 63 to 89 | **33 s** | 96 of 1,325 |
+| 90 to 96 | One server loses power and returns with an empty disk; rebuilt at 117 s | 89 to 123 | 10 s; 0.4 s from 100 s | 37 of 1,746 |
+| 125 to 137 | One clock steps 2 days back, another 2 days forward, and both return | 123 to 141 | 0.4 s | 0 of 908 |
+| 143 to 161 | One zone is cut off, then loses power | 141 to 174 | 1.8 s | 0 of 1,724 |
+| 176 to 186 | One-way partition: what one server sends to the other servers is lost | 174 to 197 | **57 s** | 130 of 1,172 |
+| 198 to 203 | Power loss of all six servers | 197 to 222 | **66 s** | 863 of 1,295 |
+| 223 to 229 | Power loss of one server | 222 to 240 | **36 s** | 399 of 934 |
+
+The rows are not independent. The first partition's backlog lasted until 101 s, so it overlaps the
+empty disk. From 176 s the cluster did not recover between faults: the 57 s includes the total power
+loss, before which the longest completed wait was 22 s, and the last long wait ended at 267 s, in the
+drain. So this run does not isolate the cost of either of the last two power losses.
+
+**The 17 s wait at the end of a pause is gone**, and the slow disk and the zone's return cost under
+2 s. **Long waits are not gone.** After the one-way partitions and the total power loss they exceed
+those of run 3 (at most 18 s). One run with another fault order cannot show whether that is a regression.
+
+- Leadership does not explain them. Every shard had a leader at 204 s, a second after the restart,
+  and the waits continued for another minute.
+- The servers were overloaded. They used over 90% of their cores in the half minute before 248 s, and
+  by then had logged 477,486 connections refused with "the handshake queue is full". The refusals
+  coincide with the long waits. Debug logging, one line per refusal, added to that load.
+- The first partition's waits began at its start, so the return of leadership did not trigger them.
+  Six of that server's eight shards failed over to a single node, which refused most of the
+  handshakes until the shards had returned.
+- The likely cause, not confirmed, is that hedged retries sustain the overload once a handshake queue
+  is full. Spreading a node's shards over more successors, and a longer backoff after a refused
+  handshake, were not tried.
+
+Other observations:
+
+- Propagation to online devices reached 114 s, and a reconnect 74 s.
+- 8 of the 58,605 committed actions have no recorded effect (2 in run 3). The checker permits this,
+  because an effect runs at most once. The cause was not investigated.
+- During a leadership return, one node logged three errors "storage failure: the log ends at ...". This is
+  `Authority::finish_round` detecting the next leader's entry and closing the sessions, as designed.
+  The disk had not failed, so the level and the text mislead an operator.

@@ -46,3 +46,13 @@ The first guess for the idempotency keys was a bug in the store's restore path. 
 A fix changes a seed's trace, so passing afterwards proves little. Each bug in the store therefore has its own test, which fails with the fix reverted. The 202 seeds also all pass on 24681b8 when peer syncs are left out of the history, which changes no message, so they hide no second finding of the other checks.
 
 After the fixes, all 215 seeds pass and are in `crates/homestate-sim/tests/fixtures/failed-seeds.txt`, and seeds 2,000,000 to 2,019,999 pass. The million was not run again, and 20,000 seeds are too few to find a failure as rare as the last three rows.
+
+## Review of these changes
+
+A model that wrote none of them read the changes to the checker, the simulator and the reference model. It found three
+weaknesses, none fixed yet:
+
+- For a retired store the checker uses the device's clock at submission. So it accepts a stale commit even if the
+  restored backup holds the overwrite. It should use the clock at the backup's time.
+- `lost_deletes` in the reference model exempts more deletes than its comment says.
+- `take_backup` in the actions' test harness opens its copy, so its random schedules never restore a started effect.

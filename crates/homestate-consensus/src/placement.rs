@@ -71,8 +71,10 @@ impl Placement {
         self.targets.entry(shard).or_insert_with(|| select_nodes(map, shard))
     }
 
-    /// Gives each shard in turn to the target that leads the fewest shards for its weight.
+    /// Gives each shard in turn to the target that leads the fewest shards for its weight. The
+    /// other targets succeed it in order, so a node's shards are spread over its successors too.
     fn balance_leaders(&mut self, map: &ClusterMap) {
+        let mut successor_counts = BTreeMap::<[NodeId; 2], u32>::new();
         let mut leader_counts = BTreeMap::<NodeId, u32>::new();
         for shard in (0..map.shard_count).chain([METADATA_SHARD]) {
             let mut nodes = select_nodes(map, shard);
@@ -84,6 +86,10 @@ impl Placement {
             if let Some(best) = best {
                 nodes[..=best].rotate_right(1);
                 *leader_counts.entry(nodes[0]).or_default() += 1;
+            }
+            if let [leader, successors @ ..] = &mut nodes[..] {
+                successors.sort_by_key(|successor| successor_counts.get(&[*leader, *successor]).copied());
+                successors.first().inspect(|first| *successor_counts.entry([*leader, **first]).or_default() += 1);
             }
             self.targets.insert(shard, nodes);
         }

@@ -75,6 +75,9 @@ pub enum Message {
     Close(CloseReason),
     /// Stands for a `Log` or `Writes`.
     Packed(Box<Packed>),
+    /// From a node: the session has ended with its leader, and the connection stays open. The node
+    /// discards input until the device sends this too, followed by the `Hello` of a new session.
+    Restart,
 }
 
 impl Message {

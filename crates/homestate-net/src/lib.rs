@@ -22,7 +22,8 @@ pub use frame::{Framed, decode_frame};
 pub use homestate_core::shared_bytes;
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
-pub use protocol::Protocol;
+pub use protocol::{Priority, Protocol};
 pub use tls::{
-    Accepted, Acceptor, Connected, Connector, TlsStream, build_https_client_config, build_https_config, connect_tcp,
+    Accepted, Acceptor, ClientHello, Connected, Connector, TlsStream, build_https_client_config, build_https_config,
+    connect_tcp,
 };

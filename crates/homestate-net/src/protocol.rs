@@ -6,6 +6,18 @@ const ENROLL_VERSION: u16 = 1;
 const PROXY_VERSION: u16 = 1;
 const RAFT_VERSION: u16 = 1;
 
+/// Offered after the protocol by a client of [`Priority::Background`], and never selected.
+pub(crate) const BACKGROUND_ALPN: &[u8] = b"homestate-background";
+
+/// The order in which a busy node serves handshakes. It is not authenticated: a client can only
+/// lower its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    Foreground,
+    /// Nothing waits for the connection.
+    Background,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
     /// A device to a node, or to a device of its household.

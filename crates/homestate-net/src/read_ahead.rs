@@ -25,6 +25,10 @@ impl<S> ReadAhead<S> {
     pub(crate) fn new(stream: S) -> Self {
         Self { stream, buffer: Vec::new(), consumed_bytes: 0 }
     }
+
+    pub(crate) fn get_ref(&self) -> &S {
+        &self.stream
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {

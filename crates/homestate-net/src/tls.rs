@@ -22,11 +22,12 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
 };
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::{
-    Credentials, Error, Identity, Protocol, Result, TrustRoot,
+    Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
+    protocol::BACKGROUND_ALPN,
     read_ahead::ReadAhead,
 };
 
@@ -111,6 +112,14 @@ impl Connector {
         Ok(Self { connector: Arc::new(config).into(), server_name })
     }
 
+    pub fn with_priority(mut self, priority: Priority) -> Self {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols.truncate(1);
+        config.alpn_protocols.extend((priority == Priority::Background).then(|| BACKGROUND_ALPN.to_vec()));
+        self.connector = Arc::new(config).into();
+        self
+    }
+
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
         let mut stream = self.connector.connect(self.server_name.clone(), ReadAhead::new(stream)).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
@@ -133,6 +142,28 @@ pub struct Acceptor {
 struct Endpoint {
     protocol: Protocol,
     config: Arc<ServerConfig>,
+}
+
+/// A client's first message. Reading it takes no cryptography.
+pub struct ClientHello<S>(Box<StartHandshake<ReadAhead<S>>>);
+
+impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
+    pub async fn read(stream: S) -> Result<Self> {
+        let acceptor = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), ReadAhead::new(stream));
+        Ok(Self(Box::new(Box::pin(acceptor).await?)))
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        if self.offers_protocol(BACKGROUND_ALPN) { Priority::Background } else { Priority::Foreground }
+    }
+
+    pub fn get_stream(&self) -> &S {
+        self.0.io.get_ref()
+    }
+
+    fn offers_protocol(&self, name: &[u8]) -> bool {
+        self.0.client_hello().alpn().into_iter().flatten().any(|offered| offered == name)
+    }
 }
 
 pub struct Accepted<S> {
@@ -166,20 +197,18 @@ impl Acceptor {
     }
 
     pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Accepted<S>> {
-        // Boxed, so that the handshake state does not stay in the task of an idle connection.
-        Box::pin(self.run_handshake(stream)).await
+        self.answer_hello(ClientHello::read(stream).await?).await
     }
 
-    async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Accepted<S>> {
-        let handshake = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), ReadAhead::new(stream)).await?;
-        let endpoint = handshake
-            .client_hello()
-            .alpn()
-            .into_iter()
-            .flatten()
-            .find_map(|offered| self.endpoints.iter().find(|endpoint| endpoint.config.alpn_protocols[0] == offered))
-            .unwrap_or(&self.endpoints[0]);
-        let mut stream = handshake.into_stream(endpoint.config.clone()).await?;
+    pub async fn answer_hello<S: AsyncRead + AsyncWrite + Unpin>(&self, hello: ClientHello<S>) -> Result<Accepted<S>> {
+        // Boxed, so that the handshake state does not stay in the task of an idle connection.
+        Box::pin(self.run_handshake(hello)).await
+    }
+
+    async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(&self, hello: ClientHello<S>) -> Result<Accepted<S>> {
+        let is_offered = |endpoint: &&Endpoint| hello.offers_protocol(&endpoint.config.alpn_protocols[0]);
+        let endpoint = self.endpoints.iter().find(is_offered).unwrap_or(&self.endpoints[0]);
+        let mut stream = hello.0.into_stream(endpoint.config.clone()).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
         state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;

@@ -22,7 +22,7 @@ const REVERSE_GRANT_INTERVAL: u64 = 4;
 const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 8;
 /// From a longer queue the newest connection is served, because the oldest may have been abandoned.
 const MAX_FIFO_HANDSHAKES: usize = 256;
-/// A further connection closes the oldest, before any work is spent on it.
+/// A further connection closes the oldest of its class, before any work is spent on it.
 const MAX_WAITING_HANDSHAKES: usize = 2048;
 
 /// In order of priority.
@@ -30,14 +30,28 @@ const MAX_WAITING_HANDSHAKES: usize = 2048;
 pub enum Class {
     HandshakeEnd,
     HandshakeStart,
+    /// The start of a handshake that nothing waits for.
+    BackgroundHandshake,
     SmallCatchUp,
     /// Held actions wait for it.
     Upload,
     Download,
 }
 
-const CLASSES: [Class; 5] =
-    [Class::HandshakeEnd, Class::HandshakeStart, Class::SmallCatchUp, Class::Upload, Class::Download];
+impl Class {
+    fn starts_handshake(self) -> bool {
+        matches!(self, Self::HandshakeStart | Self::BackgroundHandshake)
+    }
+}
+
+const CLASSES: [Class; 6] = [
+    Class::HandshakeEnd,
+    Class::HandshakeStart,
+    Class::BackgroundHandshake,
+    Class::SmallCatchUp,
+    Class::Upload,
+    Class::Download,
+];
 
 #[derive(Default)]
 struct State {
@@ -73,7 +87,7 @@ impl Admission {
         Arc::new(Self { config, state: Mutex::new(State { free_permit_count: permit_count, ..State::default() }) })
     }
 
-    /// Queues at once. Resolves to `None` only for a [`Class::HandshakeStart`] that was displaced.
+    /// Queues at once. Resolves to `None` only for the start of a handshake that was displaced.
     pub fn acquire_permit(self: &Arc<Self>, class: Class) -> impl Future<Output = Option<Permit>> + use<> {
         let receiver = self.enqueue(class);
         async move {
@@ -89,7 +103,7 @@ impl Admission {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
         let waiters = &mut state.waiters[class as usize];
-        if class == Class::HandshakeStart && waiters.len() >= MAX_WAITING_HANDSHAKES {
+        if class.starts_handshake() && waiters.len() >= MAX_WAITING_HANDSHAKES {
             waiters.pop_front();
         }
         waiters.push_back(sender);
@@ -132,7 +146,7 @@ impl Admission {
             classes.reverse();
         }
         if self.exceeds_limits(state) && !state.grant_count.is_multiple_of(OVERLOAD_HANDSHAKE_INTERVAL) {
-            classes.sort_by_key(|class| *class == Class::HandshakeStart);
+            classes.sort_by_key(|class| class.starts_handshake());
         }
         // An upload is already in memory, and running it is what frees its bytes.
         let adds_bytes = |class| matches!(class, Class::SmallCatchUp | Class::Download);
@@ -147,7 +161,7 @@ impl Admission {
             && let Some(class) = self.select_class(&state)
         {
             let waiters = &mut state.waiters[class as usize];
-            let is_lifo = class == Class::HandshakeStart && waiters.len() > MAX_FIFO_HANDSHAKES;
+            let is_lifo = class.starts_handshake() && waiters.len() > MAX_FIFO_HANDSHAKES;
             let waiter = if is_lifo { waiters.pop_back() } else { waiters.pop_front() };
             if let Some(waiter) = waiter.filter(|waiter| !waiter.is_closed()) {
                 state.free_permit_count -= 1;

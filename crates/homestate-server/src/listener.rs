@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, pin::pin, sync::Arc, task::Poll, time::Duration};
 
-use homestate_net::{Accepted, Acceptor, Identity, Protocol};
+use homestate_net::{Accepted, Acceptor, ClientHello, Identity, Priority, Protocol};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -67,19 +67,33 @@ async fn run_handshake(
     acceptor: &Acceptor,
     stream: TcpStream,
 ) -> homestate_net::Result<Accepted<TcpStream>> {
-    stream.readable().await?;
-    let (mut handshake, mut class) = (pin!(acceptor.accept(stream)), Class::HandshakeStart);
-    loop {
-        let Some(permit) = node.admission.acquire_permit(class).await else {
-            return Err(io::Error::other("the handshake queue is full").into());
-        };
+    let hello = ClientHello::read(stream).await?;
+    let class = match hello.get_priority() {
+        Priority::Foreground => Class::HandshakeStart,
+        Priority::Background => Class::BackgroundHandshake,
+    };
+    let mut permit = tokio::select! {
+        biased;
+        () = wait_for_disconnect(hello.get_stream()) => return Err(homestate_net::Error::Closed),
+        permit = node.admission.acquire_permit(class) => permit,
+    };
+    let mut handshake = pin!(acceptor.answer_hello(hello));
+    while permit.is_some() {
         if let Poll::Ready(result) = futures::poll!(&mut handshake) {
             return result;
         }
         drop(permit);
-        class = Class::HandshakeEnd;
         // The handshake has registered the task's waker.
         futures::pending!();
+        permit = node.admission.acquire_permit(Class::HandshakeEnd).await;
+    }
+    Err(io::Error::other("the handshake queue is full").into())
+}
+
+/// Resolves if the client closes `stream` before it sends anything further.
+async fn wait_for_disconnect(stream: &TcpStream) {
+    if stream.peek(&mut [0]).await.is_ok_and(|byte_count| byte_count > 0) {
+        std::future::pending().await
     }
 }
 
@@ -92,10 +106,11 @@ async fn serve_connection(node: Arc<Node>, acceptor: Acceptor, stream: TcpStream
             return;
         }
     };
+    node.metrics.handshakes.inc();
     match (accepted.protocol, accepted.identity.clone()) {
         (Protocol::Sync, Some(Identity::Device(identity))) => {
             drop(permit);
-            let connection = Connection::from_device(&node, accepted.stream);
+            let connection = Connection::from_device(&node, identity.clone(), accepted.stream);
             if node.metrics.connections.get() as usize > node.config.admission.max_connection_count {
                 return connection.close(Some(node.refuse_for_overload())).await;
             }
@@ -103,7 +118,7 @@ async fn serve_connection(node: Arc<Node>, acceptor: Acceptor, stream: TcpStream
         }
         (Protocol::Proxy, Some(Identity::Node(peer))) if !node.is_peer_blocked(peer) => {
             drop(permit);
-            forward::serve_node(node, accepted.stream).await;
+            forward::serve_node(node, peer, accepted.stream).await;
         }
         // The client is not authenticated, so it counts as a handshake until it is done.
         (Protocol::Enroll, _) => drop(timeout(HANDSHAKE_TIMEOUT, enrollment::serve_request(&node, accepted)).await),

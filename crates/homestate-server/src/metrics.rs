@@ -23,6 +23,8 @@ pub(crate) struct Metrics {
     pub proxied_connections: Gauge,
     pub sessions: Counter,
     pub proxied_sessions: Counter,
+    pub restarted_sessions: Counter,
+    pub handshakes: Counter,
     pub handshake_failures: Counter,
     pub overload_refusals: Counter,
     pub household_failures: Counter,
@@ -49,6 +51,8 @@ impl Metrics {
             proxied_connections: Gauge::default(),
             sessions: register_counter("sessions", "Device sessions started at this node as the leader"),
             proxied_sessions: register_counter("proxied_sessions", "Device sessions relayed to another node"),
+            restarted_sessions: register_counter("restarted_sessions", "Sessions that outlived a leader"),
+            handshakes: register_counter("handshakes", "TLS handshakes completed on the device port"),
             handshake_failures: register_counter(
                 "handshake_failures",
                 "TLS handshakes that failed, timed out or were shed",

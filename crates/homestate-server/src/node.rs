@@ -11,7 +11,6 @@ use homestate_core::{
     request::{Request, Response},
     wire::CloseReason,
 };
-use homestate_net::Connector;
 use homestate_storage::Storage;
 use rand::seq::IteratorRandom;
 use tokio::sync::{oneshot, watch};
@@ -21,7 +20,7 @@ use crate::{
     admission::Admission,
     config::Config,
     credentials::ClusterSecrets,
-    forward::{self, HttpForwarder},
+    forward::{self, HttpForwarder, SessionForwarder},
     household::{Command, Households, SendError},
     metrics::Metrics,
     test_controls::ActiveTestControls,
@@ -40,7 +39,7 @@ pub struct Node {
     pub(crate) backup_tasks: crate::admin::BackupTasks,
     pub(crate) metrics: Metrics,
     pub(crate) outbox: Arc<crate::outbox::Outbox>,
-    pub(crate) proxy_connector: Connector,
+    pub(crate) session_forwarder: SessionForwarder,
     pub(crate) http_forwarder: HttpForwarder,
     pub(crate) forwarded_routes: crate::http::ForwardedRoutes,
     pub(crate) test_controls: Option<Arc<ActiveTestControls>>,

@@ -17,7 +17,7 @@ use crate::{
     admission::Admission,
     config::{Config, NodeAddresses, parse_port},
     credentials::{ClusterSecrets, load_node_credentials},
-    forward::HttpForwarder,
+    forward::{HttpForwarder, SessionForwarder},
     http, listener,
     metrics::Metrics,
     outbox, settings,
@@ -28,7 +28,7 @@ use crate::{
 /// A busy worker checks the sockets and the commits from the Raft thread after this many tasks.
 /// The runtime's default of 61 would let a gate request wait behind that many bulk steps.
 const TASKS_PER_EVENT_POLL: u32 = 4;
-/// Lets the sessions of the shards that were handed over send their hints.
+/// Lets the sessions of the shards that were handed over send their last replies.
 const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
@@ -121,7 +121,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         config,
         secrets,
         storage,
-        proxy_connector,
+        session_forwarder: SessionForwarder::new(proxy_connector),
         test_controls,
     });
     tokio::spawn(release_lost_shards(node.clone()));
@@ -134,7 +134,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     Ok((node, listeners))
 }
 
-/// Closes a shard's sessions as soon as the node stops leading it.
+/// Restarts a shard's sessions as soon as the node stops leading it.
 async fn release_lost_shards(node: Arc<Node>) {
     let mut led_shards = node.consensus.watch_led_shards();
     while led_shards.changed().await.is_ok() {

@@ -127,6 +127,10 @@ impl Exchange {
         }
     }
 
+    pub(crate) fn is_cloud(&self) -> bool {
+        !matches!(self.counterpart, Counterpart::Peer(_))
+    }
+
     /// Makes a standby exchange carry the store's actions. The previous one must have been dropped.
     pub fn activate(&mut self) {
         if matches!(self.counterpart, Counterpart::StandbyCloud) {

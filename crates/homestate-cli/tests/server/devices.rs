@@ -15,6 +15,7 @@ use homestate::{
     Write,
     action::{Action, ActionState, MemoryGuard},
 };
+use homestate_server::test_controls::TestControls;
 use rand::RngCore;
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -214,6 +215,30 @@ async fn an_action_commits_when_the_connected_leader_is_paused_or_killed() {
             household.cluster.processes.signal_node(leader, libc::SIGCONT).unwrap();
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_idle_device_keeps_its_connection_when_its_node_loses_the_leadership() {
+    let household = Household::create().await;
+    let cluster = &household.cluster;
+    let (leader, _) = cluster.find_leader_and_follower(household.id).await;
+    let (laptop, _) = household.join("laptop").await;
+    let hub = household.provision(&cluster.get_node(leader).device_address, 0);
+    hub.start_background_sync();
+    wait_for_phase(&hub, ConnectionPhase::Synced).await;
+    // A stalled disk makes the node hand over its shards.
+    cluster
+        .admin
+        .set_test_controls(leader, &TestControls { sync_delay_ms: 12_000, ..Default::default() })
+        .await
+        .unwrap();
+    laptop.put("rule/a", "1").unwrap();
+    laptop.sync().await.unwrap();
+    wait_until("the session restarts", async || cluster.read_metric(leader, "restarted_sessions_total").await > 0)
+        .await;
+    laptop.put("rule/b", "2").unwrap();
+    laptop.sync().await.unwrap();
+    wait_until("the hub has the write", async || has_key(&hub, "rule/b")).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

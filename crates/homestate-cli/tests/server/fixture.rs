@@ -101,6 +101,13 @@ impl Cluster {
         run_command(arguments, self.get_path()).await
     }
 
+    /// Returns the sample `homestate_NAME` of the node's metrics.
+    pub async fn read_metric(&self, node: NodeId, name: &str) -> u64 {
+        let (_, text) = self.send_http_get(node, "/metrics", None).await;
+        let prefix = format!("homestate_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+
     /// Returns the status code and the whole text of the response.
     pub async fn send_http_get(&self, node: NodeId, path: &str, token: Option<&str>) -> (u16, String) {
         let authorization = token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
@@ -135,6 +142,9 @@ pub struct Client {
     pub framed: Framed<TlsStream<TcpStream>>,
     pub hints: Vec<String>,
     pub received_keys: Vec<String>,
+    pub restart_count: usize,
+    /// Sent again in a restarted session, as a device does.
+    unanswered_request: Option<Request>,
 }
 
 impl Client {
@@ -142,7 +152,18 @@ impl Client {
     pub async fn connect(address: &str, credentials: &Credentials) -> Self {
         let connector = Connector::for_node(credentials, Protocol::Sync).unwrap();
         let stream = connector.connect(connect_tcp(address).await.unwrap()).await.unwrap().stream;
-        let mut framed = Framed::new(stream, MAX_MESSAGE_BYTES);
+        let mut client = Self {
+            framed: Framed::new(stream, MAX_MESSAGE_BYTES),
+            hints: Vec::new(),
+            received_keys: Vec::new(),
+            restart_count: 0,
+            unanswered_request: None,
+        };
+        client.start_session().await;
+        client
+    }
+
+    async fn start_session(&mut self) {
         let hello = Hello {
             knowledge: Default::default(),
             staged: None,
@@ -150,15 +171,24 @@ impl Client {
             is_link_slow: false,
             recovery: None,
         };
-        framed.queue(&Message::Hello(hello)).unwrap();
-        let _ = framed.send(&Message::BacklogEnd).await;
-        Self { framed, hints: Vec::new(), received_keys: Vec::new() }
+        self.framed.queue(&Message::Hello(hello)).unwrap();
+        self.framed.queue(&Message::BacklogEnd).unwrap();
+        if let Some(request) = self.unanswered_request.clone() {
+            self.framed.queue(&Message::Request { id: 1, request }).unwrap();
+        }
+        let _ = self.framed.flush().await;
     }
 
     pub async fn receive(&mut self) -> Result<Message, Closed> {
         let message = tokio::time::timeout(TIMEOUT, self.framed.receive()).await.unwrap().map_err(|_| None)?;
         match &message {
             Message::Close(reason) => return Err(Some(reason.clone())),
+            Message::Restart => {
+                self.restart_count += 1;
+                self.framed.queue(&Message::Restart).unwrap();
+                self.start_session().await;
+            }
+            Message::Response { .. } => self.unanswered_request = None,
             Message::LeaderHint { address } => self.hints.push(address.clone()),
             Message::Log(chunk) => {
                 let entries = chunk.records.iter().flat_map(|record| record.iter_entries());
@@ -184,6 +214,7 @@ impl Client {
     }
 
     pub async fn send_request(&mut self, request: Request) -> Result<Response, Closed> {
+        self.unanswered_request = Some(request.clone());
         let _ = self.framed.send(&Message::Request { id: 1, request }).await;
         loop {
             if let Message::Response { result, .. } = self.receive().await? {

@@ -37,18 +37,26 @@ async fn every_node_serves_a_session_and_only_a_proxy_hints() {
 }
 
 #[tokio::test]
-async fn proxied_session_closes_when_the_leader_pauses_and_the_next_one_waits_for_the_election() {
+async fn relayed_sessions_share_one_handshake_and_restart_on_their_connections_when_the_leader_pauses() {
+    const CLIENT_COUNT: u64 = 40;
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;
     let (leader, follower) = cluster.find_leader_and_follower(household).await;
-    let mut client = cluster.connect(follower, household, 1).await;
-    client.put("before", "value").await.unwrap();
-    cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();
-    assert_eq!(client.wait_for_close().await, Some(CloseReason::Unavailable));
+    let initial_count = cluster.read_metric(leader, "handshakes_total").await;
+    let mut clients = Vec::new();
+    for device in 1..=CLIENT_COUNT {
+        clients.push(cluster.connect(follower, household, device).await);
+        clients.last_mut().unwrap().put(&format!("before/{device}"), "value").await.unwrap();
+    }
+    // A connection that is silent for a second is replaced, so a loaded machine may need several.
+    assert!(cluster.read_metric(leader, "handshakes_total").await - initial_count < CLIENT_COUNT / 4);
 
-    let mut client = cluster.connect(follower, household, 1).await;
-    client.put("after", "value").await.unwrap();
-    client.wait_for_key("before").await;
+    cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();
+    clients[0].put("after", "value").await.unwrap();
+    for client in &mut clients {
+        client.wait_for_key("after").await;
+        assert!(client.restart_count > 0);
+    }
 }
 
 #[tokio::test]
@@ -79,7 +87,7 @@ async fn action_whose_reply_was_dropped_commits_once() {
         .set_test_controls(leader, &TestControls { drop_reply_share: 1.0, ..Default::default() })
         .await
         .unwrap();
-    assert_eq!(cluster.connect(follower, household, 1).await.submit_action(action.clone()).await, Err(None));
+    assert_eq!(cluster.connect(leader, household, 1).await.submit_action(action.clone()).await, Err(None));
     let head = cluster.inspect_household(household).await.head;
 
     cluster.admin.set_test_controls(leader, &TestControls::default()).await.unwrap();

@@ -165,8 +165,7 @@ impl tower_service::Service<Uri> for NodeConnector {
         let connector = self.0.clone();
         Box::pin(async move {
             let address = uri.authority().ok_or(io::ErrorKind::InvalidInput)?.as_str();
-            let framed = connect_to_node(&connector, address, &Preamble::Http).await?;
-            Ok(NodeStream(TokioIo::new(framed.ok_or(io::ErrorKind::ConnectionRefused)?.into_parts().0)))
+            Ok(NodeStream(TokioIo::new(connect_to_node(&connector, address, Preamble::Http).await?)))
         })
     }
 }

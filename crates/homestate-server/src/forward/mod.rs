@@ -1,25 +1,28 @@
 //! Forwarding to a shard's leader, over mutual TLS between nodes.
 //!
-//! A forwarded connection starts with a [`Preamble`]. It then carries either one device's session,
-//! so that the device's own flow control applies to it, or pooled HTTP requests.
+//! A forwarded connection starts with a [`Preamble`]. It then carries either the sessions of many
+//! devices, or pooled HTTP requests.
 
 mod http;
+mod multiplex;
 mod session;
 
 use std::{sync::Arc, time::Duration};
 
 use homestate_consensus::{Leader, ShardId};
-use homestate_core::limits::MAX_MESSAGE_BYTES;
-use homestate_net::{Connector, DeviceIdentity, Framed};
-use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use homestate_net::Connector;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{sleep, timeout},
+};
 
 pub(crate) use self::{
     http::{HttpForwarder, SUBMIT_PATH, forward_to_leader, handle_submit, submit_request},
-    session::route_session,
+    multiplex::{RelayStream, SessionForwarder},
+    session::{restart_session, route_session},
 };
 use crate::{
-    Node, NodeError, NodeResult,
+    Node, NodeError, NodeId, NodeResult,
     connection::Stream,
     listener::{HANDSHAKE_TIMEOUT, configure_socket},
 };
@@ -27,12 +30,12 @@ use crate::{
 /// How long a session or request waits for an election before it is refused.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const INITIAL_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 
-/// The receiver answers with a `bool`: whether it accepts the connection.
-#[derive(Serialize, Deserialize)]
+/// One byte.
 enum Preamble {
-    Session(DeviceIdentity),
+    Sessions,
     Http,
 }
 
@@ -42,11 +45,14 @@ struct LeaderSearch<'a> {
     shard: ShardId,
     deadline: tokio::time::Instant,
     previous: Option<Leader>,
+    /// A new leader ends this wait early.
+    retry_interval: Duration,
 }
 
 impl<'a> LeaderSearch<'a> {
     fn new(node: &'a Node, shard: ShardId) -> Self {
-        Self { node, shard, deadline: tokio::time::Instant::now() + LEADER_TIMEOUT, previous: None }
+        let deadline = tokio::time::Instant::now() + LEADER_TIMEOUT;
+        Self { node, shard, deadline, previous: None, retry_interval: Duration::ZERO }
     }
 
     /// Each call after the first means that the previous leader did not serve the attempt.
@@ -57,7 +63,7 @@ impl<'a> LeaderSearch<'a> {
         if leader.is_none() {
             let mut leaders = consensus.watch_leader(shard);
             let query = async {
-                sleep(if previous.is_some() { RETRY_INTERVAL } else { Duration::ZERO }).await;
+                sleep(self.retry_interval).await;
                 consensus.find_leader(shard).await.ok()
             };
             leader = tokio::select! {
@@ -68,6 +74,7 @@ impl<'a> LeaderSearch<'a> {
             };
         }
         self.previous = leader;
+        self.retry_interval = (2 * self.retry_interval).clamp(INITIAL_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         leader.ok_or_else(|| NodeError::Unavailable(format!("shard {shard} has no reachable leader")))
     }
 }
@@ -77,35 +84,31 @@ async fn wait_for_leader_change(node: &Node, shard: ShardId, leader: Leader) {
     let _ = node.consensus.watch_leader(shard).wait_for(|current| *current != Some(leader)).await;
 }
 
-/// Returns `None` if the node at `address` declines.
-async fn connect_to_node(
-    connector: &Connector,
-    address: &str,
-    preamble: &Preamble,
-) -> homestate_net::Result<Option<Framed<Stream>>> {
+async fn connect_to_node(connector: &Connector, address: &str, preamble: Preamble) -> homestate_net::Result<Stream> {
     let exchange = async {
         let stream = homestate_net::connect_tcp(address).await?;
         configure_socket(&socket2::SockRef::from(&stream))?;
-        let mut framed = Framed::new(connector.connect(stream).await?.stream, MAX_MESSAGE_BYTES);
-        framed.send(preamble).await?;
-        Ok(framed.receive::<bool>().await?.then_some(framed))
+        let mut stream = connector.connect(stream).await?.stream;
+        stream.write_u8(preamble as u8).await?;
+        stream.flush().await?;
+        // The echo shows that the other node has accepted this one's certificate.
+        stream.read_u8().await?;
+        Ok(stream)
     };
-    // Boxed, so that the handshake state does not stay in the task of an idle connection.
-    Box::pin(timeout(CONNECT_TIMEOUT, exchange)).await.map_err(std::io::Error::from)?
+    timeout(CONNECT_TIMEOUT, exchange).await.map_err(std::io::Error::from)?
 }
 
 /// Serves a connection from another node.
-pub(crate) async fn serve_node(node: Arc<Node>, stream: Stream) {
-    let mut framed = Framed::new(stream, MAX_MESSAGE_BYTES);
-    let Ok(Ok(preamble)) = timeout(HANDSHAKE_TIMEOUT, framed.receive()).await else { return };
-    let is_accepted = match &preamble {
-        Preamble::Session(identity) => node.get_led_term(identity.household.shard).is_some(),
-        Preamble::Http => true,
+pub(crate) async fn serve_node(node: Arc<Node>, peer: NodeId, mut stream: Stream) {
+    let exchange = async {
+        let preamble = stream.read_u8().await?;
+        stream.write_u8(preamble).await?;
+        stream.flush().await.map(|()| preamble)
     };
-    match (framed.send(&is_accepted).await, preamble) {
-        (Ok(()), Preamble::Session(identity)) if is_accepted => session::accept_session(node, identity, framed).await,
-        // The sender waits for the answer, so nothing was read past the preamble.
-        (Ok(()), Preamble::Http) => crate::http::serve_forwarded_connection(&node, framed.into_parts().0).await,
-        _ => {}
+    let Ok(Ok(preamble)) = timeout(HANDSHAKE_TIMEOUT, exchange).await else { return };
+    if preamble == Preamble::Http as u8 {
+        crate::http::serve_forwarded_connection(&node, stream).await;
+    } else if let Err(error) = Box::pin(multiplex::serve_streams(&node, peer, stream)).await {
+        tracing::debug!(%error, peer, "a connection with relayed sessions failed");
     }
 }

@@ -1,24 +1,31 @@
 //! Takes a device's session to its household's driver, on this node or through a relay.
+//!
+//! A device's connection outlives its leader: the node restarts the session on it and routes the
+//! new one. So a leader change causes no TLS handshake.
 
 use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use homestate_consensus::{Leader, ShardId};
 use homestate_core::wire::{CloseReason, Message};
-use homestate_net::{DeviceIdentity, Framed};
+use homestate_net::DeviceIdentity;
+use tokio::time::timeout;
 
-use super::{LeaderSearch, Preamble, connect_to_node, wait_for_leader_change};
+use super::{LeaderSearch, RelayStream, wait_for_leader_change};
 use crate::{
     Node,
-    connection::{Connection, GaugeGuard, Stream},
+    connection::{Connection, GaugeGuard, SessionFrames},
     household::{Command, SendError},
 };
 
 /// Small frames are combined into one write up to this size.
 const MAX_RELAY_BATCH_BYTES: usize = 64 << 10;
+/// A device that has nothing to send delays its answer to a restart, by its backoff.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Waits out an election rather than closing, because a new connection costs the device three round trips.
 pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut connection: Box<Connection>) {
@@ -29,9 +36,8 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
             let Some(returned) = open_session(&node, identity.clone(), connection) else { return };
             connection = returned;
         } else if let Some(address) = node.get_forward_address(leader.node) {
-            let preamble = Preamble::Session(identity.clone());
             let upstream = tokio::select! {
-                result = connect_to_node(&node.proxy_connector, &address, &preamble) => result.ok().flatten(),
+                stream = node.session_forwarder.open_stream(&address, &identity) => stream,
                 () = wait_for_leader_change(&node, shard, leader) => None,
             };
             if let Some(upstream) = upstream {
@@ -47,10 +53,29 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
 }
 
 /// Serves a session that another node relays. It is never forwarded again.
-pub(super) async fn accept_session(node: Arc<Node>, identity: DeviceIdentity, framed: Framed<Stream>) {
-    if let Some(connection) = open_session(&node, identity, Connection::from_node(&node, framed)) {
-        connection.close(Some(CloseReason::Unavailable)).await;
+pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, stream: RelayStream) {
+    if let Some(connection) = open_session(node, identity, Connection::from_node(node, stream)) {
+        restart_session(node.clone(), connection);
     }
+}
+
+/// Ends a session that has lost its leader, and routes the device's next one.
+pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) {
+    tokio::spawn(async move {
+        // The relaying node restarts a session whose stream ends.
+        let Some(identity) = connection.direct_identity.clone() else { return connection.close(None).await };
+        if let Ok(Ok(())) = timeout(RESTART_TIMEOUT, exchange_restarts(&mut connection.framed)).await {
+            node.metrics.restarted_sessions.inc();
+            route_session(node, identity, connection).await;
+        }
+    });
+}
+
+/// Discards the rest of the previous session's input.
+async fn exchange_restarts(framed: &mut SessionFrames) -> homestate_net::Result<()> {
+    framed.queue(&Message::Restart)?;
+    while !matches!(framed.receive_or_flush().await?, Some(Message::Restart)) {}
+    Ok(())
 }
 
 /// Returns the connection if this node does not lead the household's shard.
@@ -78,34 +103,45 @@ async fn relay_session(
 ) {
     node.metrics.proxied_sessions.inc();
     let _count = GaugeGuard::new(&node.metrics.proxied_connections);
-    let relay = poll_fn(|context| {
-        let download = poll_relay(context, &mut upstream.framed, &mut device.framed);
-        if download.is_ready() { download } else { poll_relay(context, &mut device.framed, &mut upstream.framed) }
-    });
-    tokio::select! {
-        biased;
-        () = relay => {}
-        () = wait_for_leader_change(&node, shard, leader) => {
-            return drop(tokio::spawn(device.close_with_hint(node.clone(), shard, leader.term + 1)));
+    let relay = poll_fn(|context| match poll_relay(context, &mut upstream.framed, &mut device.framed) {
+        Poll::Ready(end) => Poll::Ready(end == FailedEnd::Target),
+        Poll::Pending => {
+            poll_relay(context, &mut device.framed, &mut upstream.framed).map(|end| end == FailedEnd::Source)
         }
+    });
+    let has_device_failed = tokio::select! {
+        biased;
+        has_device_failed = relay => has_device_failed,
+        () = wait_for_leader_change(&node, shard, leader) => false,
+    };
+    if has_device_failed {
+        tokio::spawn(device.close(None));
+        tokio::spawn(upstream.close(None));
+    } else {
+        // If the leader has closed the session, the device reads the reason first and disconnects.
+        restart_session(node.clone(), device);
     }
-    tokio::spawn(device.close(None));
-    tokio::spawn(upstream.close(None));
+}
+
+#[derive(PartialEq)]
+enum FailedEnd {
+    Source,
+    Target,
 }
 
 /// Resolves when either side has closed or failed.
-fn poll_relay(context: &mut Context<'_>, source: &mut Framed<Stream>, target: &mut Framed<Stream>) -> Poll<()> {
+fn poll_relay(context: &mut Context<'_>, source: &mut SessionFrames, target: &mut SessionFrames) -> Poll<FailedEnd> {
     loop {
         let mut is_drained = false;
         while !is_drained && target.queued_bytes() < MAX_RELAY_BATCH_BYTES {
             match source.poll_receive_frame(context) {
                 Poll::Ready(Ok(frame)) if target.queue_frame(&frame).is_ok() => {}
-                Poll::Ready(_) => return Poll::Ready(()),
+                Poll::Ready(_) => return Poll::Ready(FailedEnd::Source),
                 Poll::Pending => is_drained = true,
             }
         }
         if ready!(target.poll_flush(context)).is_err() {
-            return Poll::Ready(());
+            return Poll::Ready(FailedEnd::Target);
         }
         if is_drained {
             return Poll::Pending;

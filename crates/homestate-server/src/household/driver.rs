@@ -123,7 +123,7 @@ impl Driver {
             let _ = call.reply.send(Err(NodeError::from_unavailable(&error)));
         }
         for session in self.sessions {
-            tokio::spawn(session.connection.close_with_hint(self.node.clone(), self.household.shard, self.term));
+            crate::forward::restart_session(self.node.clone(), session.connection);
         }
     }
 

@@ -7,6 +7,10 @@ use crate::{CloseReason, Error, RandomSource};
 /// Short, and growing slowly, because the usual cause is an election that ends within half a second.
 const INITIAL_DELAY: Duration = Duration::from_millis(25);
 const GROWTH_FACTOR: f64 = 1.5;
+/// A device in the background spreads its attempt over this many times the delay: 1 s at first.
+const BACKGROUND_FACTOR: u32 = 40;
+/// The least delay after nodes have shed the device's handshakes.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Backoff {
@@ -21,6 +25,16 @@ impl Backoff {
 
     pub fn reset(&mut self) {
         self.next_delay = INITIAL_DELAY;
+    }
+
+    pub fn record_overload(&mut self) {
+        self.next_delay = self.next_delay.max(OVERLOAD_DELAY);
+    }
+
+    /// Returns what a device in the background waits in addition to [`Self::take_delay`].
+    pub fn draw_background_delay(&self, random: &dyn RandomSource) -> Duration {
+        let limit = (self.next_delay * BACKGROUND_FACTOR).min(self.max_delay / 2);
+        (2 * apply_jitter(limit, random)).saturating_sub(limit)
     }
 
     /// Returns how long to wait after `error`.

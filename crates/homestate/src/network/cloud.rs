@@ -2,8 +2,8 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use futures::{FutureExt, StreamExt};
-use homestate_net::{Connector, Protocol};
+use futures::StreamExt;
+use homestate_net::Priority;
 use tokio::{
     sync::watch,
     time::{Duration, Instant, sleep, sleep_until},
@@ -13,16 +13,14 @@ use tokio_util::sync::CancellationToken;
 use super::{
     ConnectionPhase, Context,
     backoff::{Backoff, get_retry_after},
+    connect::{OVERLOAD_SHED_COUNT, connect_any_node},
     demand::Call,
-    enrollment::{build_credentials_error, renew_certificate},
+    enrollment::renew_certificate,
     link::{Link, Work},
-    standby::{Attempts, Standbys},
-    transport::run_handshake,
+    standby::Standbys,
+    urgency::Urgency,
 };
-use crate::{CloseReason, Error, Exchange, Result, exchange::Event};
-
-/// Added to three round trips, it is how long a handshake may take before the next node is tried.
-const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(150);
+use crate::{CloseReason, Error, Result, exchange::Event};
 
 struct Driver<'a> {
     context: &'a Arc<Context>,
@@ -30,45 +28,66 @@ struct Driver<'a> {
     calls: Vec<Call>,
     backoff: Backoff,
     network_changes: watch::Receiver<()>,
+    urgency: Urgency,
+    /// The current session has caught up.
+    is_synchronized: bool,
+    /// The handshakes that nodes have shed since the last connection.
+    shed_count: u32,
+}
+
+enum SessionEnd {
+    Replaced(Box<Link>),
+    Restart,
 }
 
 pub(super) async fn stay_connected(context: &Arc<Context>, cancellation: &CancellationToken) -> Infallible {
     let (backoff, network_changes) = (Backoff::new(context.options.max_backoff), context.network_changes.subscribe());
-    let mut driver = Driver { context, cancellation, calls: Vec::new(), backoff, network_changes };
+    let mut driver = Driver {
+        context,
+        cancellation,
+        calls: Vec::new(),
+        backoff,
+        network_changes,
+        urgency: Urgency::default(),
+        is_synchronized: false,
+        shed_count: 0,
+    };
     context.update_sync_state(|state| (state.phase, state.last_error) = (ConnectionPhase::Connecting, None));
     loop {
         let Err(mut error) = driver.run_connection().await;
         if matches!(error, Error::CertificateExpired) {
             error = renew_certificate(context).await.err().unwrap_or(error);
         }
-        driver.wait_after_failure(error).await;
+        driver.wait_after_failure(error, Duration::MAX).await;
     }
-}
-
-pub(super) async fn connect_node(context: Arc<Context>, address: String, exchange: Exchange) -> Result<Link> {
-    let connector =
-        Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync).map_err(build_credentials_error)?;
-    let start = Instant::now();
-    let handshake = async { connector.connect(context.options.dialer.dial(&address).await?).await };
-    let connected = run_handshake(&address, handshake.boxed()).await?;
-    // TCP and TLS take one round trip each.
-    let round_trip = start.elapsed() / 2;
-    context.routing.lock().round_trip = round_trip;
-    Ok(Link::new(&context, &address, connected.stream, exchange, round_trip))
 }
 
 impl Driver<'_> {
     async fn run_connection(&mut self) -> Result<Infallible> {
         self.renew_certificate_if_due().await;
-        let mut link = self.connect_any_node().await?;
+        let mut link = self.connect().await?;
         loop {
             let result = self.run_session(&mut link).await;
-            self.context.routing.lock().failed_address = Some(link.address.clone());
-            let mut replacement = result?;
-            link.liveness.double_delays();
-            replacement.liveness.delay_factor = link.liveness.delay_factor;
-            link = replacement;
-            link.modify_exchange().activate();
+            let was_synchronized = std::mem::take(&mut self.is_synchronized);
+            if let Ok(SessionEnd::Replaced(mut replacement)) = result {
+                self.context.routing.lock().failed_address = Some(link.address.clone());
+                link.liveness.double_delays();
+                replacement.liveness.delay_factor = link.liveness.delay_factor;
+                link = *replacement;
+                link.modify_exchange().activate();
+                continue;
+            }
+            if was_synchronized {
+                self.urgency.enter_background(self.context);
+            }
+            if let Err(error) = result {
+                self.context.routing.lock().failed_address = Some(link.address);
+                return Err(error);
+            }
+            // The backoff ends a loop of restarts. A session that had caught up is not in one.
+            let max_delay = if was_synchronized { Duration::ZERO } else { Duration::MAX };
+            self.wait_after_failure(CloseReason::Unavailable.into(), max_delay).await;
+            link.restart_session()?;
         }
     }
 
@@ -84,49 +103,48 @@ impl Driver<'_> {
         }
     }
 
-    /// Tries each node once. The next attempt starts when one fails or is slow.
-    async fn connect_any_node(&mut self) -> Result<Link> {
-        let (mut addresses, mut attempts) = (self.context.list_addresses().into_iter(), Attempts::new());
-        let mut last_error = Error::from_invalid_input("the device knows no node address");
+    /// Starts again whenever the network or the priority changes.
+    async fn connect(&mut self) -> Result<Link> {
         self.network_changes.mark_unchanged();
-        loop {
-            if let Some(address) = addresses.next() {
-                attempts.push(connect_node(self.context.clone(), address, Exchange::for_cloud()).boxed());
-            }
-            let hedge_delay =
-                (CONNECT_HEDGE_DELAY + 3 * self.context.routing.lock().round_trip) * attempts.len() as u32;
+        let result = loop {
+            let priority = self.urgency.get_priority();
             tokio::select! {
-                result = attempts.next() => match result {
-                    Some(Ok(link)) => return Ok(link),
-                    // One misconfigured address must not end the retries on the others.
-                    Some(Err(error)) if last_error.is_transient() && !error.is_transient() => {}
-                    Some(Err(error)) => last_error = error,
-                    None => return Err(last_error),
-                },
-                () = sleep(hedge_delay), if addresses.len() > 0 => {}
+                result = connect_any_node(self.context, priority) => break result,
+                () = self.urgency.wait_for_promotion() => {}
+                () = self.context.demand.call_added.notified(), if priority == Priority::Background => {
+                    self.take_calls();
+                }
                 _ = self.network_changes.changed() => {
-                    (addresses, attempts) = (self.context.list_addresses().into_iter(), Attempts::new());
+                    self.urgency.enter_foreground();
                     self.backoff.reset();
                 }
             }
+        };
+        self.shed_count = result.as_ref().err().map_or(0, |failure| self.shed_count + failure.shed_count);
+        if self.shed_count >= OVERLOAD_SHED_COUNT {
+            self.shed_count = 0;
+            self.backoff.record_overload();
         }
+        result.map_err(|failure| failure.error)
     }
 
-    /// Runs the session until it fails, or returns the connection that replaces it.
-    async fn run_session(&mut self, link: &mut Link) -> Result<Link> {
+    async fn run_session(&mut self, link: &mut Link) -> Result<SessionEnd> {
         self.calls.retain(|call| !call.reply.is_closed());
         self.submit_calls(link, 0);
         let mut standbys = Standbys::new(self.context, &link.address);
         loop {
+            link.liveness.priority = self.urgency.get_priority();
             tokio::select! {
                 biased;
+                () = self.urgency.wait_for_promotion() => {}
                 () = self.context.demand.call_added.notified() => self.submit_calls(link, self.calls.len()),
                 Some(result) = standbys.attempts.next() => match result {
-                    Ok(replacement) => return Ok(replacement),
+                    Ok(replacement) => return Ok(SessionEnd::Replaced(Box::new(replacement))),
                     Err(error) => standbys.handle_failure(&error, link),
                 },
                 work = link.wait_for_work() => match work? {
                     Work::Hedge => standbys.start_hedge(link),
+                    Work::Restart => return Ok(SessionEnd::Restart),
                     Work::Step => {
                         let events = link.run_step().await;
                         self.handle_events(link, events, &mut standbys);
@@ -138,6 +156,8 @@ impl Driver<'_> {
                 }
                 // The connection may belong to the previous network.
                 _ = self.network_changes.changed() => {
+                    self.urgency.enter_foreground();
+                    link.liveness.priority = Priority::Foreground;
                     link.modify_exchange().send_probe();
                     standbys.start_attempt(link.address.clone(), link, false);
                 }
@@ -149,6 +169,9 @@ impl Driver<'_> {
     fn take_calls(&mut self) -> bool {
         let initial_count = self.calls.len();
         self.calls.extend(self.context.demand.take_calls(self.cancellation));
+        if !self.calls.is_empty() {
+            self.urgency.enter_foreground();
+        }
         self.calls.len() > initial_count
     }
 
@@ -179,6 +202,8 @@ impl Driver<'_> {
                 }
                 Event::Synchronized => {
                     self.backoff.reset();
+                    self.urgency.enter_foreground();
+                    self.is_synchronized = true;
                     self.context
                         .update_sync_state(|state| (state.phase, state.last_error) = (ConnectionPhase::Synced, None));
                     self.context.save_leader_address();
@@ -198,7 +223,8 @@ impl Driver<'_> {
         }
     }
 
-    async fn wait_after_failure(&mut self, error: Error) {
+    /// Waits for the backoff, of which at most `max_foreground_delay` applies in the foreground.
+    async fn wait_after_failure(&mut self, error: Error, max_foreground_delay: Duration) {
         tracing::debug!(%error, "the cloud connection failed");
         let is_removed = matches!(error, Error::Closed(CloseReason::DeviceRemoved));
         self.context.update_sync_state(|state| {
@@ -210,15 +236,26 @@ impl Driver<'_> {
         if !error.is_transient() {
             self.calls.drain(..).for_each(|call| call.finish(Err(error.duplicate())));
         }
-        let retry_time = Instant::now() + self.backoff.take_delay(&error, &*self.context.options.random);
-        sleep(get_retry_after(&error)).await;
+        let random = &*self.context.options.random;
+        let background_delay = self.backoff.draw_background_delay(random);
+        let retry_time = Instant::now() + self.backoff.take_delay(&error, random).min(max_foreground_delay);
+        let mut action_changes = self.context.store.watch_actions();
+        let retry_after = get_retry_after(&error);
+        if !retry_after.is_zero() {
+            sleep(retry_after).await;
+        }
         loop {
+            let is_background = self.urgency.get_priority() == Priority::Background;
             tokio::select! {
-                () = sleep_until(retry_time) => return,
+                () = sleep_until(if is_background { retry_time + background_delay } else { retry_time }) => return,
+                // New work gets one attempt at once, and the backoff then continues.
+                () = self.urgency.wait_for_promotion() => return,
+                _ = action_changes.changed(), if !is_background => return,
                 _ = self.network_changes.changed() => break,
                 () = self.context.demand.call_added.notified() => if self.take_calls() { break },
             }
         }
+        self.urgency.enter_foreground();
         self.backoff.reset();
     }
 }

@@ -39,14 +39,18 @@ pub(super) enum Work {
     Step,
     /// The other side is silent, and another connection should be tried.
     Hedge,
+    /// The node has ended the session, and waits for [`Link::restart_session`].
+    Restart,
 }
 
 pub(super) struct Link {
     context: Arc<Context>,
     pub address: String,
+    is_cloud: bool,
     framed: Framed<TlsStream<BoxedStream>>,
     /// `None` only while a step runs.
     exchange: Option<Exchange>,
+    round_trip: Duration,
     pub liveness: Liveness,
     commits: watch::Receiver<u64>,
     action_changes: watch::Receiver<()>,
@@ -54,6 +58,8 @@ pub(super) struct Link {
     inbox_bytes: usize,
     /// Reported after the messages that preceded it.
     failure: Option<Error>,
+    /// Reported as `failure` is.
+    is_restart_requested: bool,
     is_write_blocked: bool,
     is_write_failed: bool,
     /// The last step stopped at its output limit.
@@ -76,14 +82,17 @@ impl Link {
         Self {
             context: context.clone(),
             address: address.to_owned(),
+            is_cloud: exchange.is_cloud(),
             framed: Framed::new(stream, MAX_MESSAGE_BYTES),
             exchange: Some(exchange.with_round_trip(round_trip)),
+            round_trip,
             liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
             commits: context.store.watch_commits(),
             action_changes: context.store.watch_actions(),
             inbox: Vec::new(),
             inbox_bytes: 0,
             failure: None,
+            is_restart_requested: false,
             is_write_blocked: false,
             is_write_failed: false,
             has_more_output: false,
@@ -98,6 +107,15 @@ impl Link {
     pub fn modify_exchange(&mut self) -> &mut Exchange {
         self.is_step_due = true;
         self.exchange.as_mut().expect("no step is running")
+    }
+
+    /// Answers [`Work::Restart`] with a new exchange. The next step sends `Hello`.
+    pub fn restart_session(&mut self) -> Result<()> {
+        self.exchange = Some(Exchange::for_cloud().with_round_trip(self.round_trip));
+        (self.reported.sent_writes, self.reported.received_writes) = (0, 0);
+        (self.is_restart_requested, self.has_more_output, self.is_step_due) = (false, false, true);
+        self.liveness.restart(Instant::now());
+        self.framed.queue(&Message::Restart).map_err(|error| translate_error(&self.address, error))
     }
 
     fn get_exchange(&self) -> &Exchange {
@@ -137,9 +155,10 @@ impl Link {
                 (result.is_pending(), matches!(result, Poll::Ready(Err(_))));
         }
         let initial_bytes = self.framed.received_bytes();
-        while self.failure.is_none() && self.inbox_bytes < MAX_INBOX_BYTES {
+        while self.failure.is_none() && !self.is_restart_requested && self.inbox_bytes < MAX_INBOX_BYTES {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
             match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
+                Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
                 Ok((message, frame_bytes)) => {
                     self.inbox.push(message);
                     self.inbox_bytes += frame_bytes + size_of::<Message>();
@@ -173,6 +192,9 @@ impl Link {
                 && let Some(error) = self.failure.take()
             {
                 return Poll::Ready(Err(error));
+            }
+            if self.inbox.is_empty() && self.is_restart_requested {
+                return Poll::Ready(Ok(Work::Restart));
             }
             let can_continue = self.has_more_output && self.framed.queued_bytes() < MAX_OUTPUT_BYTES / 2;
             if self.is_step_due
@@ -260,6 +282,7 @@ impl Link {
             match self.inbox.iter().find(|message| !matches!(message, Message::LeaderHint { .. })) {
                 Some(Message::Close(reason)) => Poll::Ready(Err(reason.clone().into())),
                 Some(_) => Poll::Ready(Ok(())),
+                None if self.is_restart_requested => Poll::Ready(Err(CloseReason::Unavailable.into())),
                 None => self.failure.take().map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
             }
         })

@@ -5,9 +5,12 @@
 //! one does not; only then does a second connection start. Each false alarm doubles the delays, so
 //! that an overloaded cluster or a slow link does not cause a storm of handshakes.
 
+use homestate_net::Priority;
 use tokio::time::{Duration, Instant};
 
 const BASE_DELAY: Duration = Duration::from_millis(100);
+/// Longer than an election, so that devices in the background do not hedge during one.
+const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A link is assumed to carry at least TCP's initial window in each round trip.
 const BYTES_PER_ROUND_TRIP: f64 = 16_384.0;
@@ -29,6 +32,7 @@ pub(super) struct Liveness {
     round_trip: Duration,
     keepalive_interval: Duration,
     pub delay_factor: u32,
+    pub priority: Priority,
     is_awaiting_reply: bool,
     /// The later of the last input and the start of the wait.
     silent_since: Instant,
@@ -45,11 +49,17 @@ impl Liveness {
             round_trip,
             keepalive_interval,
             delay_factor: 1,
+            priority: Priority::Foreground,
             is_awaiting_reply: true,
             silent_since: now,
             upload_end: now,
             alarm_count: 0,
         }
+    }
+
+    /// Awaits the first answer of a new session on the same connection.
+    pub fn restart(&mut self, now: Instant) {
+        *self = Self { delay_factor: self.delay_factor, ..Self::new(self.round_trip, self.keepalive_interval, now) };
     }
 
     pub fn record_input(&mut self, now: Instant) {
@@ -94,7 +104,8 @@ impl Liveness {
             return (self.silent_since + self.keepalive_interval, Alarm::Probe);
         }
         let start = self.silent_since.max(self.upload_end);
-        let interval = (BASE_DELAY + self.round_trip + self.round_trip / 4) * self.delay_factor;
+        let base_delay = if self.priority == Priority::Background { BACKGROUND_DELAY } else { BASE_DELAY };
+        let interval = (base_delay + self.round_trip + self.round_trip / 4) * self.delay_factor;
         // The alarms are 1, 2, 4, 7, 11... intervals after the start.
         let delay = interval * (1 + self.alarm_count * (self.alarm_count + 1) / 2);
         let timeout = SILENCE_TIMEOUT.max(interval * 4);

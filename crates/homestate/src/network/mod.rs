@@ -4,6 +4,7 @@
 
 mod backoff;
 mod cloud;
+mod connect;
 mod demand;
 mod discovery;
 mod enrollment;
@@ -14,6 +15,7 @@ mod routing;
 mod standby;
 mod state;
 mod transport;
+mod urgency;
 
 use std::sync::Arc;
 

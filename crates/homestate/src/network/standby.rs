@@ -6,21 +6,21 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
+use homestate_net::Priority;
 use tokio::time::{Duration, Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, backoff::apply_jitter, cloud::connect_node, join_blocking, link::Link};
+use super::{Context, backoff::apply_jitter, connect::connect_node, join_blocking, link::Link};
 use crate::{Error, Exchange, Result};
 
 const MAX_STANDBY_COUNT: usize = 2;
-/// How long a proxied session waits before it moves to the leader, at most.
-const MOVE_DELAY: Duration = Duration::from_secs(4);
-
-pub(super) type Attempts = FuturesUnordered<BoxFuture<'static, Result<Link>>>;
+/// How long a proxied session waits before it moves to the leader, at most. A relay costs little,
+/// so the moves wait until the failure that caused them is over.
+const MOVE_DELAY: Duration = Duration::from_secs(20);
 
 pub(super) struct Standbys<'a> {
     context: &'a Arc<Context>,
-    pub attempts: Attempts,
+    pub attempts: FuturesUnordered<BoxFuture<'static, Result<Link>>>,
     /// The nodes to hedge to, in turn.
     addresses: Vec<String>,
     /// The active session's input when the attempts started.
@@ -36,7 +36,7 @@ impl<'a> Standbys<'a> {
         addresses.sort_by_key(|address| address == active_address);
         Self {
             context,
-            attempts: Attempts::new(),
+            attempts: FuturesUnordered::new(),
             addresses,
             received_bytes: 0,
             leader_hint: None,
@@ -50,7 +50,8 @@ impl<'a> Standbys<'a> {
             self.attempts.clear();
         }
         (self.received_bytes, self.is_moving) = (active.get_received_bytes(), is_moving);
-        self.attempts.push(spawn_attempt(self.context, address));
+        let priority = if is_moving { Priority::Background } else { active.liveness.priority };
+        self.attempts.push(spawn_attempt(self.context, address, priority));
     }
 
     pub fn start_hedge(&mut self, active: &Link) {
@@ -98,10 +99,10 @@ impl<'a> Standbys<'a> {
 
 /// The attempts are not polled while the active session waits for the step lock. An attempt that
 /// was queued for that lock first would block it forever, so each runs as its own task.
-fn spawn_attempt(context: &Arc<Context>, address: String) -> BoxFuture<'static, Result<Link>> {
-    let connect = connect_node(context.clone(), address, Exchange::for_standby_cloud());
+fn spawn_attempt(context: &Arc<Context>, address: String, priority: Priority) -> BoxFuture<'static, Result<Link>> {
+    let connect = connect_node(context.clone(), address, Exchange::for_standby_cloud(), priority);
     let attempt = async move {
-        let mut link = connect.await?;
+        let mut link = connect.await.map_err(|failure| failure.error)?;
         link.wait_for_welcome().await?;
         Ok(link)
     };
@@ -126,7 +127,7 @@ mod tests {
         let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
         let device = Device::create(directory.path(), credentials, Vec::new(), options).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let _attempt = spawn_attempt(&device.context, listener.local_addr().unwrap().to_string());
+        let _attempt = spawn_attempt(&device.context, listener.local_addr().unwrap().to_string(), Priority::Foreground);
         assert!(timeout(Duration::from_secs(90), listener.accept()).await.is_ok());
     }
 }

@@ -17,7 +17,8 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
 pub type BoxedStream = Box<dyn ByteStream>;
 
 pub trait Dialer: Send + Sync {
-    /// Opens a stream to `address`, which is `host:port`. The caller applies timeouts.
+    /// Opens a stream to `address`, which is `host:port`. The caller applies timeouts, and takes
+    /// the duration as an estimate of the round trip.
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>>;
 }
 
@@ -37,6 +38,12 @@ pub(super) async fn run_handshake<T>(address: &str, handshake: BoxFuture<'_, hom
     result
         .unwrap_or_else(|_| Err(io::Error::from(io::ErrorKind::TimedOut).into()))
         .map_err(|error| translate_error(address, error))
+}
+
+/// Estimates the round trip from the durations of the two handshakes, which take one each.
+pub(super) fn estimate_round_trip(dial_time: Duration, tls_time: Duration) -> Duration {
+    // A busy node delays TLS, but its kernel answers TCP at once. An instant dial ended at a local proxy.
+    if dial_time < Duration::from_millis(1) { tls_time / 2 } else { dial_time.min(tls_time) }
 }
 
 pub(super) fn translate_error(address: &str, error: homestate_net::Error) -> Error {

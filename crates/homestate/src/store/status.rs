@@ -56,6 +56,15 @@ impl Store {
         })
     }
 
+    /// Reports whether a write or an action waits for the cloud.
+    pub(crate) fn has_pending_work(&self) -> Result<bool> {
+        self.read(|transaction| {
+            let state = &transaction.state;
+            Ok(!state.acknowledged.contains_all(&state.unpositioned)
+                || crate::action::count_held_actions(transaction)? > 0)
+        })
+    }
+
     /// Returns the size of the database file and its WAL, or 0 for a store in memory.
     pub fn get_stored_bytes(&self) -> u64 {
         let get_file_bytes = |name| Some(self.directory.as_ref()?.join(name).metadata().ok()?.len());

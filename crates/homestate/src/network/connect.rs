@@ -1,0 +1,82 @@
+//! Opening a connection to one node, or to the first of several that answers.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use homestate_net::{Connector, Priority, Protocol};
+use tokio::time::{Duration, Instant, sleep};
+
+use super::{
+    Context,
+    enrollment::build_credentials_error,
+    link::Link,
+    transport::{estimate_round_trip, run_handshake},
+};
+use crate::{Error, Exchange};
+
+/// Added to three round trips, it is how long a handshake may take before the next node is tried.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// One shed handshake may be a node that has just stopped. This many mean overload.
+pub(super) const OVERLOAD_SHED_COUNT: u32 = 2;
+
+pub(super) struct Failure {
+    pub error: Error,
+    /// The nodes that accepted the connection and closed it during the handshake.
+    pub shed_count: u32,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, shed_count: 0 }
+    }
+}
+
+pub(super) async fn connect_node(
+    context: Arc<Context>,
+    address: String,
+    exchange: Exchange,
+    priority: Priority,
+) -> Result<Link, Failure> {
+    let connector = Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync);
+    let connector = connector.map_err(build_credentials_error)?.with_priority(priority);
+    let (start, mut is_shed) = (Instant::now(), false);
+    let handshake = async {
+        let stream = context.options.dialer.dial(&address).await?;
+        let dial_time = start.elapsed();
+        let connected = connector.connect(stream).await.inspect_err(|_| is_shed = true)?;
+        Ok((connected.stream, estimate_round_trip(dial_time, start.elapsed() - dial_time)))
+    };
+    let result = run_handshake(&address, handshake.boxed()).await;
+    let (stream, round_trip) =
+        result.map_err(|error| Failure { shed_count: u32::from(is_shed && error.is_transient()), error })?;
+    context.routing.lock().round_trip = round_trip;
+    Ok(Link::new(&context, &address, stream, exchange, round_trip))
+}
+
+/// Tries each node once, unless they shed handshakes. The next attempt starts when one fails or is slow.
+pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority) -> Result<Link, Failure> {
+    let (mut addresses, mut attempts) = (context.list_addresses().into_iter(), FuturesUnordered::new());
+    let mut failure = Failure::from(Error::from_invalid_input("the device knows no node address"));
+    let base_delay = if priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
+    loop {
+        if let Some(address) = addresses.next().filter(|_| failure.shed_count < OVERLOAD_SHED_COUNT) {
+            attempts.push(connect_node(context.clone(), address, Exchange::for_cloud(), priority).boxed());
+        }
+        let hedge_delay = (base_delay + 3 * context.routing.lock().round_trip) * attempts.len() as u32;
+        tokio::select! {
+            result = attempts.next() => match result {
+                Some(Ok(link)) => return Ok(link),
+                Some(Err(Failure { error, shed_count })) => {
+                    failure.shed_count += shed_count;
+                    // One misconfigured address must not end the retries on the others.
+                    if error.is_transient() || !failure.error.is_transient() {
+                        failure.error = error;
+                    }
+                }
+                None => return Err(failure),
+            },
+            () = sleep(hedge_delay), if addresses.len() > 0 => {}
+        }
+    }
+}

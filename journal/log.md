@@ -55,6 +55,38 @@ w2, so the restored cloud keeps w1 alive beside w3, and another device may later
 device now also sends its actor table with the live sequences. The authority retires what the device has seen
 superseded, counts the dropped sequences as seen, and gives every device a staged catch-up across the repair.
 
+### A recovery is atomic at any size
+
+A prefix of a rewound device's upload is not causally closed. The first version buffered the upload in the leader's
+memory and appended it with its repair, and gave up atomicity above 12 MiB.
+
+| Option | Why not |
+|---|---|
+| A larger buffer | Memory and the size of one Raft entry follow the household's size |
+| Append the parts as they arrive, and hide the log until the last | A device that disconnects halfway blocks its household until it returns |
+| Spool to the leader's disk, then append in parts | A leader change halfway has the same effect |
+| Staged records in the storage engine | Positions and markers depend on the log at the end of the upload, so the household would be frozen throughout |
+| **Store the batches as private items, then append them while the log is hidden** | Chosen. The hidden phase needs no device, so it always ends. The upload is written twice |
+
+The upload also became resumable and acknowledged. Before, nothing answered it until its end, so on a slow link the
+device's 20 s timeout could restart it for ever. A session resumes a stored upload only if it has seen everything that
+the earlier session had, which rules out an older copy of the store. Since the repair retires whatever the device has
+seen superseded, the device now uploads live writes only.
+
+### Deletes that only the lost log purged
+
+The first version looked for evidence of a lost delete in the restored log's history, and the reference model exempted
+what it missed. Without the exemption, seed 32 of the default 40 failed. Evidence cannot be enough: an item that was
+inserted, deleted and purged within the lost log leaves none. The repair now presumes a lost delete and looks for
+evidence against it:
+
+- The lost log had itself flagged the puts to which it gave a position, so the device reports how far that went.
+- If the lost purge horizon is at or below the fork, the restored log has every purged tombstone, and only their items
+  are flagged. This is the usual case, since a purged tombstone is older than 50,000 others. The horizon then keeps its
+  value. Before, any uploaded purge moved it to the head, which flagged the inserts of every offline device.
+- Clamping read positions to the fork would have given one rule for both cases, but a device keeps its own copy of a
+  write that it uploaded, so replicas would have differed.
+
 ### The key column is not compressed
 
 The gate and the index read keys without values. Uncompressed, a record is ruled out for a key by one SIMD substring

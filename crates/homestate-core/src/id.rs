@@ -92,6 +92,8 @@ define_random_id!(
 impl DeviceId {
     /// The authority itself and the assistant's cloud service.
     pub const CLOUD: Self = Self(0);
+    /// Writes the authority's private items, which stay on the servers.
+    pub const PRIVATE: Self = Self(1 << 63);
 }
 
 /// A household. The id contains its shard number, so routing needs no directory.

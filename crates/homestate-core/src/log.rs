@@ -107,9 +107,9 @@ pub trait Replica: LogSource {
 
     /// Handles a restored cloud whose log agrees with this one only through `fork`.
     ///
-    /// Discards what is staged and moves the head back to `fork`. Every held write after it loses
-    /// its position, and precedes the writes that had none, in its old order. The actor table
-    /// keeps each highest sequence. Compaction may have left gaps in those sequences.
+    /// Discards what is staged and moves the head back to `fork`. Every live write after it loses
+    /// its position, and precedes the writes that had none, in its old order. The others are dropped,
+    /// which leaves gaps in the sequences. The actor table keeps each highest sequence.
     fn rewind(&mut self, fork: Position) -> Result<()>;
 
     /// Returns the whole actor table with the live sequences if [`Self::rewind`] was called, even

@@ -78,6 +78,9 @@ pub enum Message {
     /// From a node: the session has ended with its leader, and the connection stays open. The node
     /// discards input until the device sends this too, followed by the `Hello` of a new session.
     Restart,
+    /// The authority has stored these writes of a rewound device. They take effect only after its
+    /// `BacklogEnd`. The first one precedes `Welcome`, and resumes an interrupted upload.
+    Staged(VersionVector),
 }
 
 impl Message {
@@ -115,6 +118,8 @@ pub struct RecoveryActor {
     pub device: DeviceId,
     /// The highest sequence seen, with or without a position.
     pub sequence: u64,
+    /// The highest sequence that had a position before the rewind.
+    pub positioned_sequence: u64,
     /// The sequences of the actor's live puts and deletes, from [`encode_positions`].
     pub live_sequences: Bytes,
 }

@@ -235,6 +235,19 @@ fn removed_device_is_disconnected_and_its_relayed_delete_is_flagged() {
 }
 
 #[test]
+fn removing_a_device_discards_its_unfinished_recovery_upload() {
+    let mut cloud = Cloud::new();
+    let Message::Hello(hello) = build_hello(Knowledge::default()) else { unreachable!() };
+    cloud.open_session(LAPTOP);
+    let hello = Message::Hello(Hello { recovery: Some(Vec::new()), ..hello });
+    cloud.exchange(LAPTOP, [hello, build_upload(&[build_put(LAPTOP, 2, "a")])]);
+    assert!(!cloud.log.list_items("\0upload/", None, 1).unwrap().is_empty());
+    cloud.administer(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    assert!(cloud.log.list_items("\0upload/", None, 1).unwrap().is_empty());
+    assert!(cloud.log.get_item("a").unwrap().is_absent());
+}
+
+#[test]
 fn cursor_of_another_log_is_answered_with_the_epochs() {
     let mut cloud = Cloud::new();
     let cursor = Cursor { epoch: EpochId(78), position: 2 };

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use homestate_consensus::{Consensus, NodeState, ShardId};
 use homestate_core::{
     Error, HouseholdId, Position, Principal, Role,
+    authority::is_recovery_running,
+    contract,
     log::HouseholdLog,
     membership::{self, directory::is_directory},
     memory_log::MemoryLog,
@@ -64,12 +66,24 @@ impl Node {
 
     /// Calls `read` on a log that has every write committed before this call. Only at the leader.
     pub async fn read_household<T>(
-        &self,
+        self: &Arc<Self>,
         household: HouseholdId,
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
     ) -> NodeResult<T> {
         self.consensus.read_barrier(household.shard, self.require_led_term(household.shard)?).await?;
-        self.read_replica(household, read)
+        let mut read = Some(read);
+        loop {
+            let result = self.read_replica(household, |log| {
+                let is_readable = !is_recovery_running(log)?;
+                read.take_if(|_| is_readable).map(|read| read(log)).transpose()
+            })?;
+            if let Some(result) = result {
+                return Ok(result);
+            }
+            // The authority finishes the recovery before it answers any request.
+            let request = Request::Contract(contract::Request::GetOutbox);
+            self.submit_at_leader(household, Principal::for_cloud(Role::Owner), request).await?;
+        }
     }
 
     /// Follows the end of the household's log. The value is a lower bound, and the channel closes

@@ -3,6 +3,7 @@
 use std::{fs, process::Stdio};
 
 use homestate_core::{HouseholdId, Role};
+use rand::{RngCore, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -102,6 +103,37 @@ async fn devices_upload_what_a_restored_cloud_lost_and_no_action_runs_again() {
         let has_items = async || cluster.list_keys(node, household).await.is_some_and(|keys| keys == ["kept", "lost"]);
         wait_until("the replica has the uploaded writes", has_items).await;
     }
+}
+
+#[tokio::test]
+async fn the_cloud_service_sees_a_large_recovery_upload_at_once() {
+    let (mut cluster, backups) = (Cluster::start().await, TempDir::new().unwrap());
+    let location = format!("--location {}", backups.path().display());
+    let household = cluster.create_household().await;
+    let (laptop, phone) = (Device::join(&cluster, household).await, Device::join(&cluster, household).await);
+    assert_eq!(cluster.run_command(&format!("cluster backup {location}")).await.0, 0);
+    let (path, mut value) = (laptop.0.path().join("value"), vec![0; 1 << 20]);
+    laptop.run_command(&["put", "edge/first", "value"]).await;
+    for index in 0..16 {
+        StdRng::seed_from_u64(index).fill_bytes(&mut value);
+        fs::write(&path, &value).unwrap();
+        laptop.run_command(&["put", &format!("large/{index}"), "--file", path.to_str().unwrap()]).await;
+    }
+    laptop.run_command(&["put", "edge/last", "value"]).await;
+    laptop.run_command(&["sync"]).await;
+    erase_every_disk(&mut cluster).await;
+    assert_eq!(cluster.run_command(&format!("cluster restore {location}")).await.0, 0);
+
+    let token = cluster.processes.get_directory().read_service_token().unwrap();
+    let has_edges = async || {
+        let path = format!("/v1/households/{household}/list?prefix=edge/");
+        let (_, response) = cluster.send_http_get(1, &path, Some(&token)).await;
+        assert_eq!(response.contains("edge/first"), response.contains("edge/last"), "{response}");
+        response.contains("edge/last")
+    };
+    tokio::join!(laptop.run_command(&["sync"]), wait_until("the service sees the upload", has_edges));
+    phone.run_command(&["sync"]).await;
+    assert_eq!(phone.run_command(&["list", "edge/"]).await["items"].as_array().unwrap().len(), 2);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use crate::{
     DeviceId, Error, Position, Result, Version,
     batch::{Batch, Operation},
     sync::get_seen,
-    system::{PURGE_HORIZON_KEY, decode_value, is_system_key},
+    system::is_system_key,
 };
 
 /// What decides whether a write needs a marker.
@@ -40,17 +40,13 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
     let Some(batch) = batch else { return Ok(Vec::new()) };
 
     let (mut system_keys, mut candidates) = (Vec::new(), Vec::new());
-    let mut purge_horizon = rules.purge_horizon;
-    batch.visit_writes(|entry, value| {
+    batch.visit_writes(|entry, _| {
         let header = entry.header;
         let is_from_removed_device = rules.removed_devices.contains(&header.device);
         if is_system_key(header.key) {
             system_keys.push(header.key.to_owned());
-            // Only a rewound device uploads this item.
-            if header.key == PURGE_HORIZON_KEY && header.operation == Operation::Put {
-                purge_horizon = purge_horizon.max(decode_value(value)?);
-            }
-        } else if is_from_removed_device || (header.operation == Operation::Put && header.read_position < purge_horizon)
+        } else if is_from_removed_device
+            || (header.operation == Operation::Put && header.read_position < rules.purge_horizon)
         {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
             candidates.push(Candidate { key, supersedes, operation: header.operation, is_from_removed_device });

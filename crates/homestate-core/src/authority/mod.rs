@@ -15,15 +15,18 @@
 mod ingest;
 mod maintenance;
 mod overlay;
+mod recovery;
 mod round;
 mod session;
 mod shared_scan;
 
 use std::collections::BTreeMap;
 
+pub use self::recovery::is_recovery_running;
 use self::{
     ingest::MarkerRules,
     overlay::Overlay,
+    recovery::Repair,
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -54,6 +57,7 @@ pub enum Round {
 struct Household {
     marker_rules: MarkerRules,
     repair_horizon: Position,
+    is_recovery_running: bool,
     deadline_ms: Option<i64>,
     /// A restore from backup can fill an empty log between two rounds.
     was_log_empty: bool,
@@ -66,7 +70,8 @@ impl Household {
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
             },
-            repair_horizon: maintenance::get_repair_horizon(view)?,
+            repair_horizon: recovery::get_repair_horizon(view)?,
+            is_recovery_running: is_recovery_running(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
         })
@@ -90,6 +95,7 @@ pub struct Authority {
     sessions: BTreeMap<SessionId, Session>,
     /// Loaded by the first round.
     household: Option<Household>,
+    repair: Option<Box<Repair>>,
     is_evaluation_requested: bool,
     /// The head that the log has once the round in flight has committed.
     expected_head: Option<Cursor>,
@@ -99,7 +105,14 @@ impl Authority {
     /// `epoch` is random and not 0. It may be reused for the household while the process leads the
     /// shard in the same term and no round has failed, which keeps the epoch history short.
     pub fn new(epoch: EpochId) -> Self {
-        Self { epoch, sessions: BTreeMap::new(), household: None, is_evaluation_requested: false, expected_head: None }
+        Self {
+            epoch,
+            sessions: BTreeMap::new(),
+            household: None,
+            repair: None,
+            is_evaluation_requested: false,
+            expected_head: None,
+        }
     }
 
     /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
@@ -136,7 +149,9 @@ impl Authority {
     /// Reports whether [`Self::prepare_round`] would return a round.
     pub fn has_work(&self, now_ms: i64) -> bool {
         self.expected_head.is_none()
-            && (self.is_timer_due(now_ms) || self.sessions.values().any(|session| !session.inbox.is_empty()))
+            && (self.is_recovery_running()
+                || self.is_timer_due(now_ms)
+                || self.sessions.values().any(|session| !session.inbox.is_empty()))
     }
 
     /// Evaluates the queued messages. Returns `None` if there is no work, a round is in flight, or
@@ -148,6 +163,13 @@ impl Authority {
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
+        }
+        if self.is_recovery_running() {
+            let household = self.household.as_mut().expect("loaded above");
+            let mut evaluator = Evaluator { overlay, household, connected_devices: Vec::new(), upload_bytes: 0 };
+            evaluator.continue_recovery(&mut self.repair)?;
+            self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
+            return Ok(Some(evaluator.overlay.finish().map_or(Round::Barrier, Round::Append)));
         }
         let is_timer_due = self.is_timer_due(now_ms) && overlay.get_head_position() > 0;
         self.is_evaluation_requested = false;
@@ -223,12 +245,19 @@ impl Authority {
         else {
             return Ok(None);
         };
-        let repair_horizon = household.repair_horizon;
-        if log_sender.get_sent_position() < repair_horizon && repair_horizon <= log.get_head()?.position {
+        // The repair horizon is above the head until the last round of a recovery has committed.
+        if household.is_recovery_running || log.get_head()?.position < household.repair_horizon {
+            return Ok(None);
+        }
+        if log_sender.get_sent_position() < household.repair_horizon {
             log_sender.start_staging();
         }
         let message = log_sender.poll_message(log)?;
         Ok(if session.is_link_slow { message.map(pack_message) } else { message })
+    }
+
+    fn is_recovery_running(&self) -> bool {
+        self.household.as_ref().is_some_and(|household| household.is_recovery_running)
     }
 
     fn is_timer_due(&self, now_ms: i64) -> bool {

@@ -126,6 +126,19 @@ impl<'a> Overlay<'a> {
         self.push_write_of(author, operation, key, value.unwrap_or_default(), basis).map(drop)
     }
 
+    /// Replaces a system item that no device receives. Without a value it leaves no tombstone.
+    pub fn replace_private_item(&mut self, key: &str, value: Option<Bytes>) -> Result<()> {
+        let basis = Basis { supersedes: self.get_item(key)?.get_version_ids(), read_position: 0 };
+        if value.is_none() && basis.supersedes.is_empty() {
+            return Ok(());
+        }
+        let operation = if value.is_some() { Operation::Put } else { Operation::Retire };
+        let author = (self.get_actor(DeviceId::PRIVATE), DeviceId::PRIVATE);
+        self.run_transaction(DeviceId::CLOUD, |overlay| {
+            overlay.push_write_of(author, operation, key.to_owned(), value.unwrap_or_default(), basis).map(drop)
+        })
+    }
+
     /// Appends a validated batch of writes that the log does not have.
     pub fn append_batch(&mut self, batch: Batch) {
         self.seal_writes();
@@ -140,9 +153,12 @@ impl<'a> Overlay<'a> {
 
     fn push_write(&mut self, operation: Operation, key: String, value: Bytes, basis: Basis) -> Result<Version> {
         let device = if is_system_key(&key) { DeviceId::CLOUD } else { self.device };
-        // An actor belongs to one device. Both ids are random, and no epoch survives a restart.
-        let actor = ActorId(self.epoch.0 ^ device.0.rotate_left(29));
-        self.push_write_of((actor, device), operation, key, value, basis)
+        self.push_write_of((self.get_actor(device), device), operation, key, value, basis)
+    }
+
+    /// An actor belongs to one device. Both ids are random, and no epoch survives a restart.
+    fn get_actor(&self, device: DeviceId) -> ActorId {
+        ActorId(self.epoch.0 ^ device.0.rotate_left(29))
     }
 
     fn push_write_of(

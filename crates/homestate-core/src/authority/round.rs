@@ -1,26 +1,22 @@
 //! Evaluates the messages of one round against the log and the round's own writes.
 
 use super::{
-    Household, ingest, maintenance,
+    Household, ingest,
     overlay::Overlay,
+    recovery::upload::{Upload, discard_uploads},
     session::{Phase, Session},
     shared_scan::SharedScan,
 };
 use crate::{
-    DeviceId, Error, Position, Principal, Result,
-    batch::Batch,
-    contract, limits, membership,
+    DeviceId, Error, Principal, Result, contract, limits, membership,
     request::{Context, Request, Response},
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
-    system::{self, PURGE_HORIZON_KEY},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Welcome, Writes},
 };
 
 /// A round takes no further upload once it holds this much, which bounds the wait of a gate entry.
 const MAX_ROUND_UPLOAD_BYTES: usize = 128 << 10;
-/// A rewound device's upload is appended in one round with its repair if it is at most this large.
-const MAX_RECOVERY_UPLOAD_BYTES: usize = 12 << 20;
 
 pub(super) struct Evaluator<'a> {
     pub overlay: Overlay<'a>,
@@ -35,8 +31,8 @@ impl Evaluator<'_> {
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
         let mut has_seen_request = false;
         while let Some(message) = session.inbox.pop_front_if(|message| match message {
+            _ if self.household.is_recovery_running => false,
             Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
-            Message::BacklogEnd => session.recovery.is_none() || self.upload_bytes == 0,
             _ => true,
         }) {
             if self.household.marker_rules.removed_devices.contains(&session.principal.device) {
@@ -99,83 +95,53 @@ impl Evaluator<'_> {
         if hello.recovery.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
             log_sender.omit_superseded(self.overlay.log)?;
         }
+        if let Some(actors) = hello.recovery {
+            let fork = hello.knowledge.cursor.position;
+            let upload = Upload::open(&mut self.overlay, session.principal.device, fork, actors)?;
+            session.unconfirmed_replies.push(Message::Staged(upload.get_last_versions().clone()));
+            session.recovery = Some(Box::new(upload));
+        }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
         session.unconfirmed_replies.push(Message::Welcome(Welcome { head, seen: seen.clone() }));
         session.phase = Phase::ReceivingBacklog;
         session.log_sender = Some(log_sender);
         session.awaited_request_count = hello.request_count;
-        (session.recovery, session.is_link_slow) = (hello.recovery, hello.is_link_slow);
+        session.is_link_slow = hello.is_link_slow;
         (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
         Ok(())
     }
 
     fn evaluate_writes(&mut self, session: &mut Session, Writes { cursor, batch }: Writes) -> Result<()> {
-        if !self.overlay.contains_cursor(cursor)? {
-            // A peer gave the device a log from before a restore. The next `Hello` rewinds it.
+        // A peer may have given the device a log from before a restore. The next `Hello` rewinds it.
+        if !self.overlay.contains_cursor(cursor)? || session.is_upload_replaced(&mut self.overlay)? {
             session.close(CloseReason::Unavailable);
             return Ok(());
         }
-        if session.recovery.is_none() {
-            check_sequences(&mut self.overlay, &batch)?;
-            return self.append_writes(session, batch, None);
-        }
-        // The device may have compacted these writes, so no prefix of them is causally closed.
-        session.recovery_batches.push(batch);
-        session.fork = cursor.position;
-        if session.recovery_batches.iter().map(Batch::get_encoded_bytes).sum::<usize>() > MAX_RECOVERY_UPLOAD_BYTES {
-            self.append_recovery_batches(session)?;
-        }
-        Ok(())
-    }
-
-    /// The read positions of these writes may belong to the lost log. Of this log they saw only the
-    /// part through the fork, and a purge horizon among them is in the lost log's positions too.
-    fn append_recovery_batches(&mut self, session: &mut Session) -> Result<()> {
-        let has_purged_since_fork = session.fork < self.household.marker_rules.purge_horizon;
-        let initial_purge_item = self.overlay.get_item(PURGE_HORIZON_KEY)?;
-        for batch in std::mem::take(&mut session.recovery_batches) {
-            let mut rules = self.household.marker_rules.clone();
-            if has_purged_since_fork {
-                rules.purge_horizon = Position::MAX;
-            }
-            self.append_writes(session, batch, Some(&rules))?;
-        }
-        if self.overlay.get_item(PURGE_HORIZON_KEY)? != initial_purge_item {
-            let head = self.overlay.get_head_position();
-            self.overlay
-                .run_transaction(DeviceId::CLOUD, |overlay| system::write_value(overlay, PURGE_HORIZON_KEY, &head))?;
-            self.household.marker_rules.purge_horizon = head;
-        }
-        Ok(())
-    }
-
-    fn append_writes(
-        &mut self,
-        session: &mut Session,
-        batch: Batch,
-        rules: Option<&ingest::MarkerRules>,
-    ) -> Result<()> {
-        session.unacknowledged.extend(batch.versions.iter_last_versions());
-        session.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(batch.versions.iter_last_versions()));
         self.upload_bytes += batch.get_encoded_bytes();
-        let system_keys =
-            ingest::ingest_batch(&mut self.overlay, rules.unwrap_or(&self.household.marker_rules), batch)?;
-        if system_keys.is_empty() {
+        if let Some(upload) = &mut session.recovery {
+            upload.store_batch(&mut self.overlay, &batch)?;
+            session.unconfirmed_replies.push(Message::Staged(batch.versions.iter_last_versions().collect()));
+            session.record_upload(&batch);
             return Ok(());
         }
-        if session.recovery.is_some() {
-            *self.household = Household::load(&mut self.overlay)?;
+        check_sequences(&mut self.overlay, &batch)?;
+        session.record_upload(&batch);
+        let system_keys = ingest::ingest_batch(&mut self.overlay, &self.household.marker_rules, batch)?;
+        if system_keys.is_empty() {
+            return Ok(());
         }
         self.handle_event(&session.principal, contract::Event::SystemWrites(system_keys))
     }
 
     fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
-        if session.recovery.is_some() {
-            self.append_recovery_batches(session)?;
+        if session.is_upload_replaced(&mut self.overlay)? {
+            session.close(CloseReason::Unavailable);
+            return Ok(());
         }
-        if let Some(actors) = session.recovery.take() {
-            let may_have_lost_deletes = session.fork < self.household.marker_rules.purge_horizon;
-            self.household.repair_horizon = maintenance::repair_log(&mut self.overlay, &actors, may_have_lost_deletes)?;
+        if let Some(upload) = session.recovery.take() {
+            // It is evaluated again after the recovery.
+            session.inbox.push_front(Message::BacklogEnd);
+            return self.start_recovery(&session.principal, *upload);
         }
         session.phase = Phase::Synchronized;
         let device = session.principal.device;
@@ -190,7 +156,9 @@ impl Evaluator<'_> {
         match request {
             Request::Membership(request) => {
                 let response = self.run_step(principal, |context| membership::handle_request(context, request))?;
-                self.household.marker_rules.removed_devices = membership::list_removed_devices(&mut self.overlay)?;
+                let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
+                discard_uploads(&mut self.overlay, &removed_devices)?;
+                self.household.marker_rules.removed_devices = removed_devices;
                 Ok(Response::Membership(response))
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use super::{overlay::Overlay, recovery::upload::Upload};
 use crate::{
-    Position, Principal, Result,
+    Principal, Result,
     batch::Batch,
     knowledge::VersionVector,
     sync::{LogSender, get_seen},
     view::ItemView,
-    wire::{CloseReason, Message, RecoveryActor},
+    wire::{CloseReason, Message},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,11 +34,8 @@ pub(super) struct Session {
     pub awaited_request_count: u32,
     pub is_downloading: bool,
     pub is_link_slow: bool,
-    pub recovery: Option<Vec<RecoveryActor>>,
     /// The upload of a rewound device, until its end.
-    pub recovery_batches: Vec<Batch>,
-    /// The end of a rewound device's log.
-    pub fork: Position,
+    pub recovery: Option<Box<Upload>>,
     /// Writes that the device holds and has not been told that the log has.
     pub unacknowledged: VersionVector,
     /// What the device has been told about the actors in `unacknowledged`.
@@ -57,8 +55,6 @@ impl Session {
             is_downloading: false,
             is_link_slow: false,
             recovery: None,
-            recovery_batches: Vec::new(),
-            fork: 0,
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
         }
@@ -80,6 +76,17 @@ impl Session {
 
     pub fn has_at_most_welcome(&self) -> bool {
         self.unconfirmed_replies.iter().all(|message| matches!(message, Message::Welcome(_)))
+    }
+
+    /// Reports whether another session of the rewound device has taken over its upload.
+    pub fn is_upload_replaced(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        self.recovery.as_ref().map_or(Ok(false), |upload| upload.is_replaced(overlay))
+    }
+
+    /// Records that the device holds the writes of `batch`.
+    pub fn record_upload(&mut self, batch: &Batch) {
+        self.unacknowledged.extend(batch.versions.iter_last_versions());
+        self.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(batch.versions.iter_last_versions()));
     }
 
     /// Tells the device about its writes that the round adds, whichever device uploaded them.

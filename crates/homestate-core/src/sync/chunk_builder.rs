@@ -40,8 +40,8 @@ impl Selection<'_> {
             && self.live_filter.is_none_or(|filter| position > filter.head || filter.positions.contains(position))
     }
 
-    fn needs_content(&self, position: Position, version: Version) -> bool {
-        self.needs_position(position) && !self.held.contains(version)
+    fn needs_content(&self, position: Position, (version, device): (Version, DeviceId)) -> bool {
+        self.needs_position(position) && !self.held.contains(version) && device != DeviceId::PRIVATE
     }
 
     fn needs_all(&self, record: &Record) -> bool {
@@ -79,12 +79,13 @@ impl ChunkBuilder {
     fn add_record(&mut self, record: Record, selection: &Selection<'_>, is_merged: bool) -> Result<()> {
         let iter_versions = || record.positions.iter().zip(record.batch.versions.iter());
         let write_count = record.batch.get_write_count();
-        let needed_count = if selection.needs_all(&record) {
+        let is_private = record.batch.versions.get_actors().iter().any(|range| range.device == DeviceId::PRIVATE);
+        let needed_count = if !is_private && selection.needs_all(&record) {
             write_count
         } else {
-            iter_versions().filter(|(position, (version, _))| selection.needs_content(*position, *version)).count()
+            iter_versions().filter(|(position, author)| selection.needs_content(*position, *author)).count()
         };
-        if !is_merged && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
+        if !is_merged && !is_private && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
             self.finish_merged_record();
             self.records.push(record);
             return Ok(());
@@ -97,7 +98,7 @@ impl ChunkBuilder {
         }
         if needed_count > 0 {
             record.visit_writes(|position, entry, value| {
-                if selection.needs_content(position, entry.header.version) {
+                if selection.needs_content(position, (entry.header.version, entry.header.device)) {
                     self.merged_batch.push(&entry.header, value);
                     self.merged_positions.push(position);
                 }

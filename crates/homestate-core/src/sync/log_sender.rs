@@ -5,7 +5,7 @@
 
 use super::chunk_builder::{LiveFilter, Selection, build_content};
 use crate::{
-    Position, Result, Version,
+    DeviceId, Position, Result, Version,
     knowledge::VersionVector,
     log::LogSource,
     wire::{CatchUpEnd, Hello, LogChunk, Message, encode_positions},
@@ -80,11 +80,10 @@ impl LogSender {
         let head = log.get_head()?;
         if self.sent_position >= head.position {
             let Some(staging) = self.staging.take() else { return Ok(None) };
-            return Ok(Some(Message::CatchUpEnd(CatchUpEnd {
-                head,
-                live_positions: encode_positions(&log.get_live_positions()?),
-                actors: log.get_actor_changes(staging.visible_position)?,
-            })));
+            let mut actors = log.get_actor_changes(staging.visible_position)?;
+            actors.retain(|entry| entry.device != DeviceId::PRIVATE);
+            let live_positions = encode_positions(&log.get_live_positions()?);
+            return Ok(Some(Message::CatchUpEnd(CatchUpEnd { head, live_positions, actors })));
         }
         let after = self.sent_position;
         if after < log.get_compaction_horizon()? {

@@ -160,11 +160,6 @@ impl Session {
         self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.has_unacknowledged())
     }
 
-    /// Reports whether the other side has confirmed on this session that it durably has `version`.
-    pub fn is_acknowledged(&self, version: Version) -> bool {
-        self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.get_acknowledged().contains(version))
-    }
-
     pub fn poll_event(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Event>> {
         if self.events.is_empty() && !self.deferred_events.is_empty() {
             let head = replica.get_head()?.position;
@@ -247,6 +242,7 @@ impl Session {
             }
             Message::Writes(writes) if is_peer => self.receive_writes(replica, &writes)?,
             Message::Seen(seen) => self.acknowledge(seen.iter()),
+            Message::Staged(staged) if !is_peer => self.acknowledge(staged.iter()),
             Message::BacklogEnd if is_peer => {
                 self.control_messages.push_back(Message::BacklogConfirmed { head: 0 });
                 self.close_backlog(0);

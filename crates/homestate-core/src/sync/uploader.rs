@@ -47,10 +47,8 @@ pub(super) enum Upload {
 
 impl Uploader {
     pub fn new(backlog: &VersionVector, is_recovery: bool, round_trip_ms: u64) -> Self {
-        let pacing = if is_recovery {
-            // The authority acknowledges the upload of a rewound device only at its end.
-            Pacing::Fixed { window_bytes: usize::MAX }
-        } else if backlog.iter().count() > 1 {
+        // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
+        let pacing = if !is_recovery && backlog.iter().count() > 1 {
             Pacing::Adaptive(Window::new(round_trip_ms))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
@@ -65,10 +63,6 @@ impl Uploader {
 
     pub fn get_delivered(&self) -> &VersionVector {
         &self.delivered
-    }
-
-    pub fn get_acknowledged(&self) -> &VersionVector {
-        &self.acknowledged
     }
 
     pub fn has_unacknowledged(&self) -> bool {

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 
 use homestate_core::{
     Cursor, Position, Version,
-    batch::Operation,
+    knowledge::VersionVector,
     log::LogSource,
     wire::{RecoveryActor, encode_positions},
 };
 use roaring::RoaringTreemap;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
     StoreTransaction, history,
@@ -19,8 +19,10 @@ use super::{
 };
 use crate::Result;
 
+const LOST_POSITIONS_DOCUMENT: &str = "lost_positions";
+
 impl StoreTransaction<'_> {
-    /// Moves the head back to `fork`, and the writes after it to the front of the pending table.
+    /// Moves the head back to `fork`, and the live writes after it to the front of the pending table.
     pub(super) fn unposition_writes(&mut self, fork: Position) -> Result<()> {
         let head = self.state.head.position;
         self.state.acknowledged = Default::default();
@@ -28,7 +30,7 @@ impl StoreTransaction<'_> {
             return Ok(());
         }
         self.end_local_transaction()?;
-        let retained_positions = self.find_retained_positions(fork)?;
+        let live_positions = self.get_live_positions()?;
         let id_offset = pending::get_first_id(self.connection)? - head as i64 - 1;
         let (mut first_sequences, mut read_positions) = (FxHashMap::default(), FxHashMap::default());
         let mut unterminated_id = None;
@@ -41,7 +43,7 @@ impl StoreTransaction<'_> {
                 if position <= fork {
                     return prefix.store_write(self.connection, position, header, value);
                 }
-                if retained_positions.contains(position) {
+                if live_positions.contains(position) {
                     let id = pending::insert_write(self.connection, Some(id_offset + position as i64), header, value)?;
                     unterminated_id = (!header.ends_transaction).then_some(id);
                     first_sequences.entry(header.version.actor).or_insert(header.version.sequence);
@@ -56,14 +58,18 @@ impl StoreTransaction<'_> {
         prefix.flush(self.connection)?;
         unterminated_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
 
+        let mut lost_positions = self.read_lost_positions()?;
         for mut entry in history::read_actors(self.connection, fork)? {
             if let Some(first_sequence) = first_sequences.get(&entry.actor) {
-                self.state.unpositioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
+                let last_version = Version { actor: entry.actor, sequence: entry.sequence };
+                self.state.unpositioned.insert(last_version);
+                lost_positions.insert(last_version);
                 entry.sequence = first_sequence - 1;
             }
             entry.position = fork;
             history::replace_actor(self.connection, &entry)?;
         }
+        self.write_document(LOST_POSITIONS_DOCUMENT, &lost_positions)?;
         history::delete_epochs_after(self.connection, fork)?;
         self.state.head = Cursor { epoch: history::find_epoch(self.connection, fork)?, position: fork };
         self.state.compaction_horizon = self.state.compaction_horizon.min(fork);
@@ -82,8 +88,9 @@ impl StoreTransaction<'_> {
     /// Returns every actor seen, with the sequences of its live writes.
     pub(super) fn list_recovery_actors(&mut self) -> Result<Vec<RecoveryActor>> {
         self.flush_index()?;
-        let mut actors = BTreeMap::new();
+        let (mut actors, mut positioned) = (BTreeMap::new(), self.read_lost_positions()?);
         for entry in history::read_actors(self.connection, 0)? {
+            positioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
             actors.insert(entry.actor, (entry.device, entry.sequence, RoaringTreemap::new()));
         }
         pending::scan_writes(self.connection, &self.state.unpositioned, &Default::default(), |header, _| {
@@ -101,32 +108,14 @@ impl StoreTransaction<'_> {
             actor,
             device,
             sequence,
+            positioned_sequence: positioned.get_sequence(actor),
             live_sequences: encode_positions(&live_sequences),
         };
         Ok(actors.into_iter().map(build_actor).collect())
     }
 
-    /// Returns the positions after `fork` of the writes to upload again. A superseded write whose
-    /// superseding write was compacted is left out, because it would become live.
-    fn find_retained_positions(&mut self, fork: Position) -> Result<RoaringTreemap> {
-        let mut retained_positions = self.get_live_positions()?;
-        let mut headers = Vec::new();
-        records::scan_headers(self.connection, fork, self.state.head.position, |header, _| {
-            headers.push(header);
-            ControlFlow::Continue(())
-        })?;
-        let mut superseded_versions = FxHashSet::default();
-        for header in headers.iter().rev() {
-            for (position, entry) in header.iter_entries().collect::<Vec<_>>().into_iter().rev() {
-                if retained_positions.contains(position)
-                    || entry.header.operation == Operation::Retire
-                    || superseded_versions.remove(&entry.header.version)
-                {
-                    retained_positions.insert(position);
-                    superseded_versions.extend(entry.header.supersedes);
-                }
-            }
-        }
-        Ok(retained_positions)
+    /// Returns the highest sequence that had a position, of each actor whose entry a rewind has lowered.
+    fn read_lost_positions(&self) -> Result<VersionVector> {
+        Ok(self.read_document(LOST_POSITIONS_DOCUMENT)?.unwrap_or_default())
     }
 }

@@ -3,4 +3,5 @@
 mod network;
 mod properties;
 mod reference;
+mod restores;
 mod scenarios;

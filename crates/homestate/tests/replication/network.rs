@@ -7,7 +7,7 @@ use homestate::{
     action::MemoryGuard,
     core::{
         EpochId,
-        authority::{Authority, Round},
+        authority::{Authority, Round, is_recovery_running},
         membership,
         memory_log::MemoryLog,
         request::Request,
@@ -38,7 +38,9 @@ pub struct Coverage {
     pub resumed_catch_up_count: u64,
     pub assignment_count: u64,
     pub rewind_count: u64,
+    pub interrupted_recovery_count: u64,
     pub delivered_bytes: u64,
+    pub max_append_bytes: usize,
 }
 
 pub struct Network {
@@ -98,6 +100,7 @@ impl Network {
         self.disconnect_matching(|replicas| replicas.contains(&None));
         self.authority = Authority::new(EpochId(self.generate_id()));
         self.log = backup.unwrap_or_else(|| std::mem::take(&mut self.log));
+        self.coverage.interrupted_recovery_count += u64::from(is_recovery_running(&mut self.log).unwrap());
     }
 
     /// Connects a replica to a peer, or to the cloud in place of its previous connection there.
@@ -133,25 +136,32 @@ impl Network {
         self.connections[connection_index].endpoints.each_ref().map(|endpoint| Some(endpoint.replica.as_ref()?.0))
     }
 
-    fn run_rounds(&mut self) {
+    /// Returns whether any round ran. It stops after each round of a recovery, so that the test can
+    /// interleave other operations.
+    fn run_rounds(&mut self) -> bool {
         let mut round_count = 0;
         while let Some(round) = self.authority.prepare_round(&mut self.log, NOW_MS).unwrap() {
             round_count += 1;
             assert!(round_count < 1000, "the authority never becomes idle");
             if let Round::Append(append) = round {
+                self.coverage.max_append_bytes = self.coverage.max_append_bytes.max(append.get_encoded_bytes());
                 assert!(self.log.apply(&append).unwrap());
             }
             self.authority.finish_round(&mut self.log).unwrap();
+            if is_recovery_running(&mut self.log).unwrap() {
+                break;
+            }
         }
+        round_count > 0
     }
 
-    /// Gives one end up to `message_count` messages, and lets it send one. Returns whether any
-    /// message moved. An error closes the connection.
+    /// Gives one end up to `message_count` messages, and lets it send one. Returns whether
+    /// anything happened. An error closes the connection.
     pub fn run_step(&mut self, connection_index: usize, side: usize, message_count: usize) -> Result<bool, Error> {
         let connection = &mut self.connections[connection_index];
         let (session, endpoint) = (connection.session, &mut connection.endpoints[side]);
         let incoming: Vec<Message> = endpoint.inbox.drain(..message_count.min(endpoint.inbox.len())).collect();
-        let has_input = !incoming.is_empty();
+        let mut has_progress = !incoming.is_empty();
         let outgoing = if let Some((index, exchange)) = &mut endpoint.replica {
             let step = exchange.run_step(&self.stores[*index], incoming, 1);
             connection.is_synchronized |= side == 0 && step.events.contains(&Event::Synchronized);
@@ -164,12 +174,12 @@ impl Network {
             step.messages
         } else {
             incoming.into_iter().for_each(|message| self.authority.receive(session, message));
-            self.run_rounds();
+            has_progress |= self.run_rounds();
             self.authority.poll_message(&mut self.log, session).unwrap().into_iter().collect()
         };
         let is_peer = self.get_replicas(connection_index)[1].is_some();
         outgoing.iter().for_each(|message| self.coverage.record_message(message, is_peer));
-        let has_moved = has_input || !outgoing.is_empty();
+        let has_moved = has_progress || !outgoing.is_empty();
         self.connections[connection_index].endpoints[1 - side].inbox.extend(outgoing);
         Ok(has_moved)
     }

@@ -2,12 +2,12 @@
 //!
 //! `HOMESTATE_SEED` runs one seed and prints its operations. `HOMESTATE_SEED_COUNT` runs more seeds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use homestate::{
     CloseReason, DeviceId, Error, Item, PageRequest, ReadToken, Store, Version, Write,
-    core::{self, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key, view::ItemView},
+    core::{self, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key},
 };
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 
@@ -40,17 +40,6 @@ struct Observer {
 
 fn collect_values(items: &[Item]) -> BTreeMap<String, Vec<Bytes>> {
     items.iter().map(|item| (item.key.clone(), item.iter_values().cloned().collect())).collect()
-}
-
-/// Returns the deletes that `log` has purged: it has seen them, and no write that supersedes them.
-fn list_purged_deletes(reference: &Reference, log: &mut MemoryLog) -> BTreeSet<Version> {
-    let live_versions: BTreeSet<Version> = log.iter_items().flat_map(|item| item.get_version_ids()).collect();
-    let is_seen = |version: &Version| log.get_highest_sequence(version.actor).unwrap() >= version.sequence;
-    let seen: VersionVector = reference.writes.keys().copied().filter(is_seen).collect();
-    let unsuperseded = reference.compute_live_versions(&seen).into_values().flatten();
-    unsuperseded
-        .filter(|version| reference.writes[version].value.is_none() && !live_versions.contains(version))
-        .collect()
 }
 
 impl Observer {
@@ -163,11 +152,8 @@ impl History {
             }
             53..55 if self.faults.restores_stores => self.back_up_or_restore_store(index),
             55 if self.faults.restores_cloud => match self.cloud_backup.take() {
-                Some(mut backup) => {
+                Some(backup) => {
                     self.trace(format_args!("restore the cloud"));
-                    let retained = list_purged_deletes(&self.reference, &mut backup);
-                    let purged = list_purged_deletes(&self.reference, &mut self.network.log);
-                    self.reference.lost_deletes.extend(purged.difference(&retained));
                     self.network.restart_cloud(Some(backup));
                     self.is_cloud_restored = true;
                 }
@@ -367,6 +353,7 @@ fn restored_and_copied_stores_match_the_reference() {
 fn a_restored_cloud_gets_back_what_it_lost() {
     let results = run_seeds(Faults { restores_cloud: true, ..Faults::default() });
     assert!(results.iter().any(|(coverage, _)| coverage.rewind_count > 0));
+    assert!(results.iter().any(|(coverage, _)| coverage.interrupted_recovery_count > 0));
 }
 
 #[test]

@@ -18,10 +18,6 @@ pub struct ReferenceWrite {
 #[derive(Debug, Default)]
 pub struct Reference {
     pub writes: BTreeMap<Version, ReferenceWrite>,
-    /// Deletes that only the lost part of a restored cloud's log had purged. The repair flags a
-    /// concurrent put only if the log still shows what the delete superseded. This is the one
-    /// documented departure from the model.
-    pub lost_deletes: BTreeSet<Version>,
 }
 
 impl Reference {
@@ -68,8 +64,7 @@ impl Reference {
                 );
             }
             for version in expected.iter().filter(|version| !actual_versions.contains(version)) {
-                let is_flagged = item.is_conflict() || self.lost_deletes.contains(version);
-                assert!(allows_markers && self.writes[version].value.is_none() && is_flagged, "{description}");
+                assert!(allows_markers && self.writes[version].value.is_none() && item.is_conflict(), "{description}");
             }
         }
     }

@@ -7,12 +7,12 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::network::{Network, build_principal};
 
-const LAPTOP: usize = 0;
-const PHONE: usize = 1;
-const HUB: usize = 2;
+pub const LAPTOP: usize = 0;
+pub const PHONE: usize = 1;
+pub const HUB: usize = 2;
 
 /// Returns the values of the live versions, sorted, with "deleted" for a delete.
-fn read_values(store: &Store, key: &str) -> Vec<String> {
+pub fn read_values(store: &Store, key: &str) -> Vec<String> {
     let versions = store.get(key).unwrap().item.versions;
     let mut values: Vec<String> = versions
         .iter()
@@ -22,13 +22,13 @@ fn read_values(store: &Store, key: &str) -> Vec<String> {
     values
 }
 
-fn assert_values_everywhere(network: &Network, key: &str, expected: &[&str]) {
+pub fn assert_values_everywhere(network: &Network, key: &str, expected: &[&str]) {
     for (index, store) in network.stores.iter().enumerate() {
         assert_eq!(read_values(store, key), expected, "{key} on replica {index}");
     }
 }
 
-fn generate_value(random: &mut StdRng, byte_count: usize) -> Vec<u8> {
+pub fn generate_value(random: &mut StdRng, byte_count: usize) -> Vec<u8> {
     let mut value = vec![0; byte_count];
     random.fill_bytes(&mut value);
     value
@@ -160,53 +160,6 @@ fn both_copies_of_a_store_replicate_every_write() {
     network.stores.push(copy);
     network.sync_all();
     assert_values_everywhere(&network, "shared", &["copy", "original"]);
-}
-
-#[test]
-fn a_restored_cloud_gets_back_writes_and_deletes_that_devices_have_compacted() {
-    let mut network = Network::new(3);
-    network.stores[LAPTOP].save_transaction(&[Write::put("a", "1"), Write::put("b", "1")]).unwrap();
-    network.sync_all();
-    let backup = network.log.clone();
-    for value in ["2", "3"] {
-        network.stores[LAPTOP].save_transaction(&[Write::put("a", value), Write::put("b", value)]).unwrap();
-    }
-    network.stores[LAPTOP].delete("b").unwrap();
-    network.sync_cloud(LAPTOP);
-    network.stores[LAPTOP].compact().unwrap();
-    network.restart_cloud(Some(backup));
-    network.sync_all();
-    assert_values_everywhere(&network, "a", &["3"]);
-    assert_values_everywhere(&network, "b", &[]);
-}
-
-#[test]
-fn a_delete_that_only_the_lost_log_purged_flags_an_edit_that_reached_the_restored_cloud_first() {
-    for is_delete_in_backup in [false, true] {
-        let mut network = Network::new(2);
-        network.stores[LAPTOP].save_transaction(&[Write::put("deleted", "old"), Write::put("edited", "old")]).unwrap();
-        network.sync_all();
-        let mut backup = network.log.clone();
-        network.stores[LAPTOP].delete("deleted").unwrap();
-        network.sync_cloud(LAPTOP);
-        if is_delete_in_backup {
-            backup = network.log.clone();
-        }
-        network.log.retained_tombstone_count = Some(0);
-        for value in ["1", "2"] {
-            network.stores[LAPTOP].put("other", value).unwrap();
-            network.sync_cloud(LAPTOP);
-        }
-        network.stores[LAPTOP].compact().unwrap();
-        network.restart_cloud(Some(backup));
-        let writes = ["deleted", "edited", "inserted"].map(|key| Write::put(key, "new"));
-        network.stores[PHONE].save_transaction(&writes).unwrap();
-        network.sync_cloud(PHONE);
-        network.sync_all();
-        assert_values_everywhere(&network, "deleted", &["deleted", "new"]);
-        assert_values_everywhere(&network, "edited", &["new"]);
-        assert_values_everywhere(&network, "inserted", &["new"]);
-    }
 }
 
 #[test]

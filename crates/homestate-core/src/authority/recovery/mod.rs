@@ -1,0 +1,139 @@
+//! Takes back from a rewound device what a restored cloud has lost.
+//!
+//! The device may have compacted those writes, so no prefix of its upload is causally closed, and
+//! the whole upload may not fit in memory or in one entry. A recovery therefore has two phases:
+//!
+//! 1. [`upload`] stores each batch as a private item. The household works as usual meanwhile, and
+//!    the device may disconnect and resume.
+//! 2. Once the upload is complete, the authority appends its batches and runs the [`repair`], in
+//!    rounds of bounded size. These need no device, and a new leader continues them. Until the last
+//!    has committed, the authority evaluates no message and sends no part of the log, and
+//!    [`is_recovery_running`] tells other readers to wait.
+
+mod repair;
+pub(super) mod upload;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub(super) use self::repair::Repair;
+use self::upload::Upload;
+use super::{Household, ingest, overlay::Overlay, round::Evaluator};
+use crate::{
+    DeviceId, Error, Position, Principal, Result, contract, membership,
+    system::{self, PURGE_HORIZON_KEY},
+    view::ItemView,
+};
+
+const RECOVERY_KEY: &str = "\0recovery";
+/// Holds the position of the last recovery's end. A receiver behind it gets a staged catch-up,
+/// because it may hold superseded writes that the log counts as seen but never got back.
+const REPAIR_HORIZON_KEY: &str = "\0repair";
+/// A round appends no further batch once it holds this much.
+const MAX_ROUND_BYTES: usize = 1 << 20;
+
+/// The durable state of the second phase.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Recovery {
+    principal: Principal,
+    /// The end of the log that the device shares with this one.
+    fork: Position,
+    /// The head and the purge horizon before the first batch.
+    start_position: Position,
+    initial_purge_horizon: Position,
+    batch_count: u64,
+    appended_batch_count: u64,
+}
+
+/// Reports whether the log ends within a recovery, so that its items are not causally closed. Any
+/// request to the authority is answered only after the recovery's end.
+pub fn is_recovery_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+    Ok(!view.get_item(RECOVERY_KEY)?.is_absent())
+}
+
+pub(super) fn get_repair_horizon(view: &mut dyn ItemView) -> Result<Position> {
+    Ok(system::read_value(view, REPAIR_HORIZON_KEY, Position::max)?.unwrap_or(0))
+}
+
+/// No device holds a private item, so it never has concurrent versions.
+fn read_private<T: DeserializeOwned>(overlay: &mut Overlay<'_>, key: &str) -> Result<Option<T>> {
+    system::read_value(overlay, key, |first, _| first)
+}
+
+fn require_private<T: DeserializeOwned>(overlay: &mut Overlay<'_>, key: &str) -> Result<T> {
+    read_private(overlay, key)?.ok_or_else(|| Error::Storage(format!("the recovery's item {key:?} is missing")))
+}
+
+fn write_private<T: Serialize>(overlay: &mut Overlay<'_>, key: &str, value: &T) -> Result<()> {
+    overlay.replace_private_item(key, Some(system::encode_value(value)?))
+}
+
+impl Evaluator<'_> {
+    /// Starts the second phase. The round evaluates no further message.
+    pub(super) fn start_recovery(&mut self, principal: &Principal, upload: Upload) -> Result<()> {
+        let (fork, batch_count) = upload.finish(&mut self.overlay)?;
+        let recovery = Recovery {
+            principal: principal.clone(),
+            fork,
+            start_position: self.overlay.get_head_position(),
+            initial_purge_horizon: self.household.marker_rules.purge_horizon,
+            batch_count,
+            appended_batch_count: 0,
+        };
+        self.household.is_recovery_running = true;
+        write_private(&mut self.overlay, RECOVERY_KEY, &recovery)
+    }
+
+    /// Fills the round with the next step of the second phase. `repair` persists between the steps.
+    pub(super) fn continue_recovery(&mut self, repair: &mut Option<Box<Repair>>) -> Result<()> {
+        let recovery: Recovery = require_private(&mut self.overlay, RECOVERY_KEY)?;
+        if recovery.appended_batch_count < recovery.batch_count {
+            return self.append_uploaded_batches(recovery);
+        }
+        let mut current = match repair.take() {
+            Some(current) => current,
+            None => Box::new(Repair::start(&mut self.overlay, &recovery)?),
+        };
+        if !current.run_step(&mut self.overlay)? {
+            *repair = Some(current);
+            return Ok(());
+        }
+        self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            let head = overlay.get_head_position();
+            if let Some(lost_horizon) = current.get_lost_purge_horizon() {
+                // Above the fork, a position of the lost log means nothing in this one.
+                let horizon = if lost_horizon > recovery.fork { head } else { lost_horizon };
+                system::write_value(overlay, PURGE_HORIZON_KEY, &horizon.max(recovery.initial_purge_horizon))?;
+            }
+            system::write_value(overlay, REPAIR_HORIZON_KEY, &(head + 1))
+        })?;
+        upload::discard_upload(&mut self.overlay, recovery.principal.device)?;
+        self.overlay.replace_private_item(RECOVERY_KEY, None)?;
+        *self.household = Household::load(&mut self.overlay)?;
+        upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)
+    }
+
+    fn append_uploaded_batches(&mut self, mut recovery: Recovery) -> Result<()> {
+        // Whatever their read positions, the writers saw this log only through the fork.
+        let has_purged_since_fork = recovery.fork < recovery.initial_purge_horizon;
+        let purge_horizon = if has_purged_since_fork { Position::MAX } else { recovery.initial_purge_horizon };
+        while recovery.appended_batch_count < recovery.batch_count && self.upload_bytes < MAX_ROUND_BYTES {
+            let batch =
+                upload::take_batch(&mut self.overlay, recovery.principal.device, recovery.appended_batch_count)?;
+            recovery.appended_batch_count += 1;
+            self.upload_bytes += batch.get_encoded_bytes();
+            let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
+            let rules = ingest::MarkerRules { purge_horizon, removed_devices };
+            let system_keys = ingest::ingest_batch(&mut self.overlay, &rules, batch)?;
+            if system_keys.is_empty() {
+                continue;
+            }
+            // Any other failure would repeat in each round, and block the household for ever.
+            if let Err(error @ Error::Storage(_)) =
+                self.handle_event(&recovery.principal, contract::Event::SystemWrites(system_keys))
+            {
+                return Err(error);
+            }
+        }
+        write_private(&mut self.overlay, RECOVERY_KEY, &recovery)
+    }
+}

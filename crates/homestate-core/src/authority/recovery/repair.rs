@@ -1,0 +1,204 @@
+//! Makes the log agree with what a rewound device has seen superseded.
+//!
+//! The repair scans the log, and retires each live write that the device has seen and does not hold
+//! live. It counts the writes that the device has dropped as seen, so that no other device brings
+//! them back.
+//!
+//! If the lost log had purged tombstones, the puts that it never gave a position may be concurrent
+//! with those deletes, and get a marker:
+//!
+//! - A purged tombstone that this log has is retired, so its item is known.
+//! - A tombstone from after the fork has left no trace, so any such put is flagged, unless it
+//!   descends from a put that was live in the lost log.
+//!
+//! Every step is idempotent, so a new leader starts the scan again.
+
+use std::collections::BTreeSet;
+
+use roaring::RoaringTreemap;
+use rustc_hash::FxHashMap;
+
+use super::{REPAIR_HORIZON_KEY, Recovery, upload};
+use crate::{
+    ActorId, DeviceId, Position, Result, Version,
+    authority::overlay::Overlay,
+    batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    item::{Item, LiveVersion},
+    system::{self, PURGE_HORIZON_KEY, is_system_key},
+    view::ItemView,
+    wire::{RecoveryActor, decode_positions},
+};
+
+/// One step scans this much of the log.
+const STEP_BYTES: usize = 1 << 20;
+
+/// One actor's writes on the device.
+#[derive(Debug)]
+struct DeviceActor {
+    sequence: u64,
+    positioned_sequence: u64,
+    live_sequences: RoaringTreemap,
+}
+
+#[derive(Debug)]
+pub struct Repair {
+    actors: FxHashMap<ActorId, DeviceActor>,
+    fork: Position,
+    start_position: Position,
+    /// In the positions of the lost log. Present if the upload brought a purge that this log lacked.
+    lost_purge_horizon: Option<Position>,
+    live_positions: RoaringTreemap,
+    /// The scan has passed `scanned_position`, and ends at `end_position`.
+    scanned_position: Position,
+    end_position: Position,
+    /// The sequences of the puts that were live in the lost log, and of their descendants.
+    descendant_sequences: FxHashMap<ActorId, RoaringTreemap>,
+}
+
+/// Returns one write that is never live for each of `actors`, with its highest sequence.
+pub(super) fn build_placeholders<'a>(actors: impl Iterator<Item = &'a RecoveryActor>, now_ms: i64) -> Option<Batch> {
+    let (mut builder, mut listed_actors) = (BatchBuilder::default(), BTreeSet::new());
+    for entry in actors.filter(|entry| entry.sequence > 0 && listed_actors.insert(entry.actor)) {
+        let header = WriteHeader {
+            version: Version { actor: entry.actor, sequence: entry.sequence },
+            device: entry.device,
+            operation: Operation::Retire,
+            key: REPAIR_HORIZON_KEY,
+            supersedes: Default::default(),
+            read_position: 0,
+            timestamp_ms: now_ms,
+            ends_transaction: true,
+        };
+        builder.push(&header, &[]);
+    }
+    (!builder.is_empty()).then(|| builder.finish())
+}
+
+impl Repair {
+    /// The committed log has every uploaded batch, and the round is empty.
+    pub(super) fn start(overlay: &mut Overlay<'_>, recovery: &Recovery) -> Result<Self> {
+        let Recovery { fork, start_position, .. } = *recovery;
+        let (end_position, live_positions) = (overlay.get_head_position(), overlay.log.get_live_positions()?);
+        let mut uploaded_purge = overlay.get_item(PURGE_HORIZON_KEY)?;
+        uploaded_purge.versions.retain(|live| live.position > Some(start_position));
+
+        let (mut actors, mut incomplete_actors) = (FxHashMap::default(), Vec::new());
+        for entry in upload::read_actors(overlay, recovery.principal.device)? {
+            let RecoveryActor { actor, sequence, positioned_sequence, .. } = entry;
+            let live_sequences = decode_positions(&entry.live_sequences)?;
+            actors.insert(actor, DeviceActor { sequence, positioned_sequence, live_sequences });
+            if sequence > overlay.get_highest_sequence(actor)? {
+                incomplete_actors.push(entry);
+            }
+        }
+        if let Some(batch) = build_placeholders(incomplete_actors.iter(), overlay.now_ms) {
+            overlay.append_batch(batch);
+        }
+        Ok(Self {
+            actors,
+            fork,
+            start_position,
+            lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
+            live_positions,
+            scanned_position: 0,
+            end_position,
+            descendant_sequences: FxHashMap::default(),
+        })
+    }
+
+    pub(super) fn get_lost_purge_horizon(&self) -> Option<Position> {
+        self.lost_purge_horizon
+    }
+
+    /// Scans the next part of the log, and returns whether it was the last.
+    pub(super) fn run_step(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
+        let scanned_range = self.scanned_position + 1..=self.end_position;
+        let entries = records.iter().flat_map(|record| record.iter_entries());
+        let (mut retired_writes, mut suspect_keys) = (Vec::new(), BTreeSet::new());
+        for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
+            let (header, is_live) = (entry.header, self.live_positions.contains(position));
+            let is_retired = is_live && self.is_superseded_on_device(header.version);
+            if is_retired {
+                retired_writes.push((header.key, header.version));
+            }
+            if self.lost_purge_horizon.is_none() || is_system_key(header.key) {
+                continue;
+            }
+            let may_hide_delete = self.lost_purge_horizon > Some(self.fork) && !self.track_descendant(&header);
+            let is_suspect = match header.operation {
+                Operation::Delete => is_retired,
+                Operation::Put => {
+                    is_live && may_hide_delete && self.may_have_missed_purge(header.version, header.read_position)
+                }
+                Operation::Retire => false,
+            };
+            if is_suspect {
+                suspect_keys.insert(header.key);
+            }
+        }
+        // The items are read first, because a read costs more with each write of the round.
+        let mut flagged_keys = Vec::new();
+        for key in suspect_keys {
+            if self.needs_marker(&overlay.log.get_item(key)?) {
+                flagged_keys.push(key);
+            }
+        }
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None))?;
+            retired_writes.into_iter().try_for_each(|(key, version)| overlay.retire(key, version))
+        })?;
+        self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
+        Ok(self.scanned_position >= self.end_position)
+    }
+
+    /// Returns the actor's state if the device has seen `version`.
+    fn find_seen(&self, version: Version) -> Option<&DeviceActor> {
+        self.actors.get(&version.actor).filter(|actor| version.sequence <= actor.sequence)
+    }
+
+    fn is_superseded_on_device(&self, version: Version) -> bool {
+        self.find_seen(version).is_some_and(|actor| !actor.live_sequences.contains(version.sequence))
+    }
+
+    /// Reports whether a put that stays live may be concurrent with a delete that the lost log purged.
+    /// That log has itself flagged the puts to which it gave a position. The read position of a put
+    /// that the device has not seen may belong to another log.
+    fn may_have_missed_purge(&self, version: Version, read_position: Position) -> bool {
+        self.find_seen(version).is_none_or(|actor| {
+            actor.live_sequences.contains(version.sequence)
+                && version.sequence > actor.positioned_sequence
+                && Some(read_position) < self.lost_purge_horizon
+        })
+    }
+
+    /// Records and returns whether the write is, or descends from, a put that was live in the lost log.
+    fn track_descendant(&mut self, header: &WriteHeader<'_>) -> bool {
+        let Version { actor, sequence } = header.version;
+        let is_tracked = |version: &Version| {
+            self.descendant_sequences.get(&version.actor).is_some_and(|sequences| sequences.contains(version.sequence))
+        };
+        let was_live = self
+            .find_seen(header.version)
+            .is_some_and(|actor| sequence <= actor.positioned_sequence && actor.live_sequences.contains(sequence));
+        let is_descendant =
+            (was_live && header.operation == Operation::Put) || header.supersedes.iter().any(is_tracked);
+        if is_descendant {
+            self.descendant_sequences.entry(actor).or_default().insert(sequence);
+        }
+        is_descendant
+    }
+
+    /// An older tombstone is no substitute for a marker: a device may have read and superseded it.
+    fn needs_marker(&self, item: &Item) -> bool {
+        let is_new_marker = |live: &LiveVersion| {
+            live.value.is_none()
+                && live.position > Some(self.start_position)
+                && self.find_seen(live.version).is_none()
+                && live.device == DeviceId::CLOUD
+        };
+        let mut puts = item.versions.iter().filter(|live| live.value.is_some());
+        puts.any(|put| self.may_have_missed_purge(put.version, put.read_position))
+            && !item.versions.iter().any(is_new_marker)
+    }
+}

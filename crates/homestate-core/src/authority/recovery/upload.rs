@@ -1,0 +1,153 @@
+//! Stores the upload of a rewound device as private items, which take no effect yet.
+
+use serde::{Deserialize, Serialize};
+
+use super::{read_private, require_private, write_private};
+use crate::{
+    DeviceId, Position, Result, Version,
+    authority::overlay::Overlay,
+    batch::Batch,
+    knowledge::VersionVector,
+    view::ItemView,
+    wire::{RecoveryActor, decode_positions},
+};
+
+/// Keeps an item far below the size limit of a batch.
+const MAX_ACTORS_PER_ITEM: usize = 10_000;
+
+/// What is stored of one device's upload.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Progress {
+    fork: Position,
+    batch_count: u64,
+    actor_item_count: usize,
+    /// The last version of each actor in the batches.
+    last_versions: VersionVector,
+}
+
+/// One session's upload.
+#[derive(Debug)]
+pub struct Upload {
+    device: DeviceId,
+    actors: Vec<RecoveryActor>,
+    progress: Progress,
+    /// The versions of the progress item when this session last read or wrote it.
+    progress_versions: Vec<Version>,
+    has_stored_batch: bool,
+}
+
+fn build_key(device: DeviceId, name: impl std::fmt::Display) -> String {
+    format!("\0upload/{device}/{name}")
+}
+
+fn build_progress_key(device: DeviceId) -> String {
+    build_key(device, "progress")
+}
+
+/// The item holds every version that the uploader had seen.
+fn build_knowledge_key(device: DeviceId) -> String {
+    build_key(device, "knowledge")
+}
+
+fn build_batch_key(device: DeviceId, index: u64) -> String {
+    build_key(device, format_args!("writes/{index}"))
+}
+
+fn build_actors_key(device: DeviceId, index: usize) -> String {
+    build_key(device, format_args!("actors/{index}"))
+}
+
+fn collect_knowledge(actors: &[RecoveryActor]) -> VersionVector {
+    actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect()
+}
+
+impl Upload {
+    /// Resumes the device's stored upload, unless that came from a copy of its store which had seen
+    /// more: the stored batches may then depend on writes that this session will not deliver.
+    pub fn open(
+        overlay: &mut Overlay<'_>,
+        device: DeviceId,
+        fork: Position,
+        actors: Vec<RecoveryActor>,
+    ) -> Result<Self> {
+        actors.iter().try_for_each(|entry| decode_positions(&entry.live_sequences).map(drop))?;
+        super::repair::build_placeholders(actors.iter(), 0).map_or(Ok(()), |batch| batch.validate())?;
+        let mut progress = Progress { fork, ..Progress::default() };
+        if let Some(knowledge) = read_private(overlay, &build_knowledge_key(device))?
+            && collect_knowledge(&actors).contains_all(&knowledge)
+        {
+            progress = require_private(overlay, &build_progress_key(device))?;
+            progress.fork = progress.fork.min(fork);
+        }
+        let progress_versions = overlay.get_item(&build_progress_key(device))?.get_version_ids();
+        Ok(Self { device, actors, progress, progress_versions, has_stored_batch: false })
+    }
+
+    pub fn get_last_versions(&self) -> &VersionVector {
+        &self.progress.last_versions
+    }
+
+    /// Reports whether another session of the device has changed the stored upload.
+    pub fn is_replaced(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        Ok(overlay.get_item(&build_progress_key(self.device))?.get_version_ids() != self.progress_versions)
+    }
+
+    pub fn store_batch(&mut self, overlay: &mut Overlay<'_>, batch: &Batch) -> Result<()> {
+        batch.validate()?;
+        self.discard_unresumed_upload(overlay)?;
+        if !std::mem::replace(&mut self.has_stored_batch, true) {
+            write_private(overlay, &build_knowledge_key(self.device), &collect_knowledge(&self.actors))?;
+        }
+        write_private(overlay, &build_batch_key(self.device, self.progress.batch_count), batch)?;
+        self.progress.batch_count += 1;
+        self.progress.last_versions.extend(batch.versions.iter_last_versions());
+        write_private(overlay, &build_progress_key(self.device), &self.progress)?;
+        self.progress_versions = overlay.get_item(&build_progress_key(self.device))?.get_version_ids();
+        Ok(())
+    }
+
+    /// Stores the actor table, and returns the fork and the number of batches.
+    pub(super) fn finish(mut self, overlay: &mut Overlay<'_>) -> Result<(Position, u64)> {
+        self.discard_unresumed_upload(overlay)?;
+        for actors in self.actors.chunks(MAX_ACTORS_PER_ITEM) {
+            write_private(overlay, &build_actors_key(self.device, self.progress.actor_item_count), &actors)?;
+            self.progress.actor_item_count += 1;
+        }
+        write_private(overlay, &build_progress_key(self.device), &self.progress)?;
+        Ok((self.progress.fork, self.progress.batch_count))
+    }
+
+    fn discard_unresumed_upload(&self, overlay: &mut Overlay<'_>) -> Result<()> {
+        if self.progress.batch_count == 0 { discard_upload(overlay, self.device) } else { Ok(()) }
+    }
+}
+
+/// Removes a batch of the device's upload from the private items, and returns it.
+pub(super) fn take_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<Batch> {
+    let key = build_batch_key(device, index);
+    let batch = require_private(overlay, &key)?;
+    overlay.replace_private_item(&key, None)?;
+    Ok(batch)
+}
+
+/// Returns the actor table of a finished upload.
+pub(super) fn read_actors(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Vec<RecoveryActor>> {
+    let progress: Progress = require_private(overlay, &build_progress_key(device))?;
+    let mut actors = Vec::new();
+    for index in 0..progress.actor_item_count {
+        actors.extend(require_private::<Vec<RecoveryActor>>(overlay, &build_actors_key(device, index))?);
+    }
+    Ok(actors)
+}
+
+pub(super) fn discard_upload(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<()> {
+    let Some(progress) = read_private::<Progress>(overlay, &build_progress_key(device))? else { return Ok(()) };
+    let batch_keys = (0..progress.batch_count).map(|index| build_batch_key(device, index));
+    let actor_keys = (0..progress.actor_item_count).map(|index| build_actors_key(device, index));
+    let mut keys = batch_keys.chain(actor_keys).chain([build_knowledge_key(device), build_progress_key(device)]);
+    keys.try_for_each(|key| overlay.replace_private_item(&key, None))
+}
+
+pub fn discard_uploads(overlay: &mut Overlay<'_>, devices: &[DeviceId]) -> Result<()> {
+    devices.iter().try_for_each(|device| discard_upload(overlay, *device))
+}

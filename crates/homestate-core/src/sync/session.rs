@@ -13,7 +13,7 @@ use super::{
     uploader::{Upload, Uploader},
 };
 use crate::{
-    Error, Position, Result, Version,
+    Cursor, Error, Position, Result, Version,
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
     request::{Request, Response},
@@ -88,6 +88,8 @@ pub struct Session {
     exchange: Option<Exchange>,
     /// Present once a peer has sent its `Hello`.
     log_sender: Option<LogSender>,
+    /// In a peer session, the replica's head at the last call.
+    checked_head: Cursor,
     control_messages: VecDeque<Message>,
     queued_requests: VecDeque<Queued>,
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
@@ -109,6 +111,7 @@ impl Session {
             kind,
             exchange: None,
             log_sender: None,
+            checked_head: Cursor::default(),
             control_messages: VecDeque::new(),
             queued_requests: VecDeque::new(),
             unanswered: BTreeMap::new(),
@@ -170,9 +173,22 @@ impl Session {
     }
 
     pub fn poll_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
+        self.check_lineage(replica)?;
         let Some(message) = self.build_next_message(replica)? else { return Ok(None) };
         self.statistics.sent_writes += count_user_writes(&message);
         Ok(Some(if self.is_link_slow() { pack_message(message) } else { message }))
+    }
+
+    /// Ends a peer session if another session has rewound the replica. Until its recovery has ended,
+    /// neither its log nor its pending writes are causally closed.
+    fn check_lineage(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<()> {
+        if self.kind == SessionKind::Peer {
+            if !replica.contains_cursor(self.checked_head)? || replica.get_recovery()?.is_some() {
+                return Err(build_divergence_error());
+            }
+            self.checked_head = replica.get_head()?;
+        }
+        Ok(())
     }
 
     fn is_link_slow(&self) -> bool {
@@ -220,6 +236,7 @@ impl Session {
     }
 
     pub fn receive(&mut self, replica: &mut (impl Replica + ?Sized), message: Message) -> Result<()> {
+        self.check_lineage(replica)?;
         if self.exchange.is_none() {
             let hello = self.start_exchange(replica)?;
             self.control_messages.push_back(hello);
@@ -285,9 +302,6 @@ impl Session {
             is_link_slow: self.is_link_slow(),
             recovery: replica.get_recovery()?,
         };
-        if self.kind == SessionKind::Peer && hello.recovery.is_some() {
-            return Err(build_divergence_error());
-        }
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
             offered_staged: hello.staged,
@@ -323,7 +337,7 @@ impl Session {
     }
 
     fn receive_writes(&mut self, replica: &mut (impl Replica + ?Sized), writes: &Writes) -> Result<()> {
-        if !replica.contains_cursor(writes.cursor)? || replica.get_recovery()?.is_some() {
+        if !replica.contains_cursor(writes.cursor)? {
             return Err(build_divergence_error());
         }
         check_sequences(replica, &writes.batch)?;

@@ -128,6 +128,9 @@ impl Session {
                 "The policy requires reads that you have not made. Make each call in recall, check the plan against \
                  the results, and submit with a new request_id.",
             ),
+            (_, Some(Reason::MissingSpend)) => {
+                (Vec::new(), "Add spend, with the most that the action may cost, and submit with a new request_id.")
+            }
             _ => (Vec::new(), "The refusal is final and nothing ran. Tell the user the reason."),
         };
         let mut document = serde_json::to_value(status)?;

@@ -147,6 +147,7 @@ pub struct Action {
     /// The caller saw every version of the items that were in conflict when it read them.
     #[serde(default)]
     pub accept_conflicts: bool,
+    /// Required if the policy names a budget or a largest amount for `kind`. The amount may be 0.
     #[serde(default)]
     pub spend: Option<Spend>,
     #[serde(default)]

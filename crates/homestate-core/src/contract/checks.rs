@@ -22,7 +22,8 @@ impl Terms {
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
             .map(|detail| Cause::new(Reason::Policy, detail))
-            .or_else(|| find_missing_reads(&policy, &submission.reads));
+            .or_else(|| find_missing_reads(&policy, &submission.reads))
+            .or_else(|| find_missing_spend(&policy, submission));
         Ok(Self { policy, violation })
     }
 
@@ -51,7 +52,8 @@ fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission:
         return Some(format!("kind {kind:?} is not allowed for the role {}", principal.role));
     }
     let spend = submission.spend.as_ref()?;
-    if class == Consistency::Local || (policy.consistency == Consistency::Local && policy.budget.is_none()) {
+    let is_local = class == Consistency::Local || (policy.consistency == Consistency::Local && policy.budget.is_none());
+    if is_local && spend.amount > 0 {
         return Some("a local action cannot spend".to_owned());
     }
     if let Some(budget) = policy.budget.as_ref().filter(|budget| **budget != spend.budget) {
@@ -59,6 +61,16 @@ fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission:
     }
     let max_amount = policy.max_amount.filter(|&max_amount| spend.amount > max_amount)?;
     Some(format!("amount {} exceeds the max_amount {max_amount} of kind {kind:?}", spend.amount))
+}
+
+/// Without this check, a caller would avoid `budget` and `max_amount` by omitting `spend`.
+fn find_missing_spend(policy: &KindPolicy, submission: &Submission) -> Option<Cause> {
+    if submission.spend.is_some() || (policy.budget.is_none() && policy.max_amount.is_none()) {
+        return None;
+    }
+    let source = policy.budget.as_ref().map(|budget| format!(" from budget {budget:?}")).unwrap_or_default();
+    let detail = format!("kind {:?} must declare its spend{source}, with amount 0 if it is free", submission.kind);
+    Some(Cause::new(Reason::MissingSpend, detail))
 }
 
 fn find_missing_reads(policy: &KindPolicy, reads: &ReadSet) -> Option<Cause> {

@@ -35,7 +35,7 @@ pub struct KindPolicy {
     pub required_reads: Vec<String>,
     /// A key that must have exactly one live version, a put.
     pub grant: Option<String>,
-    /// The only budget from which the kind may spend.
+    /// The only budget from which the kind may spend. Like `max_amount`, it makes `spend` mandatory.
     pub budget: Option<String>,
     pub max_amount: Option<u64>,
     /// `None` allows every role.

@@ -58,6 +58,8 @@ pub enum Reason {
     QueueFull,
     /// Held: the action was sent earlier, so only the gate can cancel it.
     Cancelling,
+    /// Refused: the policy names a budget or a largest amount, and the action declares no spend.
+    MissingSpend,
 }
 
 /// What became of a committed action's effect. A later variant wins a merge.

@@ -83,7 +83,9 @@ impl Device {
             && preview.decided_at_position.is_none()
             && matches!(
                 preview.reason,
-                Some(Reason::Policy | Reason::MissingRead | Reason::NoGrant | Reason::Unavailable)
+                Some(
+                    Reason::Policy | Reason::MissingRead | Reason::MissingSpend | Reason::NoGrant | Reason::Unavailable
+                )
             );
         let mut connection = is_refusal_premature.then(|| self.hold_connection());
         if is_refusal_premature {

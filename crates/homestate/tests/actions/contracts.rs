@@ -177,6 +177,24 @@ fn policy_is_enforced_on_the_device_and_at_the_gate() {
 }
 
 #[test]
+fn kind_with_a_budget_or_a_largest_amount_must_declare_its_spend() {
+    for (class, is_connected) in [("gated", false), ("gated", true), ("escrow", false), ("local", false)] {
+        for term in [r#""budget": "weekly""#, r#""max_amount": 50"#] {
+            let mut world = World::create_with_shares([0; 3]);
+            world.set_policy(&format!(r#"{{"kinds": {{"book": {{"consistency": "{class}", {term}}}}}}}"#));
+            if is_connected {
+                world.connect(LAPTOP);
+            }
+            let status = world.submit(LAPTOP, Action::new("undeclared", "book"));
+            assert_refused(&status, Reason::MissingSpend);
+            assert_eq!(status.decided_at_ms.is_some(), is_connected);
+            let free = world.submit_and_sync(LAPTOP, build_booking("free", 0));
+            assert_eq!(free.consistency.map(|class| class.to_string()).as_deref(), Some(class));
+        }
+    }
+}
+
+#[test]
 fn gate_applies_its_own_policy() {
     let mut world = World::create();
     world.submit(LAPTOP, Action::new("trip", "book"));

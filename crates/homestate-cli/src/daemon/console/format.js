@@ -4,6 +4,7 @@ const REASONS = {
   stale_read: "Something it relied on changed after it was planned.",
   conflict: "It relied on an item that has conflicting versions.",
   missing_read: "It was planned without checking what the policy requires.",
+  missing_spend: "It did not say what it costs.",
   no_grant: "The household has not given permission for it.",
   over_budget: "The budget does not have enough left.",
   duplicate: "The same thing was already done.",

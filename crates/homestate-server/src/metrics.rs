@@ -106,6 +106,8 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
     let is_degraded = |replica: &ReplicaStatus| {
         replica.role == ReplicaRole::Leader && replica.ready_voters.len() < replica.voters.len()
     };
+    let metadata_replica = report.replicas.iter().find(|replica| replica.shard == METADATA_SHARD);
+    let metadata_log_index = metadata_replica.map_or(0, |replica| replica.last_index);
     let samples = [
         ("replicas", "Shard replicas on this node", count(|_| true)),
         ("led_shards", "Shards that this node leads", count(|replica| replica.role == ReplicaRole::Leader)),
@@ -118,6 +120,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ("damaged_replicas", "Replicas that await a rebuild", count(|replica| replica.role == ReplicaRole::Damaged)),
         ("degraded_shards", "Led shards with a voter that is not caught up", count(is_degraded)),
         ("raft_log_bytes", "Entries not yet truncated", data_replicas().map(|replica| replica.log_bytes).sum()),
+        ("metadata_log_index", "Entries ever appended to the metadata group, on its replicas", metadata_log_index),
         ("wal_sync_milliseconds", "The shortest recent sync of the Raft log", report.sync_latency_ms),
         ("active_households", "Households with a session or request", node.households.count_active() as u64),
         ("bulk_waiters", "Households that wait for bulk capacity", node.admission.get_waiter_count() as u64),

@@ -16,12 +16,12 @@ use crate::fixture::{Client, Cluster, wait_until};
 const DEVICES_PER_HOUSEHOLD: u64 = 5;
 
 /// The sum over all nodes.
-struct Usage {
+pub struct Usage {
     anonymous_bytes: f64,
-    cpu_seconds: f64,
+    pub cpu_seconds: f64,
 }
 
-fn read_usage(cluster: &Cluster) -> Usage {
+pub fn read_usage(cluster: &Cluster) -> Usage {
     let mut usage = Usage { anonymous_bytes: 0.0, cpu_seconds: 0.0 };
     for process in cluster.processes.list_processes().nodes {
         let read = |name| std::fs::read_to_string(format!("/proc/{}/{name}", process.pid)).unwrap();

@@ -2,13 +2,16 @@
 //! `cargo test --release -p homestate-cli --test server -- --ignored --nocapture measure_revocation`
 //!
 //! The devices run in worker processes, because each needs up to six descriptors. Their stores are in
-//! memory (`/dev/shm`), so that they do not share the servers' disk.
-//! `HOMESTATE_WORKER_COUNT` sets how many, at 2,500 devices each.
+//! memory (`/dev/shm`), so that they do not share the servers' disk. `HOMESTATE_WORKER_COUNT` sets
+//! the number of workers, at 2,500 devices each.
+//!
+//! One more process, the probe, has 100 such households and submits the gated actions. Servers, probe
+//! and workers have separate cores (`taskset`), so that the gate's latency includes no wait for the
+//! CPU time of other devices. It needs at least four cores.
 
 use std::{
     path::Path,
     process::Stdio,
-    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -26,26 +29,32 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
+    process::Command,
     task::{JoinSet, block_in_place},
 };
 
-use crate::{effects::join_device, fixture::Cluster};
+use crate::{effects::join_device, fixture::Cluster, measurements::read_usage};
 
 const CLUSTER_VARIABLE: &str = "HOMESTATE_REVOCATION_CLUSTER";
+const PROBE_VARIABLE: &str = "HOMESTATE_REVOCATION_PROBE";
 const HOUSEHOLDS_PER_WORKER: usize = 500;
+const PROBE_HOUSEHOLD_COUNT: usize = 100;
 const DEVICES_PER_HOUSEHOLD: usize = 5;
 const BUDGET: &str = "weekly";
 const SHARE: u64 = 2000;
 const SPEND_AMOUNT: u64 = 900;
-/// Each worker submits one gated action and one offline spend in this time.
-const ACTION_INTERVAL: Duration = Duration::from_millis(20);
-const PHASE_DURATION: Duration = Duration::from_secs(10);
+const GATED_ACTION_INTERVAL: Duration = Duration::from_millis(2);
+/// Of each worker.
+const OFFLINE_SPEND_INTERVAL: Duration = Duration::from_millis(20);
+const PHASE_DURATION: Duration = Duration::from_secs(5);
+/// Each cycle has a quiet phase, a revocation and a re-split.
+const CYCLE_COUNT: usize = 3;
 
 /// Times are seconds since 1970, which all processes of the machine share.
 #[derive(Default, Serialize, Deserialize)]
 struct Samples {
-    /// For each connected device, when its share became 0 and when it came back.
-    share_changes: Vec<[f64; 2]>,
+    /// For each connected device, when its share became 0 and when it came back, in each cycle.
+    share_changes: Vec<[f64; 2 * CYCLE_COUNT]>,
     /// The start and the duration of each gated action.
     gate_latencies: Vec<[f64; 2]>,
     offline_commit_count: usize,
@@ -74,9 +83,9 @@ async fn create_devices(admin: AdminClient, directory: std::path::PathBuf) -> Ve
     devices
 }
 
-async fn watch_share(device: Device) -> [f64; 2] {
-    let (mut commits, mut times) = (device.watch_commits(), [0.0; 2]);
-    for (time, expected_share) in times.iter_mut().zip([0, SHARE]) {
+async fn watch_share(device: Device) -> [f64; 2 * CYCLE_COUNT] {
+    let (mut commits, mut times) = (device.watch_commits(), [0.0; 2 * CYCLE_COUNT]);
+    for (time, expected_share) in times.iter_mut().zip([0, SHARE].into_iter().cycle()) {
         while device.get_budget(BUDGET).unwrap().local_share != expected_share {
             commits.changed().await.unwrap();
         }
@@ -85,14 +94,26 @@ async fn watch_share(device: Device) -> [f64; 2] {
     times
 }
 
+/// Returns the start and the duration of a gated action.
+async fn time_gated_action(device: Device, request_id: String, scheduled_at: Instant) -> [f64; 2] {
+    block_in_place(|| device.submit_action(Action::new(&request_id, "book"))).unwrap();
+    assert_eq!(device.wait_for_decision(&request_id).await.unwrap().state, ActionState::Committed);
+    let latency_s = scheduled_at.elapsed().as_secs_f64();
+    [read_time_s() - latency_s, latency_s]
+}
+
 /// Runs until its standard input closes.
-async fn run_worker(cluster: &Path) {
+async fn run_worker(cluster: &Path, is_probe: bool) {
+    let (household_count, interval) = match is_probe {
+        true => (PROBE_HOUSEHOLD_COUNT, GATED_ACTION_INTERVAL),
+        false => (HOUSEHOLDS_PER_WORKER, OFFLINE_SPEND_INTERVAL),
+    };
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let (cluster, root) = (ClusterDirectory::open(cluster).unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
     let create_household = |index: usize| {
         tokio::spawn(create_devices(cluster.build_admin_client().unwrap(), root.path().join(index.to_string())))
     };
-    let households = stream::iter(0..HOUSEHOLDS_PER_WORKER).map(create_household).buffered(16).map(Result::unwrap);
+    let households = stream::iter(0..household_count).map(create_household).buffered(16).map(Result::unwrap);
     let households: Vec<Vec<Device>> = households.collect().await;
     let (partitioned, connected): (Vec<_>, Vec<_>) =
         households.iter().flatten().enumerate().partition(|(index, _)| index % 4 == 0);
@@ -105,21 +126,18 @@ async fn run_worker(cluster: &Path) {
 
     let (mut gate_actions, mut offline_actions) = (JoinSet::new(), JoinSet::new());
     let (mut ticks, input) =
-        (tokio::time::interval(ACTION_INTERVAL), tokio::spawn(async { tokio::io::stdin().read_u8().await }));
+        (tokio::time::interval(interval), tokio::spawn(async { tokio::io::stdin().read_u8().await }));
     while !input.is_finished() {
         let scheduled_at: Instant = ticks.tick().await.into();
-        let request_id: Arc<str> = gate_actions.len().to_string().into();
-        let (device, action) =
-            (connected.choose(&mut rand::rng()).unwrap().1.clone(), Action::new(&*request_id, "book"));
-        gate_actions.spawn(async move {
-            let status = block_in_place(|| device.submit_action(action)).unwrap();
-            assert_eq!(device.wait_for_decision(&status.request_id).await.unwrap().state, ActionState::Committed);
-            let latency_s = scheduled_at.elapsed().as_secs_f64();
-            [read_time_s() - latency_s, latency_s]
-        });
+        let request_id = (gate_actions.len() + offline_actions.len()).to_string();
+        if is_probe {
+            let device = connected.choose(&mut rand::rng()).unwrap().1.clone();
+            gate_actions.spawn(time_gated_action(device, request_id, scheduled_at));
+            continue;
+        }
         let (index, device) = *partitioned.choose(&mut rand::rng()).unwrap();
         let (device, spend) = (device.clone(), Some(Spend { budget: BUDGET.into(), amount: SPEND_AMOUNT }));
-        let action = Action { spend, on_unavailable: OnUnavailable::Refuse, ..Action::new(&*request_id, "buy") };
+        let action = Action { spend, on_unavailable: OnUnavailable::Refuse, ..Action::new(request_id, "buy") };
         offline_actions.spawn_blocking(move || {
             (device.submit_action(action).unwrap().state == ActionState::Committed).then_some(index)
         });
@@ -148,34 +166,74 @@ fn print_distribution(name: &str, values_s: impl Iterator<Item = f64>) {
     println!("{name}: {} samples, p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms", values_ms.len());
 }
 
+/// Divides the cores that this process may use among the servers, the probe and the workers.
+fn divide_cores() -> [String; 3] {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let ranges = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap().trim().split(',');
+    let expand_range = |range: &str| {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        first.parse::<u32>().unwrap()..=last.parse().unwrap()
+    };
+    let cores: Vec<String> = ranges.flat_map(expand_range).map(|core| core.to_string()).collect();
+    let (servers, devices) = cores.split_at(cores.len() * 3 / 8);
+    let (probe, workers) = devices.split_at(cores.len().div_ceil(8));
+    [servers, probe, workers].map(|cores| cores.join(","))
+}
+
+async fn read_metadata_log_index(cluster: &Cluster) -> u64 {
+    let mut highest_index = 0;
+    for node in cluster.processes.list_processes().nodes {
+        let (_, text) = cluster.send_http_get(node.id, "/metrics", None).await;
+        let value = text.lines().find_map(|line| line.strip_prefix("homestate_metadata_log_index ")).unwrap();
+        highest_index = highest_index.max(value.parse().unwrap());
+    }
+    highest_index
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement"]
 async fn measure_revocation() {
     if let Some(cluster) = std::env::var_os(CLUSTER_VARIABLE) {
-        return run_worker(cluster.as_ref()).await;
+        return run_worker(cluster.as_ref(), std::env::var_os(PROBE_VARIABLE).is_some()).await;
     }
     let cluster = Cluster::start_with(|options| {
         *options = ClusterOptions { worker_thread_count: Some(2), ..ClusterOptions::for_loopback(6, None).unwrap() };
     })
     .await;
-    let spawn_worker = |_| {
-        let mut command = tokio::process::Command::new(std::env::current_exe().unwrap());
-        command.args(["--ignored", "--nocapture", "measure_revocation"]).env(CLUSTER_VARIABLE, cluster.get_path());
+    let [server_cores, probe_cores, worker_cores] = divide_cores();
+    println!("cores: servers {server_cores}; probe {probe_cores}; workers {worker_cores}");
+    for node in cluster.processes.list_processes().nodes {
+        let arguments = ["--all-tasks", "--pid", "--cpu-list", &server_cores, &node.pid.to_string()];
+        assert!(Command::new("taskset").args(arguments).output().await.unwrap().status.success());
+    }
+    let spawn_worker = |index| {
+        let mut command = Command::new("taskset");
+        command.args(["--cpu-list", if index == 0 { &probe_cores } else { &worker_cores }]);
+        command.arg(std::env::current_exe().unwrap()).args(["--ignored", "--nocapture", "measure_revocation"]);
+        command.env(CLUSTER_VARIABLE, cluster.get_path()).envs((index == 0).then_some((PROBE_VARIABLE, "1")));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
         (BufReader::new(child.stdout.take().unwrap()).lines(), child)
     };
     let worker_count = std::env::var("HOMESTATE_WORKER_COUNT").map_or(8, |text| text.parse().unwrap());
-    let mut workers: Vec<_> = (0..worker_count).map(spawn_worker).collect();
+    let mut workers: Vec<_> = (0..=worker_count).map(spawn_worker).collect();
     for (lines, _) in &mut workers {
         while lines.next_line().await.unwrap().unwrap() != "ready" {}
     }
+    tokio::time::sleep(2 * PHASE_DURATION).await;
     let mut phase_starts_s = Vec::new();
-    for command in [None, None, Some("cluster revoke-escrow"), Some("cluster resume-escrow")] {
-        phase_starts_s.push(read_time_s());
+    for command in [None, Some("cluster revoke-escrow"), Some("cluster resume-escrow")].repeat(CYCLE_COUNT) {
+        let (first_index, usage) = (read_metadata_log_index(&cluster).await, read_usage(&cluster));
+        let start_s = read_time_s();
+        phase_starts_s.push(start_s);
         if let Some(command) = command {
             assert_eq!(cluster.run_command(command).await.0, 0);
         }
-        tokio::time::sleep(PHASE_DURATION).await;
+        tokio::time::sleep(Duration::from_secs_f64((start_s + PHASE_DURATION.as_secs_f64() - read_time_s()).max(0.0)))
+            .await;
+        let (cpu_seconds, last_index) =
+            (read_usage(&cluster).cpu_seconds - usage.cpu_seconds, read_metadata_log_index(&cluster).await);
+        let name = command.unwrap_or("quiet");
+        println!("{name}: {cpu_seconds:.2} s of server CPU, {} metadata entries", last_index - first_index);
     }
     workers.iter_mut().for_each(|(_, child)| drop(child.stdin.take()));
     let mut total = Samples::default();
@@ -186,19 +244,25 @@ async fn measure_revocation() {
         total.offline_commit_count += samples.offline_commit_count;
         assert!(child.wait().await.unwrap().success());
     }
+    print_report(&total, &phase_starts_s);
+}
 
+fn print_report(samples: &Samples, phase_starts_s: &[f64]) {
     let select_latencies = |start_s: f64, end_s: f64| {
-        total
-            .gate_latencies
-            .iter()
-            .filter(move |[time_s, _]| (start_s..end_s).contains(time_s))
-            .map(|[_, latency_s]| *latency_s)
+        let latencies = samples.gate_latencies.iter();
+        latencies.filter(move |[time_s, _]| (start_s..end_s).contains(time_s)).map(|[_, latency_s]| *latency_s)
     };
-    print_distribution("gate, quiet", select_latencies(phase_starts_s[1], phase_starts_s[2]));
-    for (index, name) in ["revocation", "re-split"].into_iter().enumerate() {
-        let (start_s, times_s) = (phase_starts_s[index + 2], total.share_changes.iter().map(|times| times[index]));
-        print_distribution(name, times_s.clone().map(|time_s| time_s - start_s));
-        print_distribution(&format!("gate, during the {name}"), select_latencies(start_s, times_s.fold(0.0, f64::max)));
+    for (cycle, starts_s) in phase_starts_s.chunks(3).enumerate() {
+        print_distribution("gate, quiet", select_latencies(starts_s[0], starts_s[1]));
+        for (index, name) in ["revocation", "re-split"].into_iter().enumerate() {
+            let (start_s, times_s) =
+                (starts_s[index + 1], samples.share_changes.iter().map(|times| times[2 * cycle + index]));
+            print_distribution(
+                &format!("gate, during the {name}"),
+                select_latencies(start_s, times_s.clone().fold(0.0, f64::max)),
+            );
+            print_distribution(&format!("    {name} reaches a device"), times_s.map(|time_s| time_s - start_s));
+        }
     }
-    println!("{} offline spends committed, and none beyond a share", total.offline_commit_count);
+    println!("{} offline spends committed, and none beyond a share", samples.offline_commit_count);
 }

@@ -6,6 +6,7 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Knowledge, Version,
+    contract::WriteId,
     item::{self, LiveVersion},
     limits,
     token::ReadToken,
@@ -89,6 +90,9 @@ pub struct Put {
     pub value_base64: Option<String>,
     /// The token of a read of this key. The write supersedes exactly what that read saw.
     pub replaces: Option<ReadToken>,
+    /// A retry with the same id stores nothing and returns the same result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -97,6 +101,9 @@ pub struct Delete {
     pub key: String,
     /// The token of a read of this key. The delete supersedes exactly what that read saw.
     pub replaces: Option<ReadToken>,
+    /// A retry with the same id stores nothing and returns the same result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
 }
 
 /// One write of a transaction. It has exactly one of `value`, `value_base64` and `deleted`.
@@ -118,6 +125,9 @@ pub struct ItemWrite {
 #[serde(deny_unknown_fields)]
 pub struct Write {
     pub writes: Vec<ItemWrite>,
+    /// A retry with the same id stores nothing and returns the same result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -132,7 +142,7 @@ pub struct WrittenTransaction {
 }
 
 /// An [`ItemWrite`] that is within the limits.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct DecodedWrite {
     pub key: String,
     /// `None` for a delete.
@@ -159,25 +169,25 @@ impl ItemWrite {
 }
 
 impl Write {
-    pub fn decode(self) -> Result<Vec<DecodedWrite>> {
+    pub fn decode(self) -> Result<(Option<WriteId>, Vec<DecodedWrite>)> {
         let writes = self.writes.into_iter().map(ItemWrite::decode).collect::<Result<Vec<_>>>()?;
         limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
         let mut keys = HashSet::new();
         if let Some(write) = writes.iter().find(|write| !keys.insert(&write.key)) {
             return Err(Error::invalid_input(format!("the transaction writes key {:?} twice", write.key)));
         }
-        Ok(writes)
+        Ok((self.request_id.map(|request_id| WriteId::new(request_id, &writes)).transpose()?, writes))
     }
 }
 
 impl From<Put> for Write {
-    fn from(Put { key, value, value_base64, replaces }: Put) -> Self {
-        Self { writes: vec![ItemWrite { key, value, value_base64, replaces, deleted: false }] }
+    fn from(Put { key, value, value_base64, replaces, request_id }: Put) -> Self {
+        Self { writes: vec![ItemWrite { key, value, value_base64, replaces, deleted: false }], request_id }
     }
 }
 
 impl From<Delete> for Write {
-    fn from(Delete { key, replaces }: Delete) -> Self {
-        Self { writes: vec![ItemWrite { key, deleted: true, replaces, ..ItemWrite::default() }] }
+    fn from(Delete { key, replaces, request_id }: Delete) -> Self {
+        Self { writes: vec![ItemWrite { key, deleted: true, replaces, ..ItemWrite::default() }], request_id }
     }
 }

@@ -10,6 +10,8 @@ pub enum Request {
     Membership(membership::Request),
     /// One transaction of user writes by a principal that has no replica.
     Write(Vec<PreparedWrite>),
+    /// As `Write`. Repeating it returns the first versions and stores nothing.
+    WriteOnce(contract::WriteId, Vec<PreparedWrite>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -67,13 +67,14 @@ pub async fn run_command(command: ItemCommand) -> Result<Output> {
                 Some(path) => encode_value(&input::read_bytes(&path)?),
                 None => (value, None),
             };
-            let request =
-                Put { key, value, value_base64, replaces: write.replaces.as_deref().map(str::parse).transpose()? };
+            let replaces = write.replaces.as_deref().map(str::parse).transpose()?;
+            let request = Put { key, value, value_base64, replaces, request_id: None };
             let written = Target::open(&write.directory)?.call(request).await?;
             Ok(Output::new(&written, format!("Saved version {}.", written.version)))
         }
         ItemCommand::Delete { key, write } => {
-            let request = Delete { key, replaces: write.replaces.as_deref().map(str::parse).transpose()? };
+            let replaces = write.replaces.as_deref().map(str::parse).transpose()?;
+            let request = Delete { key, replaces, request_id: None };
             let written = Target::open(&write.directory)?.call(request).await?;
             Ok(Output::new(&written, format!("Deleted with version {}.", written.version)))
         }

@@ -188,8 +188,13 @@ impl LocalBackend {
 
     fn save_writes(&self, write: Write) -> Result<WrittenTransaction, Failure> {
         let convert = |DecodedWrite { key, value, replaces }| homestate::Write { key, value, replaces };
-        let writes: Vec<_> = write.decode()?.into_iter().map(convert).collect();
-        Ok(WrittenTransaction { versions: self.device.save_transaction(&writes)? })
+        let (id, writes) = write.decode()?;
+        let (device, writes) = (self.device.get_device_id(), writes.into_iter().map(convert).collect::<Vec<_>>());
+        let versions = self.device.write(|transaction| match id {
+            Some(id) => id.save_once(transaction, device, |transaction| transaction.save_transaction(&writes)),
+            None => transaction.save_transaction(&writes),
+        })?;
+        Ok(WrittenTransaction { versions })
     }
 
     fn get_status(&self) -> homestate::Result<Status> {

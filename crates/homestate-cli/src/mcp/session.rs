@@ -64,7 +64,7 @@ impl Session {
         }
         let replaces = replaces.or_else(|| self.reads.get_prefix_token(&key));
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
-        let version = target.call(Write { writes: vec![write] }).await?.versions[0];
+        let version = target.call(Write { writes: vec![write], request_id: None }).await?.versions[0];
         self.reads.absorb_own_writes(target, &[(key.clone(), version)].into()).await?;
         let conflict = target.call(Get { key: key.clone() }).await?.conflict;
         Ok(json!({ "key": key, "version": version, "conflict": conflict }))

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-fn build_purchase(request_id: &str, amount: u64) -> Value {
+pub fn build_purchase(request_id: &str, amount: u64) -> Value {
     json!({ "request_id": request_id, "kind": "buy_groceries", "spend": { "budget": "weekly", "amount": amount } })
 }
 

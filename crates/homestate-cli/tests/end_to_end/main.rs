@@ -3,8 +3,10 @@
 mod actions;
 mod bad_input;
 mod console;
+mod contracts;
 mod daemon;
 mod demo;
+mod escrow;
 mod failures;
 mod formats;
 mod http;

@@ -29,6 +29,27 @@ fn every_node_serves_the_same_api_as_the_daemon() {
 }
 
 #[test]
+fn retried_write_is_stored_once_by_any_node_and_by_the_daemon() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    let daemon = phone.start_daemon(&["--offline"]);
+    let base_url = format!("http://{}/v1", daemon.get_field("http_address"));
+    let build_daemon_client = |_| HttpClient::new(base_url.clone(), daemon.get_field("token"));
+    let build_node_client = |index| build_client(&fixture, index, &fixture.household);
+    for clients in [[0, 1].map(build_node_client), [0, 1].map(build_daemon_client)] {
+        let get_seat = || clients[0].post("get", json!({ "key": "seat" }));
+        let mut put = json!({ "key": "seat", "value": "aisle", "replaces": get_seat()["token"], "request_id": "w1" });
+        let written = clients[0].post("put", put.clone());
+        let later = clients[0].post("put", json!({ "key": "seat", "value": "window" }));
+        assert_eq!(clients[1].post("put", put.clone()), written);
+        put["value"] = "middle".into();
+        assert_eq!(clients[1].fetch("POST", "put", put).0, 400);
+        let seat = get_seat();
+        assert_eq!((&seat["conflict"], &seat["versions"][0]["version"]), (&json!(false), &later["version"]));
+    }
+}
+
+#[test]
 fn service_shares_state_and_the_gate_with_devices() {
     let fixture = Fixture::start();
     let [phone] = fixture.join_owners(["phone"]);

@@ -1,22 +1,30 @@
 //! Device effects and webhooks through the device library, on a real cluster.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
-use axum::{Json, Router, routing::post};
+use axum::{Json, Router, http::HeaderMap, routing::post};
+use base64::{Engine, engine::general_purpose::STANDARD};
 use homestate::{
     Device, HouseholdId, Options, Role,
     action::{Action, ActionState, ActionWrite, Effect, EffectResult, Executor, MemoryGuard, Outcome},
 };
+use homestate_net::CertificateAuthority;
 use homestate_server::{
     admin::AdminClient,
     config::{Config, WebhookConfig},
 };
-use serde_json::Value;
-use tokio::sync::mpsc;
+use ring::hmac;
+use serde_json::{Value, json};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
+use tokio_rustls::{TlsAcceptor, rustls};
 
 use crate::fixture::{Cluster, wait_until};
 
 const TIME_LIMIT: Duration = Duration::from_secs(90);
+const WEBHOOK_SECRET: &[u8] = b"test-only-webhook-secret";
 
 pub async fn join_device(admin: &AdminClient, household: HouseholdId, directory: &Path) -> Device {
     let invite = admin.create_invite(household, "gisela", Role::Owner).await.unwrap();
@@ -35,21 +43,110 @@ async fn start_receiver(cluster: &mut Cluster) -> mpsc::Receiver<String> {
             std::future::pending::<()>().await;
         }
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, Router::new().route("/", post(handle_request))).into_future());
-    let secret_file = cluster.get_path().join("webhook-secret");
-    std::fs::write(&secret_file, format!("whsec_{}", "A".repeat(32))).unwrap();
-    let webhook = WebhookConfig { url, secret_file, idempotency_window_s: None, timeout_s: 600, ca_file: None };
+    configure_webhooks(cluster, &[("*", &url, None)]).await;
+    requests
+}
+
+/// Restarts every node with a target for each kind, URL and CA certificate.
+async fn configure_webhooks(cluster: &mut Cluster, targets: &[(&str, &str, Option<&str>)]) {
+    let write_file = |name: &str, text: &str| {
+        let path = cluster.get_path().join(name);
+        std::fs::write(&path, text).map(|()| path).unwrap()
+    };
+    let secret_file = write_file("webhook-secret", &format!("whsec_{}", STANDARD.encode(WEBHOOK_SECRET)));
+    let build_target = |&(kind, url, ca_pem): &(&str, &str, Option<&str>)| {
+        let (url, secret_file) = (url.to_owned(), secret_file.clone());
+        let ca_file = ca_pem.map(|pem| write_file(&format!("{kind}.pem"), pem));
+        (kind.to_owned(), WebhookConfig { url, secret_file, idempotency_window_s: None, timeout_s: 600, ca_file })
+    };
+    let webhooks: BTreeMap<_, _> = targets.iter().map(build_target).collect();
     for node in 1..=3 {
         let path = cluster.processes.get_directory().get_config_path(node);
-        let webhooks = [("*".to_owned(), webhook.clone())].into();
-        Config { webhooks, ..Config::load(&path).unwrap() }.save(&path).unwrap();
+        Config { webhooks: webhooks.clone(), ..Config::load(&path).unwrap() }.save(&path).unwrap();
         cluster.processes.kill_node(node).unwrap();
         cluster.processes.start_node(node).unwrap();
     }
     cluster.processes.wait_until_healthy().await.unwrap();
-    requests
+}
+
+/// Yields the connections whose TLS handshake succeeds.
+struct TlsListener(TcpListener, TlsAcceptor);
+
+impl axum::serve::Listener for TlsListener {
+    type Io = tokio_rustls::server::TlsStream<TcpStream>;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        loop {
+            let (stream, address) = self.0.accept().await.unwrap();
+            if let Ok(stream) = self.1.accept(stream).await {
+                return (stream, address);
+            }
+        }
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+/// Serves `router` on loopback with a certificate for `host_name`, and returns its URL.
+async fn serve_https(authority: &CertificateAuthority, host_name: &str, router: Router) -> String {
+    let credentials = authority.issue_node_credentials(1, &[host_name.to_owned()]).unwrap();
+    let private_key = STANDARD.decode(json!(credentials.private_key).as_str().unwrap()).unwrap().try_into().unwrap();
+    #[expect(deprecated, reason = "ring is the only provider that builds without cmake")]
+    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| {
+            builder.with_no_client_auth().with_single_cert(vec![credentials.certificate.into()], private_key)
+        });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(TlsListener(listener, Arc::new(config.unwrap()).into()), router).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn https_webhook_is_signed_and_reaches_only_a_receiver_with_a_trusted_certificate() {
+    let (sender, mut requests) = mpsc::unbounded_channel();
+    let handle_request = async move |headers: HeaderMap, body: String| {
+        sender.send((headers, body)).unwrap();
+        Json(json!({ "outcome": "succeeded", "result": { "seat": 4 } }))
+    };
+    let router = Router::new().route("/", post(handle_request));
+    let [authority, other_authority] = [(); 2].map(|()| CertificateAuthority::generate().unwrap());
+    let url = serve_https(&authority, "127.0.0.1", router.clone()).await;
+    let misnamed_url = serve_https(&authority, "other.invalid", router).await;
+    let targets = [
+        ("public_roots", &*url, None),
+        ("other_authority", &url, Some(other_authority.certificate_pem())),
+        ("other_name", &misnamed_url, Some(authority.certificate_pem())),
+        ("trusted", &url, Some(authority.certificate_pem())),
+    ];
+    let (mut cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    configure_webhooks(&mut cluster, &targets).await;
+    let device = join_device(&cluster.admin, cluster.create_household().await, directory.path()).await;
+    device.start_background_sync();
+    for (kind, _, _) in targets {
+        device.submit_action(Action { executor: Executor::Cloud, ..Action::new(kind, kind) }).unwrap();
+        wait_until(kind, async || device.get_action_status(kind).unwrap().outcome.is_some()).await;
+        let status = device.get_action_status(kind).unwrap();
+        let expected = match kind {
+            "trusted" => (Outcome::Succeeded, Some(json!({ "seat": 4 }).into())),
+            _ => (Outcome::Unknown, None),
+        };
+        assert_eq!((status.outcome.unwrap(), status.result), expected, "{kind}");
+    }
+
+    let (headers, body) = requests.recv().await.unwrap();
+    assert!(requests.is_empty() && body.contains(r#""request_id":"trusted""#), "{body}");
+    let [id, timestamp, signature] =
+        ["webhook-id", "webhook-timestamp", "webhook-signature"].map(|name| headers[name].to_str().unwrap());
+    let (key, message) = (hmac::Key::new(hmac::HMAC_SHA256, WEBHOOK_SECRET), format!("{id}.{timestamp}.{body}"));
+    assert_eq!(signature, format!("v1,{}", STANDARD.encode(hmac::sign(&key, message.as_bytes()))));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -59,6 +59,7 @@ struct Household {
     repair_horizon: Position,
     is_recovery_running: bool,
     deadline_ms: Option<i64>,
+    watches: contract::ServiceWatches,
     /// A restore from backup can fill an empty log between two rounds.
     was_log_empty: bool,
 }
@@ -73,6 +74,7 @@ impl Household {
             repair_horizon: recovery::get_repair_horizon(view)?,
             is_recovery_running: is_recovery_running(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
+            watches: Default::default(),
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
         })
     }
@@ -186,8 +188,16 @@ impl Authority {
         // Gate requests and live writes go before bulk uploads, which may fill the round.
         let mut sessions: Vec<_> = self.sessions.values_mut().collect();
         sessions.sort_by_cached_key(|session| session.inbox.iter().map(Message::get_bulk_bytes).sum::<usize>());
-        for session in &mut sessions {
+        let mut has_device_input = false;
+        for session in sessions.iter_mut().filter(|session| !session.inbox.is_empty()) {
             evaluator.evaluate_inbox(session)?;
+            match session.principal.device {
+                DeviceId::CLOUD => evaluator.household.watches.is_current = false,
+                _ => has_device_input = true,
+            }
+        }
+        if has_device_input {
+            evaluator.mark_contested_actions()?;
         }
 
         let Evaluator { mut overlay, household, .. } = evaluator;

@@ -86,6 +86,20 @@ impl<'a> Overlay<'a> {
         self.record_head + self.writes.len() as u64
     }
 
+    pub fn has_writes(&self) -> bool {
+        self.get_head_position() > self.committed_head.position
+    }
+
+    /// Calls `visit` for the writes of this round that match `selectors`.
+    pub fn visit_headers(&self, selectors: &SelectorSet<'_>, mut visit: impl FnMut(&WriteHeader<'_>)) {
+        for Record { batch, .. } in &self.records {
+            find_entries(&batch.versions, &batch.keys, |key| selectors.matches(key))
+                .for_each(|entry| visit(&entry.header));
+        }
+        let writes = self.writes.iter().filter(|write| selectors.matches(write.key.as_bytes()));
+        writes.for_each(|write| visit(&write.get_header(self.now_ms)));
+    }
+
     pub fn has_system_writes(&self) -> bool {
         self.writes.iter().any(|write| is_system_key(&write.key))
             || self.records.iter().any(|record| record.batch.keys.has_system_key())

@@ -8,7 +8,7 @@ use super::{
     shared_scan::SharedScan,
 };
 use crate::{
-    DeviceId, Error, Principal, Result, contract, limits, membership,
+    DeviceId, Error, Principal, Result, contract, membership,
     request::{Context, Request, Response},
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
     view::ItemView,
@@ -53,6 +53,21 @@ impl Evaluator<'_> {
 
     pub fn handle_event(&mut self, principal: &Principal, event: contract::Event) -> Result<()> {
         self.run_step(principal, |context| contract::handle_event(context, event))
+    }
+
+    /// Marks the cloud service's actions that the round's writes contest.
+    pub fn mark_contested_actions(&mut self) -> Result<()> {
+        let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
+        let now_ms = overlay.now_ms;
+        if !overlay.has_writes() || !watches.refresh(overlay, now_ms)? {
+            return Ok(());
+        }
+        let mut request_ids = std::collections::BTreeSet::new();
+        overlay.visit_headers(&watches.build_selectors(), |header| request_ids.extend(watches.find_contested(header)));
+        let request_ids: Vec<String> = request_ids.into_iter().map(str::to_owned).collect();
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            request_ids.iter().try_for_each(|request_id| watches.mark_contested(overlay, request_id))
+        })
     }
 
     fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {
@@ -165,12 +180,12 @@ impl Evaluator<'_> {
             Request::Contract(request) => {
                 self.run_step(principal, |context| contract::handle_request(context, request)).map(Response::Contract)
             }
-            Request::Write(writes) => self.run_step(principal, |context| {
-                limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-                contract::check_write_permission(context.transaction, principal, &writes)?;
-                let versions = writes.into_iter().map(|write| context.transaction.write(write));
-                versions.collect::<Result<_>>().map(Response::Written)
-            }),
+            Request::Write(writes) => {
+                self.run_step(principal, |context| contract::save_writes(context, None, writes)).map(Response::Written)
+            }
+            Request::WriteOnce(id, writes) => self
+                .run_step(principal, |context| contract::save_writes(context, Some(id), writes))
+                .map(Response::Written),
         }
     }
 

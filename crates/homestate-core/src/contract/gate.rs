@@ -11,11 +11,12 @@ use super::{
     OUTBOX_KEY, Process, Reason, Submission,
     barrier::{Barriers, WaitingAction},
     checks::{Terms, find_changed_state, find_flagged_reads},
-    get_record, outbox,
+    get_lost_commit, get_record, outbox,
     record::{apply_writes, insert_record},
+    watch::add_watch,
 };
 use crate::{
-    Error, Position, Result,
+    DeviceId, Error, Position, Result,
     escrow::{self, Debit},
     request::Context,
     system,
@@ -110,6 +111,9 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
             if submission.executor == Executor::Cloud {
                 outbox::enqueue_effect(context, &id, &submission, expires_at_ms)?;
             }
+            if id.device == DeviceId::CLOUD {
+                add_watch(context, &id.request_id, &submission.reads, position)?;
+            }
             Decision::Committed(Box::new(Commit {
                 class: Consistency::Gated,
                 executor: submission.executor,
@@ -140,6 +144,11 @@ fn check_action(
     // The lost part of the log may hold this action's decision, so nothing is final yet.
     if let Some(cause) = barriers.get_restore_cause() {
         return Ok(Ruling::Hold(cause, None));
+    }
+    let is_gated = submission.consistency.unwrap_or(terms.policy.consistency) == Consistency::Gated;
+    if !is_gated && get_lost_commit(context.transaction, id)?.is_some() {
+        let detail = "the action committed before the device's store was restored, which lost its record";
+        return Ok(Ruling::Refuse(Cause::new(Reason::Duplicate, detail)));
     }
     if context.now_ms > expires_at_ms {
         return Ok(Ruling::Refuse(build_expiry_cause()));

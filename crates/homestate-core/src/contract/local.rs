@@ -15,8 +15,10 @@ use crate::{
 pub struct LocalContext<'a> {
     pub principal: &'a Principal,
     pub process: Process,
-    /// The rollback guard is ahead of the store.
+    /// The store is a restore or a copy, and has not synchronized since.
     pub is_restored: bool,
+    /// The rollback guard has no room for another commit that the cloud lacks.
+    pub is_guard_full: bool,
     pub is_connected: bool,
     /// The action needs no effect handler, or this process has one for it.
     pub has_handler: bool,
@@ -63,7 +65,11 @@ pub fn evaluate_locally(
         return hold(Cause { changed_keys, ..Cause::new(Reason::NeedsGate, detail) });
     }
     if context.is_restored {
-        return hold(Cause::new(Reason::StoreRestored, "the store was restored from a backup and must synchronize"));
+        return hold(Cause::new(Reason::StoreRestored, "the store was restored or copied and must synchronize"));
+    }
+    if context.is_guard_full {
+        let detail = format!("{} local and escrow commits may not have reached the cloud", escrow::MAX_GUARDED_COMMITS);
+        return hold(Cause::new(Reason::QueueFull, detail));
     }
     match find_changed_state(view, &terms.policy, &submission.reads, &[])? {
         Some(cause) if cause.reason == Reason::NoGrant => return refuse_unless_connected(cause),

@@ -5,6 +5,9 @@
 //! | `\0policy` | authority | [`Policy`] |
 //! | `\0action/<request id>\x01<device>` | authority or device | [`ActionRecord`] |
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
+//! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
+//! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`] |
+//! | `\0watch`, `\0watch/<slot>` | authority | the reads of the cloud service's last commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
 //! | `\0outbox`, `\0effect/...` | authority | the cloud's pending effects |
 //!
@@ -16,17 +19,20 @@ mod barrier;
 mod checks;
 mod gate;
 mod local;
+mod lost;
 mod outbox;
 mod outcome;
 mod policy;
 mod record;
 mod restore;
 mod status;
+mod watch;
+mod write;
 
 use serde::{Deserialize, Serialize};
 
 use self::barrier::{Barriers, Subject, select_devices, update_barriers};
-pub(crate) use self::{action::validate_name, record::find_records};
+pub(crate) use self::{action::validate_name, record::find_records, watch::ServiceWatches, write::save_writes};
 pub use self::{
     action::{
         Action, ActionWrite, Consistency, ContentHash, Executor, JsonText, MAX_RESULT_BYTES, OnUnavailable, Spend,
@@ -36,6 +42,7 @@ pub use self::{
     checks::find_refusal,
     gate::{Attempt, Permit, Verdict, has_hold_changed},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
+    lost::{Fingerprint, get_lost_commit, record_lost_commits},
     outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome, update_commit},
     policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
@@ -43,8 +50,10 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, get_record_position,
         list_actions, resolve_action, write_record,
     },
-    restore::{abandon_restored_effects, build_removal_cause, restore_decision},
+    restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+    watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
+    write::WriteId,
 };
 use crate::{
     DeviceId, Error, Position, Result, Role,

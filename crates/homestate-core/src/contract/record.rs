@@ -43,10 +43,10 @@ impl ActionId {
     }
 
     /// Fails unless a retry has the content of the action that has this id.
-    pub fn check_content(&self, known: &ContentHash, submitted: &ContentHash) -> Result<()> {
+    pub fn check_content<T: PartialEq>(&self, known: &T, submitted: &T) -> Result<()> {
         if known != submitted {
             return Err(Error::InvalidInput(format!(
-                "request_id {:?} already names an action with other content; use a new request_id",
+                "request_id {:?} already names a request with other content; use a new request_id",
                 self.request_id
             )));
         }

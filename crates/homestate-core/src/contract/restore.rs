@@ -3,8 +3,10 @@
 //! A restored cloud may have lost decisions, debits and grants that devices still hold. Until every
 //! device has uploaded them, the gate decides nothing and no ledger is written.
 
+use std::collections::BTreeSet;
+
 use super::{
-    ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
+    ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
     barrier::{Subject, refuse_waiting_action, select_devices, update_barriers},
     gate::build_idempotency_key,
     get_record, outbox,
@@ -12,7 +14,10 @@ use super::{
     record::{apply_writes, find_records},
     write_record,
 };
-use crate::{DeviceId, Result, escrow, membership::list_devices, request::Context, system, view::Transaction};
+use crate::{
+    DeviceId, Position, Result, escrow, membership::list_devices, request::Context, system, token::SelectorSet,
+    view::Transaction,
+};
 
 /// Starts or extends the hold. `witness` is the device whose cursor showed the loss.
 pub(super) fn hold_for_restore(context: &mut Context<'_>, witness: Option<DeviceId>) -> Result<()> {
@@ -106,11 +111,30 @@ pub fn build_removal_cause() -> Cause {
     Cause::new(Reason::Cancelled, "the device was removed from the household")
 }
 
-/// Ends the pending effects of the earlier processes of a restored store, which has lost their
-/// start records.
-pub fn abandon_restored_effects(transaction: &mut dyn Transaction, current: Process) -> Result<()> {
+/// Ends the pending effects of this holder's earlier processes that a restore made the store forget:
+/// those whose record changed after `position`, and whose request id `is_tracked` rejects. Returns
+/// whether there was any.
+pub fn abandon_forgotten_effects(
+    transaction: &mut dyn Transaction,
+    (device, current): (DeviceId, Process),
+    position: Position,
+    is_tracked: impl Fn(&str) -> bool,
+) -> Result<bool> {
+    let (selectors, mut ids) = (SelectorSet { prefixes: vec![ACTION_PREFIX], ..Default::default() }, BTreeSet::new());
+    transaction.scan_changes(position, &selectors, &mut |key, _| {
+        ids.extend(ActionId::parse_key(key).filter(|id| id.device == device && !is_tracked(&id.request_id)));
+    })?;
     let is_earlier = |process: Process| process.holder == current.holder && process != current;
-    mark_effects_unknown(transaction, |_, commit| commit.process.is_some_and(is_earlier))
+    let is_pending = |commit: &Commit| commit.outcome.is_none() && commit.process.is_some_and(is_earlier);
+    let mut has_abandoned = false;
+    for id in ids {
+        if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some_and(is_pending))
+        {
+            record_outcome(transaction, &id, record, Outcome::Unknown.into())?;
+            has_abandoned = true;
+        }
+    }
+    Ok(has_abandoned)
 }
 
 fn mark_effects_unknown(transaction: &mut dyn Transaction, filter: impl Fn(&ActionId, &Commit) -> bool) -> Result<()> {

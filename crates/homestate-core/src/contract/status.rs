@@ -44,7 +44,7 @@ pub enum Reason {
     InsufficientShare,
     /// Held: the local copy is older than `max_staleness_s` or of unknown age, so the gate decides.
     StaleCopy,
-    /// Held: the store was restored from a backup and has not synchronized, so the gate decides.
+    /// Held: the store was restored or copied and has not synchronized, so the gate decides.
     StoreRestored,
     /// Held: this process has no effect handler.
     NoHandler,
@@ -54,7 +54,7 @@ pub enum Reason {
     EscrowRecall,
     /// Held: the cloud was restored and waits for the devices to upload what it lost.
     CloudRestored,
-    /// Held: the household's outbox or its list of waiting actions is full.
+    /// Held: the household's outbox, its list of waiting actions or the rollback guard is full.
     QueueFull,
     /// Held: the action was sent earlier, so only the gate can cancel it.
     Cancelling,

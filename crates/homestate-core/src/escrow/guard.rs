@@ -3,17 +3,14 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use super::{HolderCounters, HolderId, get_counters};
-use crate::{
-    Result,
-    contract::{ContentHash, Submission},
-    view::ItemView,
-};
+use crate::{Result, contract::Fingerprint, view::ItemView};
 
-/// Each takes 32 bytes of every guard write.
-const MAX_GUARDED_COMMITS: usize = 500;
+/// Each takes 12 bytes of every guard write.
+pub const MAX_GUARDED_COMMITS: usize = 10_000;
+/// This many stay although the cloud has them, in case the cloud is restored too.
+const MIN_GUARDED_COMMITS: usize = 500;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GuardState {
@@ -21,14 +18,9 @@ pub struct GuardState {
     pub sequence: u64,
     /// Only the counters that safety depends on.
     pub counters: HolderCounters,
-    /// The last local and escrow commits, oldest first, as hashes of request id and content. A
-    /// restore can destroy their only duplicate records.
-    pub commits: VecDeque<(ContentHash, ContentHash)>,
-}
-
-fn hash_request_id(request_id: &str) -> ContentHash {
-    let digest = Sha256::digest(request_id);
-    std::array::from_fn(|index| digest[index])
+    /// The last local and escrow commits and cancellations, oldest first. It has every one that the
+    /// cloud may lack, because a restore can destroy its only duplicate record.
+    pub commits: VecDeque<Fingerprint>,
 }
 
 impl GuardState {
@@ -53,17 +45,10 @@ impl GuardState {
         self.counters = std::mem::take(&mut self.counters).merge(stored.counters);
     }
 
-    /// Adds a commit that the device decided, and drops the oldest one if the list is full.
-    pub fn add_commit(&mut self, submission: &Submission) {
-        if self.commits.len() >= MAX_GUARDED_COMMITS {
-            self.commits.pop_front();
-        }
-        self.commits.push_back((hash_request_id(&submission.request_id), submission.content_hash));
-    }
-
-    /// Returns the content hash of the commit that has `request_id`.
-    pub fn find_commit(&self, request_id: &str) -> Option<ContentHash> {
-        let request_hash = hash_request_id(request_id);
-        self.commits.iter().find(|(known, _)| *known == request_hash).map(|(_, content_hash)| *content_hash)
+    /// Drops the oldest commits that the cloud has. The store has at most `unconfirmed_write_count`
+    /// writes that the cloud lacks, and each commit is at least one write.
+    pub fn drop_confirmed_commits(&mut self, unconfirmed_write_count: u64) {
+        let retained_count = usize::try_from(unconfirmed_write_count).unwrap_or(usize::MAX).max(MIN_GUARDED_COMMITS);
+        self.commits.drain(..self.commits.len().saturating_sub(retained_count));
     }
 }

@@ -22,7 +22,7 @@ mod status;
 pub use self::{
     authority::Directive,
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
-    guard::GuardState,
+    guard::{GuardState, MAX_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, HolderId, get_counters, get_share, merge_counters, record_demand,
         release_shares, transfer_share,

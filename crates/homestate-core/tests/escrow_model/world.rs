@@ -193,6 +193,7 @@ impl World {
             principal: &principal,
             process: Process { holder: get_holder(index), nonce: 0 },
             is_restored: device.is_restored,
+            is_guard_full: false,
             is_connected: false,
             has_handler: true,
             staleness_ms: None,

@@ -36,10 +36,14 @@ impl HouseholdBackend {
     }
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
-        let writes = write.decode()?;
+        let (id, writes) = write.decode()?;
         let prepare_all =
             |view: &mut dyn ItemView| writes.into_iter().map(|write| prepare_write(view, write)).collect();
-        let request = request::Request::Write(self.read_view(prepare_all).await?);
+        let writes = self.read_view(prepare_all).await?;
+        let request = match id {
+            Some(id) => request::Request::WriteOnce(id, writes),
+            None => request::Request::Write(writes),
+        };
         match self.node.submit_request(self.household, get_principal(), request).await? {
             request::Response::Written(versions) => Ok(WrittenTransaction { versions }),
             other => Err(NodeError::from_unexpected(other).into()),

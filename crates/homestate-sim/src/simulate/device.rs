@@ -1,14 +1,13 @@
 //! A device: the production store in memory, with its clock, its rollback guard and what its application remembers.
 
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
 use homestate::{
     BootTime, Clock, Options, Principal, ReadToken, SeededRandom, Store,
-    action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard},
+    action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard, UnavailableGuard},
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
-use homestate_core::escrow::{GuardState, HolderId};
 use parking_lot::Mutex;
 
 use super::history::History;
@@ -66,20 +65,6 @@ pub struct SimulatedDevice {
     pub submitted: Vec<(Action, history::Action)>,
     /// The request ids of the actions with no recorded decision.
     pub held: BTreeMap<ActionId, String>,
-}
-
-/// Keeps a backup unchanged. A copy that opens with a working guard records its pending effects as not run.
-#[derive(Debug)]
-struct UnavailableGuard;
-
-impl RollbackGuard for UnavailableGuard {
-    fn load_state(&self, _: HolderId, _: Option<&Path>) -> io::Result<Option<GuardState>> {
-        Err(io::Error::other("a backup has no rollback guard"))
-    }
-
-    fn store_state(&self, holder: HolderId, directory: Option<&Path>, _: &GuardState) -> io::Result<()> {
-        self.load_state(holder, directory).map(drop)
-    }
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {

@@ -129,11 +129,15 @@ impl Agent {
         }
         let guard = &*store.actions.guard;
         let mut state = store.write_without_maintenance(|transaction| {
-            let (holder, is_other_instance) = Holder::load(transaction, guard)?;
+            let holder = Holder::load(transaction, guard)?;
             let mut entries = Entry::load_all(transaction)?;
-            for entry in entries.iter_mut().filter(|_| is_other_instance) {
-                // The other instance may also have sent it.
-                entry.update(transaction, |progress| (progress.may_have_run, progress.is_sent) = (true, true))?;
+            for entry in entries.iter_mut().filter(|_| holder.is_restored) {
+                // Another instance of the store may have sent it and started its effect.
+                let is_cancelled = holder.has_cancelled(&entry.submission);
+                entry.update(transaction, |progress| {
+                    (progress.may_have_run, progress.is_sent) = (true, true);
+                    progress.is_cancel_requested |= is_cancelled;
+                })?;
             }
             Ok(State { holder, entries, watches: Watches::load(transaction)? })
         })?;
@@ -227,6 +231,7 @@ impl<'a> Step<'a, '_> {
             principal: self.principal,
             process: self.process,
             is_restored: self.holder.is_restored,
+            is_guard_full: self.holder.is_guard_full(),
             is_connected: self.is_connected,
             has_handler: self.can_execute(submission),
             staleness_ms: self.holder.get_staleness_ms(self.now.boot_time),

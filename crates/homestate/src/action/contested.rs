@@ -7,18 +7,15 @@ use std::collections::BTreeSet;
 
 use homestate_core::{
     Knowledge, Position,
-    contract::{ActionId, ActionRecord, get_record_position},
+    contract::{ActionId, ActionRecord, MAX_WATCHED_ACTIONS, WATCH_DURATION_MS, get_record_position},
     item::{Item, LiveVersion},
-    token::{ReadSet, Selector, SelectorSet},
+    token::{ReadSet, SelectorSet},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
 use super::entry::LocalTime;
 use crate::{Result, StoreTransaction};
-
-const MAX_WATCHED_ACTIONS: usize = 128;
-const WATCH_DURATION_MS: i64 = 7 * 24 * 3600 * 1000;
 
 #[derive(Serialize, Deserialize)]
 struct Watch {
@@ -75,15 +72,7 @@ impl Watches {
     /// Returns the request ids of the newly contested actions, and stops watching them.
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
         let active = || self.watches.iter().map(|(_, watch)| watch).filter(|watch| !watch.is_expired(now));
-        let mut selectors = SelectorSet::default();
-        for read in active().flat_map(|watch| watch.reads.iter()) {
-            match &read.selector {
-                Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),
-                Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
-            }
-        }
-        selectors.prefixes.sort_unstable();
-        selectors.prefixes.dedup();
+        let selectors = SelectorSet::for_reads(active().flat_map(|watch| watch.reads.iter()));
         let mut changed_keys = BTreeSet::new();
         if active().next().is_some() {
             transaction.scan_changes(self.checked_position, &selectors, &mut |key, _| {
@@ -134,12 +123,9 @@ impl Watch {
                 && live.position.is_none_or(|position| position > self.position)
                 && !knowledge.unpositioned.contains(live.version)
         };
-        let covering_groups = self.reads.groups.iter().filter(|(_, reads)| {
-            reads.iter().any(|read| match &read.selector {
-                Selector::Key { key, is_absent, .. } => *key == item.key && !(*is_absent && item.is_absent()),
-                Selector::Prefix(prefix) => item.key.starts_with(prefix),
-            })
-        });
+        let groups = self.reads.groups.iter();
+        let covering_groups =
+            groups.filter(|(_, reads)| reads.iter().any(|read| read.is_changed_by(&item.key, item.is_absent())));
         let unseen =
             covering_groups.flat_map(|(knowledge, _)| item.versions.iter().filter(|live| is_unseen(live, knowledge)));
         let Some(writer_position) = unseen.map(|live| live.read_position).min() else { return Ok(false) };

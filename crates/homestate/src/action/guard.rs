@@ -24,6 +24,12 @@ pub trait RollbackGuard: Debug + Send + Sync {
     /// store is then a copy, and becomes a new holder.
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>>;
 
+    /// Returns the guard of `holder` whichever store it belongs to, so that a copy on the same machine
+    /// does not repeat the original's actions. Needed only if [`Self::load_state`] checks `directory`.
+    fn inspect_state(&self, _holder: HolderId) -> io::Result<Option<GuardState>> {
+        Ok(None)
+    }
+
     /// Stores `state` durably. Fails unless its sequence exceeds the stored one.
     fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()>;
 }
@@ -58,6 +64,20 @@ impl RollbackGuard for MemoryGuard {
         check_sequence(states.get(&holder), state)?;
         states.insert(holder, state.clone());
         Ok(())
+    }
+}
+
+/// A guard that fails. A store that is opened with it changes no action, as a backup must not.
+#[derive(Debug)]
+pub struct UnavailableGuard;
+
+impl RollbackGuard for UnavailableGuard {
+    fn load_state(&self, _: HolderId, _: Option<&Path>) -> io::Result<Option<GuardState>> {
+        Err(io::Error::other("this store was opened without a rollback guard"))
+    }
+
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, _: &GuardState) -> io::Result<()> {
+        self.load_state(holder, directory).map(drop)
     }
 }
 
@@ -169,6 +189,10 @@ fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
     directory.map(|path| Ok(path.canonicalize()?.into_os_string().into_encoded_bytes())).transpose()
 }
 
+fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
+    if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) }
+}
+
 impl RollbackGuard for FileGuard {
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
         use std::os::unix::ffi::OsStrExt;
@@ -185,7 +209,11 @@ impl RollbackGuard for FileGuard {
             }
             slot => Ok(slot.map(|slot| slot.state)),
         });
-        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
+        result.or_else(accept_missing_file)
+    }
+
+    fn inspect_state(&self, holder: HolderId) -> io::Result<Option<GuardState>> {
+        self.access_file(holder, false, |_, slot| Ok(slot.map(|slot| slot.state))).or_else(accept_missing_file)
     }
 
     fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()> {

@@ -2,8 +2,10 @@
 //! knows about the authority's clock.
 
 use homestate_core::{
-    contract::{ContentHash, Submission},
-    escrow::{self, GuardState, HolderId},
+    Position,
+    contract::{self, ActionId, Fingerprint, Submission},
+    escrow::{self, GuardState, HolderId, MAX_GUARDED_COMMITS},
+    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +31,11 @@ pub(super) struct HolderDocument {
     pub id: HolderId,
     /// Equals the guard's sequence, unless a crash or a restore came between the two.
     sequence: u64,
+    /// The guard lacks it after a crash between the two writes.
+    last_commit: Option<Fingerprint>,
+    /// No action record through this position has an effect that the store has forgotten. `None`
+    /// until the first sync of a new device.
+    pub audited_position: Option<Position>,
     /// When the last exchange began that a quorum confirmed.
     pub confirmed_at: Option<BootTime>,
     pub clock_reading: Option<ClockReading>,
@@ -41,35 +48,33 @@ pub(super) struct Holder {
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
     guarded: GuardState,
-    /// The guard is ahead of the store, until a sync merges its counters.
+    /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
 }
 
 impl Holder {
-    /// Compares the store with its guard. Also returns whether the store is a restore or a copy, so
-    /// that another instance of it may have started its pending effects.
-    pub fn load(transaction: &mut StoreTransaction<'_>, guard: &dyn RollbackGuard) -> Result<(Self, bool)> {
+    /// Compares the store with its guard.
+    pub fn load(transaction: &mut StoreTransaction<'_>, guard: &dyn RollbackGuard) -> Result<Self> {
         let store = transaction.get_store();
         let saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
         let guarded =
             saved.as_ref().map(|document| guard.load_state(document.id, store.get_directory())).transpose()?;
-        let (Some(document), Some(Some(guarded))) = (saved.clone(), guarded) else {
-            let id = HolderId(store.get_random().generate_u64());
-            guard.store_state(id, store.get_directory(), &GuardState::default())?;
-            let is_removed = saved.as_ref().is_some_and(|document| document.is_removed);
-            let document = HolderDocument { id, sequence: 0, confirmed_at: None, clock_reading: None, is_removed };
-            let mut holder =
-                Self { document, saved, guarded: GuardState::default(), is_restored: false, is_guard_due: false };
-            holder.save(transaction)?;
-            return Ok((holder, true));
+        let (document, mut guarded) = match (saved.clone(), guarded) {
+            (Some(document), Some(Some(guarded))) => (document, guarded),
+            _ => create_holder(transaction, guard, saved.as_ref())?,
         };
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
-        let guarded = if is_guard_due { GuardState { commits: guarded.commits, ..stored } } else { guarded };
-        Ok((Self { document, saved, guarded, is_restored, is_guard_due }, is_restored))
+        if is_guard_due {
+            guarded = GuardState { commits: guarded.commits, ..stored };
+            guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
+        }
+        let mut holder = Self { document, saved, guarded, is_restored, is_guard_due };
+        holder.save(transaction)?;
+        Ok(holder)
     }
 
     pub fn save(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
@@ -105,14 +110,32 @@ impl Holder {
         self.save(transaction)
     }
 
-    /// Adds a local or escrow commit to the guard. Call [`Self::record_guarded_change`] in the same step.
-    pub fn add_commit(&mut self, submission: &Submission) {
-        self.guarded.add_commit(submission);
+    /// Makes room in the guard, before a submission is evaluated.
+    pub fn drop_confirmed_commits(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        // A restored store lacks writes that its guard lists, so its count proves nothing.
+        if !self.is_restored {
+            self.guarded.drop_confirmed_commits(transaction.count_unpositioned_writes()?);
+        }
+        Ok(())
     }
 
-    /// Returns the content hash of a recent local or escrow commit, even if a restore has lost its record.
-    pub fn find_commit(&self, request_id: &str) -> Option<ContentHash> {
-        self.guarded.find_commit(request_id)
+    pub fn is_guard_full(&self) -> bool {
+        self.guarded.commits.len() >= MAX_GUARDED_COMMITS
+    }
+
+    /// Adds a decision of the device to the guard. Call [`Self::record_guarded_change`] in the same step.
+    pub fn add_commit(&mut self, fingerprint: Fingerprint) {
+        self.document.last_commit = Some(fingerprint);
+        self.guarded.commits.push_back(fingerprint);
+    }
+
+    pub fn has_cancelled(&self, submission: &Submission) -> bool {
+        self.guarded.commits.contains(&Fingerprint::for_cancellation(submission))
+    }
+
+    /// Returns the local or escrow commit of an action that has no record, if a restore has lost that.
+    pub fn find_lost_commit(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Fingerprint>> {
+        Ok(contract::get_lost_commit(view, id)?.or_else(|| Fingerprint::find(&self.guarded.commits, &id.request_id)))
     }
 
     /// Mirrors the transaction that has just committed.
@@ -123,13 +146,16 @@ impl Holder {
         Ok(())
     }
 
-    /// Records that the copy was current at `time`, and ends a restore by merging the guard's counters.
+    /// Records that the copy was current at `time`, and ends a restore by merging the guard into the log.
     pub fn record_confirmation(&mut self, transaction: &mut StoreTransaction<'_>, time: BootTime) -> Result<()> {
         if self.document.confirmed_at.is_none_or(|known| known.get_elapsed_ms(time).is_none()) {
             self.document.confirmed_at = Some(time);
         }
         escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
         if std::mem::take(&mut self.is_restored) {
+            let device = transaction.get_store().get_principal().device;
+            contract::record_lost_commits(transaction, device, &self.guarded.commits)?;
+            self.document.last_commit = None;
             self.record_guarded_change(transaction)?;
         }
         Ok(())
@@ -146,4 +172,32 @@ impl Holder {
         let elapsed_ms = now.get_elapsed_ms(reading.requested_at)?;
         reading.cloud_ms.checked_add_unsigned(elapsed_ms + elapsed_ms / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS)
     }
+}
+
+/// Starts the holder of a new device, or of a store that has the `original` document and no guard.
+fn create_holder(
+    transaction: &mut StoreTransaction<'_>,
+    guard: &dyn RollbackGuard,
+    original: Option<&HolderDocument>,
+) -> Result<(HolderDocument, GuardState)> {
+    let (store, mut guarded) = (transaction.get_store(), GuardState::default());
+    let mut document = HolderDocument {
+        id: HolderId(store.get_random().generate_u64()),
+        sequence: 0,
+        last_commit: None,
+        audited_position: None,
+        confirmed_at: None,
+        clock_reading: None,
+        is_removed: false,
+    };
+    if let Some(original) = original {
+        // The original may have run actions since the copy was made. A guard that starts ahead makes
+        // the copy a restored store, which runs none until a sync has delivered their records.
+        guarded.sequence = 1;
+        guarded.commits = guard.inspect_state(original.id)?.map(|state| state.commits).unwrap_or_default();
+        document.audited_position = Some(transaction.get_knowledge()?.cursor.position);
+        document.is_removed = original.is_removed;
+    }
+    guard.store_state(document.id, store.get_directory(), &guarded)?;
+    Ok((document, guarded))
 }

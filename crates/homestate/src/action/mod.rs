@@ -55,7 +55,7 @@ pub(crate) use self::{
     session::ActionSession,
 };
 pub use self::{
-    guard::{FileGuard, MemoryGuard, RollbackGuard},
+    guard::{FileGuard, MemoryGuard, RollbackGuard, UnavailableGuard},
     handler::{EffectHandler, StartedEffect},
     plan::Plan,
     session::PERMIT_LIFETIME_MS,

@@ -6,7 +6,7 @@ use homestate_core::{
     DeviceId,
     contract::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Decision, EffectResult, Executor,
-        LocalVerdict, OnUnavailable, Policy, Reason, Report, Submission,
+        Fingerprint, LocalVerdict, OnUnavailable, Policy, Reason, Report, Submission,
     },
     escrow::{self, BudgetStatus, HolderId},
 };
@@ -75,7 +75,7 @@ impl Store {
                 LocalVerdict::Commit(class) => {
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
-                    step.holder.add_commit(&submission);
+                    step.holder.add_commit(Fingerprint::new(&submission));
                     step.watches.add_action(
                         step.transaction,
                         &action.request_id,
@@ -109,8 +109,8 @@ impl Store {
             Some(index) => entries[index].get_status(step.transaction),
             None => {
                 let id = ActionId::new(request_id, step.principal.device);
-                let is_guarded = step.holder.find_commit(request_id).is_some();
-                if is_guarded && contract::get_record(step.transaction, &id)?.is_none() {
+                let is_recorded = contract::get_record(step.transaction, &id)?.is_some();
+                if !is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some() {
                     return Ok(ActionStatus::for_lost_commit(&id, ""));
                 }
                 Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
@@ -230,7 +230,9 @@ impl Store {
     pub fn transfer_share(&self, name: &str, recipient: DeviceId, amount: u64) -> Result<BudgetStatus> {
         self.actions.lock().run_step(self, |step, _| {
             let holder = get_spending_holder(step)?.ok_or_else(|| {
-                Error::from_invalid_input("the store was restored and has not synchronized, or the device was removed")
+                Error::from_invalid_input(
+                    "the store is a restore or a copy that has not synchronized, or the device was removed",
+                )
             })?;
             escrow::transfer_share(step.transaction, holder, name, recipient, amount)?;
             step.output.needs_session = true;
@@ -280,13 +282,14 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     if let Some(record) = record {
         return Ok(Evaluation::Known(record.get_status(&id).into()));
     }
-    if let Some(content_hash) = step.holder.find_commit(&action.request_id) {
-        id.check_content(&content_hash, &submission.content_hash)?;
+    if let Some(lost) = step.holder.find_lost_commit(step.transaction, &id)? {
+        id.check_content(&lost, &Fingerprint::new(&submission))?;
         return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
     }
     let verdict = if step.is_removed()? {
         LocalVerdict::Refuse(contract::build_removal_cause())
     } else {
+        step.holder.drop_confirmed_commits(step.transaction)?;
         let context = step.get_local_context(&submission);
         contract::evaluate_locally(step.transaction, &context, &submission)?
     };

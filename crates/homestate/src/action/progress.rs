@@ -1,7 +1,9 @@
 //! Moves each unfinished action forward from what the replica shows, with or without a connection.
 
 use homestate_core::{
-    contract::{self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Outcome, Permit, Reason},
+    contract::{
+        self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Fingerprint, Outcome, Permit, Reason,
+    },
     escrow,
     view::ItemView,
 };
@@ -103,6 +105,10 @@ pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: 
 
 fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> Result<bool> {
     contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause))?;
+    // A backup may still hold the entry, and would send it.
+    step.holder.drop_confirmed_commits(step.transaction)?;
+    step.holder.add_commit(Fingerprint::for_cancellation(&entry.submission));
+    step.holder.record_guarded_change(step.transaction)?;
     step.publish_status(entry).map(|_| true)
 }
 
@@ -154,6 +160,16 @@ fn end_abandoned_effect(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Act
         None => return entry.update(step.transaction, |progress| progress.is_finished = true),
     };
     finish_effect(step, entry, outcome.into(), cause)
+}
+
+/// Ends the pending effects that a sync has delivered and for which a restore has removed the entry.
+/// The guard does not show a restore that preceded no effect start, so every sync checks.
+pub(super) fn abandon_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<bool> {
+    let cursor_position = step.transaction.get_knowledge()?.cursor.position;
+    let audited_position = step.holder.document.audited_position.replace(cursor_position);
+    let Some(position) = audited_position.or(step.holder.is_restored.then_some(0)) else { return Ok(false) };
+    let (submitter, is_tracked) = ((step.principal.device, step.process), |id: &str| find_entry(entries, id).is_some());
+    Ok(contract::abandon_forgotten_effects(step.transaction, submitter, position, is_tracked)?)
 }
 
 fn finish_effect(step: &mut Step<'_, '_>, entry: &mut Entry, result: EffectResult, cause: Option<Cause>) -> Result<()> {

@@ -20,7 +20,7 @@ use super::{
     entry::Entry,
     holder::ClockReading,
     operations::find_entry,
-    progress::{adopt_decision, advance_actions, awaits_permit, set_hold_cause, use_permit},
+    progress::{abandon_forgotten_effects, adopt_decision, advance_actions, awaits_permit, set_hold_cause, use_permit},
 };
 use crate::{BootTime, Result, Store};
 
@@ -157,10 +157,7 @@ impl ActionSession {
     fn store_replies(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry]) -> Result<()> {
         let has_news = self.confirmed_at.is_some() || !self.replies.is_empty();
         if let Some(time) = self.confirmed_at.take() {
-            if step.holder.is_restored {
-                contract::abandon_restored_effects(step.transaction, step.process)?;
-                step.output.needs_session = true;
-            }
+            step.output.needs_session |= abandon_forgotten_effects(step, entries)? || step.holder.is_restored;
             step.holder.record_confirmation(step.transaction, time)?;
         }
         for (request, result) in std::mem::take(&mut self.replies) {

@@ -137,6 +137,13 @@ impl<'a> StoreTransaction<'a> {
             || history::read_sequence(self.connection, version.actor)? >= version.sequence)
     }
 
+    /// Returns the number of writes that have no position, superseded ones included.
+    pub(crate) fn count_unpositioned_writes(&self) -> Result<u64> {
+        let count_writes =
+            |last: Version| Ok(last.sequence.saturating_sub(history::read_sequence(self.connection, last.actor)?));
+        self.state.unpositioned.iter().map(count_writes).sum()
+    }
+
     /// Ends the replicated transaction of the local writes so far. Later writes form another.
     pub(super) fn end_local_transaction(&mut self) -> Result<()> {
         self.unterminated_id.take().map_or(Ok(()), |id| pending::end_transaction(self.connection, id))

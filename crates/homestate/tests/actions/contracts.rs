@@ -3,7 +3,11 @@
 use homestate::{
     Write,
     action::{Action, ActionState, ActionWrite, Consistency, Executor, OnUnavailable, Reason},
-    core::{contract::Request, membership, wire::Message},
+    core::{
+        contract::{MAX_WATCHED_ACTIONS, Request},
+        membership,
+        wire::Message,
+    },
 };
 
 use crate::world::*;
@@ -340,6 +344,37 @@ fn only_a_concurrent_write_contests_a_commit() {
             assert_eq!(world.get_status(WATCH, "trip").contested, is_concurrent, "{kind}");
         }
     }
+}
+
+#[test]
+fn only_a_concurrent_write_contests_a_commit_of_the_cloud_service() {
+    let mut world = World::create();
+    let submit_from_cloud = |world: &mut World, request_id: &str, reads| {
+        let writes = build_write(&format!("{request_id}/own"), "written by the action");
+        world.send_request(Request::SubmitAction(Action { reads, writes, ..Action::new(request_id, "book") })).unwrap();
+    };
+    // The first of these leaves the ring of watches.
+    let fillers: Vec<String> = (0..MAX_WATCHED_ACTIONS).map(|index| format!("filler{index}")).collect();
+    for request_id in fillers.iter().map(String::as_str).chain(["concurrent", "later"]) {
+        let reads = vec![world.get_store(LAPTOP).list(&format!("{request_id}/")).unwrap().token];
+        submit_from_cloud(&mut world, request_id, reads);
+        world.sync(LAPTOP);
+    }
+    let keys = (0..200).map(|index| format!("large/{index:0100}"));
+    let reads = keys.clone().map(|key| world.get_store(LAPTOP).get(&key).unwrap().token).collect();
+    submit_from_cloud(&mut world, "large", reads);
+    for key in ["filler0/rule".to_owned(), "concurrent/rule".to_owned()].into_iter().chain(keys.take(1)) {
+        world.get_store(PHONE).put(&key, "never").unwrap();
+    }
+    world.get_store(LAPTOP).put("later/rule", "never").unwrap();
+    world.sync(LAPTOP);
+    // A new leader has only the log.
+    world.restore_cloud(world.log.clone());
+    world.sync_all();
+    let statuses = world.get_store(WATCH).list_actions().unwrap();
+    let contested: Vec<_> =
+        statuses.iter().filter(|status| status.contested).map(|status| &status.request_id).collect();
+    assert_eq!(contested, ["concurrent", "large"]);
 }
 
 #[test]

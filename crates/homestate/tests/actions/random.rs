@@ -1,4 +1,4 @@
-//! Random schedules of spends, effects, broken connections, restarts and restores, on real stores.
+//! Random schedules of spends, retries, effects, broken connections, restarts and restores, on real stores.
 //!
 //! `HOMESTATE_SEED_COUNT` raises the number of schedules.
 
@@ -31,13 +31,15 @@ struct Schedule {
     restores: Restores,
     device_backups: Vec<Store>,
     cloud_backup: Option<MemoryLog>,
+    /// With the index of the store that took each.
+    submissions: Vec<(usize, Action)>,
     /// What each effect's handler returned, with the amount.
     executions: BTreeMap<(DeviceId, String), (Option<Outcome>, u64)>,
 }
 
 impl Schedule {
     fn new(seed: u64) -> Self {
-        let mut world = World::create_with_shares([150, 150, 150]);
+        let world = World::create_with_shares([150, 150, 150]);
         let restores = [Restores::None, Restores::Devices, Restores::Cloud][seed as usize % 3];
         let device_backups = (0..3).map(|index| world.take_backup(index)).collect();
         let cloud_backup = Some(world.log.clone());
@@ -47,6 +49,7 @@ impl Schedule {
             restores,
             device_backups,
             cloud_backup,
+            submissions: Vec::new(),
             executions: BTreeMap::new(),
         }
     }
@@ -65,7 +68,8 @@ impl Schedule {
                 let idempotency_key = random.random_bool(0.1).then(|| "key".to_owned());
                 let fresh_from = random.random_bool(0.1).then(|| get_device_id(other)).into_iter().collect();
                 let action = Action { executor: Executor::Device, idempotency_key, fresh_from, ..action };
-                world.get_store(index).submit_action(action).unwrap();
+                world.get_store(index).submit_action(action.clone()).unwrap();
+                self.submissions.push((index, action));
             }
             6..9 => world.open_link(index),
             9..13 => (0..random.random_range(1..4)).for_each(|_| _ = world.run_round_trip()),
@@ -101,7 +105,11 @@ impl Schedule {
                 world.restore_cloud(self.cloud_backup.take().unwrap());
                 world.send_request(Request::HoldForRestore).unwrap();
             }
-            _ => {}
+            _ => {
+                if let Some((index, action)) = self.submissions.get(step_index % self.submissions.len().max(1)) {
+                    world.get_store(*index).submit_action(action.clone()).unwrap();
+                }
+            }
         }
         self.record_effects();
     }
@@ -155,9 +163,7 @@ fn random_schedules_run_each_effect_at_most_once_within_the_limit() {
                 (ActionState::Refused, _) | (ActionState::Committed, Some(Outcome::NotRun)) => execution.is_none(),
                 (ActionState::Committed, Some(Outcome::Unknown)) => true,
                 (ActionState::Committed, outcome @ Some(_)) => execution.is_some_and(|(result, _)| *result == outcome),
-                // A store that was restored from before the submission may never learn that it is its own.
-                (ActionState::Committed, None) => schedule.restores == Restores::Devices,
-                (ActionState::Held, _) => false,
+                (ActionState::Committed, None) | (ActionState::Held, _) => false,
             };
             assert!(is_consistent, "{status:?} after {execution:?}");
             seen_endings.insert((status.reason, status.outcome));

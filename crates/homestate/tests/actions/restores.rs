@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use homestate::{
-    action::{Action, ActionWrite, Executor, MemoryGuard, Outcome, Reason},
-    core::{contract::Request, wire::Message},
+    action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, Outcome, Reason},
+    core::{contract::Request, escrow::MAX_GUARDED_COMMITS, wire::Message},
 };
 
 use crate::world::*;
@@ -61,6 +61,87 @@ fn local_commit_that_a_restore_has_lost_does_not_run_again() {
     assert_eq!((world.effects.len(), world.get_budget().spent), (2, 100));
 }
 
+fn build_timer(request_id: impl ToString) -> Action {
+    Action { executor: Executor::Device, ..Action::new(request_id.to_string(), "timer") }
+}
+
+#[test]
+fn lost_commit_does_not_run_again_however_many_followed_it() {
+    let mut world = World::create();
+    let backup = world.take_backup(WATCH);
+    (0..600).for_each(|index| assert_committed(&world.submit(WATCH, build_timer(index))));
+    world.reopen_device(WATCH, Some(&backup));
+    assert_eq!(world.submit_and_sync(WATCH, build_timer(0)).outcome, Some(Outcome::Unknown));
+
+    // These push the lost commits out of the guard, which leaves their duplicate records in the log.
+    world.connect(WATCH);
+    (600..1200).for_each(|index| assert_committed(&world.submit(WATCH, build_timer(index))));
+    assert_eq!(world.submit(WATCH, build_timer(1)).outcome, Some(Outcome::Unknown));
+    world.reopen_device(WATCH, Some(&backup));
+    assert_held(&world.submit(WATCH, build_timer(2)), Reason::StoreRestored);
+    assert_held(&world.submit(WATCH, build_timer(600)), Reason::StoreRestored);
+    world.sync(WATCH);
+    assert_refused(&world.get_status(WATCH, "2"), Reason::Duplicate);
+    assert_eq!(world.get_status(WATCH, "600").outcome, Some(Outcome::Succeeded));
+    assert_eq!(world.effects.len(), 1200);
+}
+
+#[test]
+fn cancellation_that_a_restore_has_lost_still_applies() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.submit(LAPTOP, build_trip("trip", 300));
+    let backup = world.take_backup(LAPTOP);
+    assert_refused(&world.get_store(LAPTOP).cancel_action("trip").unwrap(), Reason::Cancelled);
+    world.reopen_device(LAPTOP, Some(&backup));
+    world.sync(LAPTOP);
+    assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Cancelled);
+}
+
+#[test]
+fn full_guard_holds_local_actions_until_a_sync() {
+    let mut world = World::create();
+    for index in 0..MAX_GUARDED_COMMITS {
+        assert_committed(&world.get_store(WATCH).submit_action(Action::new(index.to_string(), "timer")).unwrap());
+    }
+    assert_held(&world.submit(WATCH, build_timer("held")), Reason::QueueFull);
+    world.sync(WATCH);
+    assert_committed(&world.get_status(WATCH, "held"));
+    assert_eq!(world.submit(WATCH, build_timer("offline")).consistency, Some(Consistency::Local));
+}
+
+#[test]
+fn copy_runs_nothing_locally_until_it_has_synchronized() {
+    let mut world = World::create();
+    let copy = world.copy_device(WATCH);
+    world.submit_and_sync(WATCH, build_timer("repeated"));
+    world.restart_device(copy);
+    assert_held(&world.submit(copy, build_timer("repeated")), Reason::StoreRestored);
+    world.sync(copy);
+    assert_eq!((world.get_status(copy, "repeated").outcome, world.effects.len()), (Some(Outcome::Succeeded), 1));
+    assert_eq!(world.submit(copy, build_timer("new")).consistency, Some(Consistency::Local));
+}
+
+#[test]
+fn forgotten_effect_ends_as_unknown_whenever_its_record_arrives() {
+    let mut world = World::create_with_shares([0; 3]);
+    let backup = world.take_backup(WATCH);
+    world.effect_outcome = None;
+    world.submit(WATCH, build_timer("relayed"));
+    world.sync_peers(WATCH, PHONE);
+    world.reopen_device(WATCH, Some(&backup));
+    [WATCH, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+
+    // No effect starts, so the guard does not show this restore.
+    let backup = world.take_backup(WATCH);
+    world.connect(WATCH);
+    world.get_store(WATCH).submit_action(build_trip("unanswered", 300)).unwrap();
+    world.step_device(WATCH, Vec::new());
+    world.take_cloud_messages(WATCH);
+    world.reopen_device(WATCH, Some(&backup));
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(["relayed", "unanswered"].map(|id| world.get_status(PHONE, id).outcome), [Some(Outcome::Unknown); 2]);
+}
+
 #[test]
 fn original_store_gets_a_share_again_after_its_copy_is_discarded() {
     let mut world = World::create_with_shares([0, 0, 200]);
@@ -82,6 +163,7 @@ fn guard_that_is_behind_its_store_is_repaired() {
     assert_eq!(world.get_share(WATCH), 100);
     world.reopen_device(WATCH, Some(&backup));
     assert_eq!(world.get_share(WATCH), 0);
+    assert_eq!(world.submit(WATCH, build_purchase("milk", 300)).outcome, Some(Outcome::Unknown));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use homestate::{
     BootTime, Clock, DeviceId, Exchange, Options, Principal, Role, SeededRandom, Store,
     action::{
         Action, ActionState, ActionStatus, BudgetDefinition, BudgetStatus, Effect, EffectResult, MemoryGuard, Outcome,
-        PeriodLength, Reason, Spend,
+        PeriodLength, Reason, Spend, UnavailableGuard,
     },
     core::{
         self, EpochId,
@@ -168,12 +168,11 @@ impl World {
         &self.devices[index].store
     }
 
-    /// Returns a copy of the device's store. Opening it changed nothing if no effect was pending.
-    pub fn take_backup(&mut self, index: usize) -> Store {
-        let (guard, clock) =
-            (Arc::new(MemoryGuard::clone(&self.devices[index].guard)), self.devices[index].clock.clone());
-        let options = self.build_options(&guard, &clock);
-        self.get_store(index).copy_to_memory(&options).unwrap()
+    /// Returns an unchanged copy of the device's store, with its pending effects.
+    pub fn take_backup(&self, index: usize) -> Store {
+        self.get_store(index)
+            .copy_to_memory(&Options { guard: Arc::new(UnavailableGuard), ..Options::default() })
+            .unwrap()
     }
 
     /// Opens `backup`, or else the device's own store, in a new process.

@@ -15,7 +15,7 @@ const REASONS = {
   needs_gate: "It waits for the cloud to confirm that its plan is still current.",
   insufficient_share: "It costs more than this device may spend offline, so it waits for the cloud.",
   stale_copy: "This device has been offline too long to decide, so it waits for the cloud.",
-  store_restored: "This device was restored from a backup and must synchronize first.",
+  store_restored: "This device was restored or copied and must synchronize first.",
   no_handler: "No program on this device is ready to run it.",
   fresh_from: "It waits for another device to synchronize.",
   escrow_recall: "It waits for other devices to return their offline money.",

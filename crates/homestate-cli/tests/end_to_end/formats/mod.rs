@@ -9,6 +9,7 @@ use std::{
 };
 
 use homestate::action::{FileGuard, HolderId, RollbackGuard};
+use homestate_core::contract::Fingerprint;
 use homestate_core::wire::Message;
 use homestate_server::launcher::ClusterOptions;
 use serde_json::json;
@@ -132,7 +133,7 @@ fn rollback_guard_lists_the_local_commit() {
     let guard = FileGuard::new(directory.path());
     let has_commit = |entry: fs::DirEntry| {
         let holder = HolderId(u64::from_str_radix(entry.file_name().to_str().unwrap(), 16).unwrap());
-        guard.load_state(holder, Some(directory.path())).unwrap().unwrap().find_commit("timer").is_some()
+        Fingerprint::find(&guard.inspect_state(holder).unwrap().unwrap().commits, "timer").is_some()
     };
     assert!(fs::read_dir(directory.path()).unwrap().map(Result::unwrap).any(has_commit));
 }

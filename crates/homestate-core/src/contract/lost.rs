@@ -1,0 +1,72 @@
+//! Local and escrow commits whose only record a restore of their store has destroyed.
+//!
+//! The rollback guard has a [`Fingerprint`] of each commit that the cloud may lack. A restored store
+//! moves those that have no record into the log, where they are duplicate records that never expire.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{ActionId, Submission, find_records};
+use crate::{
+    DeviceId, Result, system,
+    view::{ItemView, Transaction},
+};
+
+const LOST_PREFIX: &str = "\0lost/";
+
+/// Identifies an action among those of its device. It is short, because each guard write has them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fingerprint {
+    request_hash: [u8; 8],
+    content_hash: [u8; 4],
+}
+
+impl Fingerprint {
+    pub fn new(submission: &Submission) -> Self {
+        let content_hash = std::array::from_fn(|index| submission.content_hash[index]);
+        Self { request_hash: hash_request_id(&submission.request_id), content_hash }
+    }
+
+    /// Stands for the cancellation of an action that was never sent. No request id has a NUL.
+    pub fn for_cancellation(submission: &Submission) -> Self {
+        Self { request_hash: hash_request_id(&format!("{}\0", submission.request_id)), ..Self::new(submission) }
+    }
+
+    /// Returns the one of `fingerprints` that has `request_id`.
+    pub fn find<'a>(fingerprints: impl IntoIterator<Item = &'a Self>, request_id: &str) -> Option<Self> {
+        let request_hash = hash_request_id(request_id);
+        fingerprints.into_iter().find(|known| known.request_hash == request_hash).copied()
+    }
+}
+
+fn hash_request_id(request_id: &str) -> [u8; 8] {
+    let digest = Sha256::digest(request_id);
+    std::array::from_fn(|index| digest[index])
+}
+
+fn build_key(device: DeviceId, request_hash: [u8; 8]) -> String {
+    format!("{LOST_PREFIX}{device}/{:016x}", u64::from_be_bytes(request_hash))
+}
+
+pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Fingerprint>> {
+    system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |left, _| left)
+}
+
+/// Writes a duplicate record for each of the `guarded` commits of `device` that has none.
+pub fn record_lost_commits<'a>(
+    transaction: &mut dyn Transaction,
+    device: DeviceId,
+    guarded: impl IntoIterator<Item = &'a Fingerprint>,
+) -> Result<()> {
+    let records = find_records(transaction, |id, _| id.device == device)?;
+    let recorded: BTreeSet<_> = records.iter().map(|(id, _)| hash_request_id(&id.request_id)).collect();
+    for fingerprint in guarded.into_iter().filter(|known| !recorded.contains(&known.request_hash)) {
+        let key = build_key(device, fingerprint.request_hash);
+        if transaction.get_item(&key)?.is_absent() {
+            system::write_value(transaction, &key, fingerprint)?;
+        }
+    }
+    Ok(())
+}

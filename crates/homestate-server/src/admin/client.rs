@@ -109,7 +109,8 @@ impl AdminClient {
             if Instant::now() >= deadline {
                 return Err(AdminError::Unhealthy { timeout, state: format!("{status:?}") });
             }
-            sleep(RETRY_INTERVAL).await;
+            // Each status request makes the answering node query every other node.
+            sleep(RETRY_INTERVAL * (self.nodes.len() as u32).div_ceil(6)).await;
         }
     }
 

@@ -1,10 +1,11 @@
 //! The commands that spread a run over several machines. They share only a start time and files.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use homestate_server::{
     config::{NodeAddresses, PORTS_PER_NODE},
     launcher::{ClusterDirectory, ClusterOptions},
 };
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
     arguments::{HostArguments, ProvisionArguments},
@@ -27,7 +28,8 @@ pub fn provision_cluster(arguments: &ProvisionArguments) -> Result<()> {
     ClusterDirectory::create(&arguments.cluster, options).map(drop)
 }
 
-/// Runs one server through every phase, by the clock, and saves its measurements.
+/// Runs one server through every phase, by the clock, and saves its measurements. SIGTERM ends the
+/// wait for the workers' verification.
 pub async fn run_host(arguments: &HostArguments) -> Result<()> {
     let workload = arguments.common.load_workload()?;
     let timeline = Timeline::start_at(arguments.start_at);
@@ -44,15 +46,27 @@ pub async fn run_host(arguments: &HostArguments) -> Result<()> {
         Servers::start(&workload, ClusterDirectory::open(&arguments.cluster)?, options, timeline.get_time_s())?;
     let run = &workload.run;
     let drain_end_s = run.measured_duration_s + run.drain_timeout_s;
-    let phases = async {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let measurement = async {
         timeline.sleep_until(-COLD_START_LEAD_S).await;
         servers.prepare_measurement().await?;
+        let restart_s = timeline.get_time_s() + COLD_START_LEAD_S;
+        servers.result.lock().phase_durations_s.push(("2_cold_start".to_owned(), restart_s));
         let drained = async {
             timeline.sleep_until(drain_end_s).await;
             Ok(())
         };
-        servers.measure(timeline, drained).await?;
-        timeline.sleep_until(drain_end_s + run.verify_timeout_s).await;
+        servers.measure(timeline, drained).await
+    };
+    let phases = async {
+        tokio::select! {
+            outcome = measurement => outcome?,
+            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+        }
+        tokio::select! {
+            () = timeline.sleep_until(drain_end_s + run.verify_timeout_s) => {}
+            _ = terminate.recv() => {}
+        }
         servers.record_final_storage().await
     };
     let outcome = tokio::select! {

@@ -5,7 +5,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, ensure};
@@ -114,7 +114,9 @@ where
 
 impl Worker<'_> {
     async fn run_phases(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
+        let setup_start = Instant::now();
         self.run_setup(plans).await.context("setup")?;
+        self.record_phase("1_history", setup_start);
         let timeline = Timeline::start_at(self.pass_barrier(Barrier::SetupDone).await?);
         let (context, households) = (self.context.clone(), self.households.clone());
         let run = &context.workload.run;
@@ -145,10 +147,21 @@ impl Worker<'_> {
         self.pass_barrier(Barrier::Drained).await?;
         self.sample_storage();
         self.households.clear();
+        let verify_start = Instant::now();
         let results =
             run_jobs(households, self.thread_count, |household| household.verify()).await.context("verification")?;
         results.into_iter().for_each(|result| self.result.merge(result));
+        self.record_phase("6_verify", verify_start);
         Ok(())
+    }
+
+    /// Does nothing in a child of `run`, which times the phases itself.
+    fn record_phase(&mut self, name: &str, start: Instant) {
+        if self.arguments.start_at.is_some() {
+            let duration_s = start.elapsed().as_secs_f64();
+            eprintln!("worker {}: {} took {duration_s:.1} s", self.arguments.worker_index, &name[2..]);
+            self.result.phase_durations_s.push((name.to_owned(), duration_s));
+        }
     }
 
     async fn run_setup(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
@@ -185,7 +198,7 @@ impl Worker<'_> {
     }
 
     /// Waits for the other workers and the servers, and returns the start time.
-    async fn pass_barrier(&self, barrier: Barrier) -> Result<f64> {
+    async fn pass_barrier(&mut self, barrier: Barrier) -> Result<f64> {
         let Some(start_unix_s) = self.arguments.start_at else {
             println!("{}", serde_json::to_string(&barrier)?);
             let line = tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await?;
@@ -194,7 +207,10 @@ impl Worker<'_> {
         let (timeline, run) = (Timeline::start_at(start_unix_s), &self.context.workload.run);
         if barrier == Barrier::SetupDone {
             let late_s = timeline.get_time_s() + COLD_START_LEAD_S;
-            ensure!(late_s <= 0.0, "setup ended {late_s:.0} s too late for --start-at");
+            if late_s > 0.0 {
+                // The run fails, but these households are still checked.
+                self.result.errors.push(format!("setup ended {late_s:.0} s too late for --start-at"));
+            }
             timeline.sleep_until(-CONNECT_LEAD_S).await;
         } else {
             // The hosts measure CPU time until shortly after the drain's timeout.

@@ -101,6 +101,16 @@ fn append_server_samples(result: &mut RunResult) {
     }
 }
 
+/// On several machines, each process reports its own duration of a phase.
+fn find_longest_phases(result: &RunResult) -> BTreeMap<String, f64> {
+    let mut durations_s = BTreeMap::new();
+    for (name, duration_s) in &result.phase_durations_s {
+        let longest_s = durations_s.entry(name.clone()).or_default();
+        *longest_s = duration_s.max(*longest_s);
+    }
+    durations_s
+}
+
 fn build_report(workload: &Workload, result: &RunResult) -> Report {
     let lags_ms = statistics::sort_values(result.lags_ms.iter().map(|&lag_ms| f64::from(lag_ms)));
     let lag_p99_ms = statistics::get_percentile(&lags_ms, 99.0).unwrap_or(0.0);
@@ -136,7 +146,7 @@ fn build_report(workload: &Workload, result: &RunResult) -> Report {
         metrics: statistics::summarize_metrics(&result.samples),
         counts: result.counts.clone(),
         faults: result.faults.clone(),
-        phase_durations_s: result.phase_durations_s.iter().cloned().collect(),
+        phase_durations_s: find_longest_phases(result),
         errors,
         findings: result.findings.clone(),
         notes: result.notes.clone(),

@@ -23,7 +23,7 @@ use tokio::{
 use super::{
     arguments::RunArguments,
     os,
-    plan::{DAY_S, plan_households},
+    plan::{DAY_S, count_workers, plan_households},
     report::{Report, write_reports},
     results::is_result_file,
     schedule::{Barrier, Timeline, get_history_clock_s, read_unix_time_s},
@@ -145,9 +145,8 @@ fn start_workers(
     assignment: &CoreAssignment,
 ) -> Result<Vec<Worker>> {
     let cores = &assignment.devices;
-    let needed_count =
-        (workload.count_devices() * DESCRIPTORS_PER_DEVICE).div_ceil(os::raise_descriptor_limit()? as usize);
-    let default_count = needed_count.max(cores.len() / CORES_PER_WORKER);
+    let max_device_count = os::raise_descriptor_limit()? as usize / DESCRIPTORS_PER_DEVICE;
+    let default_count = count_workers(&plan_households(workload), cores.len() / CORES_PER_WORKER, max_device_count);
     let worker_count = arguments.worker_count.unwrap_or(default_count).min(workload.count_households()).max(1);
     // Workers are unevenly loaded, so each can use more than its share of the cores.
     let thread_count = (3 * cores.len()).div_ceil(worker_count);

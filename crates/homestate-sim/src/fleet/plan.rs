@@ -83,6 +83,17 @@ pub fn assign_households(plans: Vec<HouseholdPlan>, worker_index: usize, worker_
     plans.into_iter().filter(|plan| plan.has_outage() != is_online).skip(rank).step_by(count).collect()
 }
 
+/// Returns the lowest worker count from `min_count` on at which no worker has more than
+/// `max_device_count` devices, or one worker for each household.
+pub fn count_workers(plans: &[HouseholdPlan], min_count: usize, max_device_count: usize) -> usize {
+    let count_devices = |plans: &[HouseholdPlan]| plans.iter().map(|plan| plan.devices.len()).sum::<usize>();
+    let is_enough = |&count: &usize| {
+        (0..count).all(|index| count_devices(&assign_households(plans.to_vec(), index, count)) <= max_device_count)
+    };
+    let first_count = count_devices(plans).div_ceil(max_device_count.max(1)).max(min_count);
+    (first_count..plans.len()).find(is_enough).unwrap_or(plans.len())
+}
+
 pub fn plan_households(workload: &Workload) -> Vec<HouseholdPlan> {
     let mut plans = Vec::new();
     for (cohort_index, cohort) in workload.cohorts.iter().enumerate() {
@@ -223,6 +234,14 @@ mod tests {
                 |share: &Vec<HouseholdPlan>| share.iter().all(|plan| plan.has_outage() == share[0].has_outage());
             assert!(worker_count == 1 || shares.iter().all(is_uniform));
         }
+    }
+
+    #[test]
+    fn worker_count_covers_the_fuller_kind_of_worker() {
+        // Two workers would get the 12,000 offline devices and the 8,000 online ones.
+        let plans = plan_households(&Workload::parse(STORM).unwrap());
+        assert_eq!(count_workers(&plans, 1, 10_000), 3);
+        assert_eq!(count_workers(&plans, 7, 10_000), 7);
     }
 
     #[test]

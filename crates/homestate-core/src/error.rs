@@ -24,6 +24,10 @@ pub enum Error {
     /// The store behind a trait failed.
     #[error("storage failure: {0}")]
     Storage(String),
+    /// The next leader has appended to the log. It is a normal end of an authority, and the outcome
+    /// of its last round is not reported.
+    #[error("the household's leader has changed: {0}")]
+    LeaderChanged(String),
 }
 
 impl From<postcard::Error> for Error {

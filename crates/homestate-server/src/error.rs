@@ -21,7 +21,7 @@ pub enum NodeError {
     #[error("{0}")]
     Conflict(String),
     #[error(transparent)]
-    Core(#[from] Error),
+    Core(Error),
 }
 
 impl NodeError {
@@ -51,6 +51,15 @@ impl NodeError {
             Self::Core(Error::PermissionDenied(_)) => StatusCode::FORBIDDEN,
             Self::Core(Error::InvalidInput(_) | Error::Protocol(_)) => StatusCode::BAD_REQUEST,
             Self::Core(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+}
+
+impl From<Error> for NodeError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::LeaderChanged(_) => Self::from_unavailable(error),
+            _ => Self::Core(error),
         }
     }
 }

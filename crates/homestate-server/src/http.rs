@@ -9,7 +9,7 @@ use axum::{
     Extension, Json, Router,
     extract::{DefaultBodyLimit, FromRequest, Request, State},
     http::header,
-    middleware::{Next, from_fn_with_state},
+    middleware::{Next, from_fn, from_fn_with_state},
     response::Response,
     routing::{get, post},
 };
@@ -78,6 +78,7 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .merge(protect(admin::build_router(), &node.secrets.admin_token))
         .merge(protect(service_api::build_router(), &node.secrets.service_token))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
+        .layer(from_fn(homestate_api::http::announce_close))
 }
 
 pub(crate) async fn serve_clients(node: Arc<Node>, listener: TcpListener, tls: Option<TlsAcceptor>) {

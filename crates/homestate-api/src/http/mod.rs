@@ -1,6 +1,7 @@
 //! The HTTP binding: `POST <base>/<operation>` with a JSON body, or GET with a query string for a
 //! read. The daemon and the cloud nodes supply the base path, the token and the [`Backend`].
 
+mod keep_alive;
 mod openapi;
 mod stream;
 
@@ -12,7 +13,7 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-pub use self::openapi::build_openapi_document;
+pub use self::{keep_alive::announce_close, openapi::build_openapi_document};
 use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Result, Scope};
 
 /// A full transaction, with room for JSON escapes and read tokens.

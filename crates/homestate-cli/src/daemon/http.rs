@@ -20,7 +20,7 @@ use axum::{
 use futures::StreamExt;
 use homestate_api::{
     Error, ErrorCode, Imported, Result, Scope,
-    http::{build_openapi_document, serve_operation, verify_bearer_token},
+    http::{announce_close, build_openapi_document, serve_operation, verify_bearer_token},
 };
 
 use crate::local::LocalBackend;
@@ -42,6 +42,7 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
             verify_same_origin(request.headers())?;
             Ok(next.run(request).await)
         }))
+        .layer(middleware::from_fn(announce_close))
         .with_state(backend)
 }
 

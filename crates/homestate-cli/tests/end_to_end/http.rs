@@ -5,15 +5,12 @@ use std::{
     sync::LazyLock,
 };
 
-use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::support::{Daemon, TIMEOUT};
 
 /// Keeps connections open between requests.
-static AGENT: LazyLock<Mutex<ureq::Agent>> = LazyLock::new(|| Mutex::new(build_agent()));
-
-fn build_agent() -> ureq::Agent {
+static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
     ureq::Agent::config_builder()
         .http_status_as_error(false)
         .proxy(None)
@@ -21,7 +18,7 @@ fn build_agent() -> ureq::Agent {
         .timeout_recv_body(Some(TIMEOUT))
         .build()
         .new_agent()
-}
+});
 
 pub struct HttpClient {
     pub base_url: String,
@@ -53,13 +50,7 @@ impl HttpClient {
     fn send_request(&self, method: &str, path: &str, body: String) -> ureq::http::Response<ureq::Body> {
         let request = ureq::http::Request::builder().method(method).uri(format!("{}/{path}", self.base_url));
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
-        let agent = AGENT.lock().clone();
-        let response = agent.run(request.body(body).unwrap()).unwrap();
-        // A server that refuses a request before its body arrives closes the connection, and ureq does not retry.
-        if !response.status().is_success() {
-            *AGENT.lock() = build_agent();
-        }
-        response
+        AGENT.run(request.body(body).unwrap()).unwrap()
     }
 
     /// Returns the status and the JSON body.

@@ -86,8 +86,6 @@ impl Fixture {
         let directory = tempfile::tempdir().unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         options.worker_thread_count = Some(2);
-        // Tests share the cores, and an election that no test caused would interrupt its requests.
-        (options.consensus.peer_timeout_ms, options.consensus.slow_sync_ms) = (2000, 10_000);
         let cluster_directory = ClusterDirectory::create(&directory.path().join("cluster"), options).unwrap();
         prepare(&cluster_directory);
         let cluster = runtime.block_on(LocalCluster::start(cluster_directory, Path::new(PROGRAM))).unwrap();

@@ -91,10 +91,7 @@ fn build_options(faults: &Arc<Faults>) -> Options {
 
 impl Household {
     async fn create() -> Self {
-        Self::create_in(Cluster::start().await).await
-    }
-
-    async fn create_in(cluster: Cluster) -> Self {
+        let cluster = Cluster::start().await;
         Self { id: cluster.create_household().await, cluster, root: tempfile::tempdir().unwrap() }
     }
 
@@ -195,8 +192,7 @@ async fn sync_resumes_after_refused_connections_and_after_a_one_way_partition() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_action_commits_when_the_connected_leader_is_paused_or_killed() {
-    let cluster = Cluster::start_with(|options| options.consensus = Default::default()).await;
-    let mut household = Household::create_in(cluster).await;
+    let mut household = Household::create().await;
     let (laptop, _) = household.join("laptop").await;
     laptop.start_background_sync();
     for request_id in ["paused", "killed"] {
@@ -229,7 +225,7 @@ async fn an_idle_device_keeps_its_connection_when_its_node_loses_the_leadership(
     // A stalled disk makes the node hand over its shards.
     cluster
         .admin
-        .set_test_controls(leader, &TestControls { sync_delay_ms: 12_000, ..Default::default() })
+        .set_test_controls(leader, &TestControls { sync_delay_ms: 2_000, ..Default::default() })
         .await
         .unwrap();
     laptop.put("rule/a", "1").unwrap();

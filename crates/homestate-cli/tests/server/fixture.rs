@@ -46,8 +46,6 @@ impl Cluster {
     pub async fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let mut options = ClusterOptions::for_loopback(3, None).unwrap();
         (options.shard_count, options.worker_thread_count, options.enable_test_controls) = (Some(6), Some(2), true);
-        // Tests share the cores, and an election that no test caused would close its sessions.
-        (options.consensus.peer_timeout_ms, options.consensus.slow_sync_ms) = (2000, 10_000);
         configure(&mut options);
         let root = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::create(&root.path().join("cluster"), options).unwrap();

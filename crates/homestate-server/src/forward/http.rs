@@ -52,6 +52,7 @@ impl HttpForwarder {
 }
 
 /// Middleware for routes with a `{household}` or `{shard}` parameter: the handler runs only at the leader.
+/// An idempotent request that a leader change interrupts runs again at the next leader.
 pub(crate) async fn forward_to_leader(
     State(node): State<Arc<Node>>,
     mut request: Request,
@@ -69,45 +70,64 @@ pub(crate) async fn forward_to_leader(
             node.check_household_id(household).map(|()| household)?
         }
     };
-    if node.get_led_term(household.shard).is_some() {
-        return Ok(next.run(request).await);
-    }
     if request.extensions().get::<FromNode>().is_some() {
-        return Ok(StatusCode::MISDIRECTED_REQUEST.into_response());
+        let is_leader = node.get_led_term(household.shard).is_some();
+        return Ok(if is_leader { next.run(request).await } else { StatusCode::MISDIRECTED_REQUEST.into_response() });
     }
     let (parts, body) = request.into_parts();
-    let body = to_bytes(body, crate::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
+    let body = to_bytes(body, homestate_api::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
     let mut search = LeaderSearch::new(&node, household.shard);
     loop {
         let leader = search.find_next().await?;
-        if leader.node == node.get_id() {
-            return Ok(next.run(Request::from_parts(parts, body.into())).await);
-        }
-        if let Some(response) = send_request(&node, household, leader, &parts, body.clone()).await? {
+        let response = if leader.node == node.get_id() {
+            next.clone().run(Request::from_parts(parts.clone(), body.clone().into())).await
+        } else {
+            let result = send_request(&node, household, leader, &parts, body.clone()).await;
+            let Some(result) = result.transpose() else { continue };
+            result.into_response()
+        };
+        let is_interrupted = response.status() == StatusCode::SERVICE_UNAVAILABLE
+            && crate::service_api::is_idempotent(parts.uri.path(), &body)
+            && search.confirm_leader_change().await;
+        if !is_interrupted {
             return Ok(response);
         }
     }
 }
 
-/// Evaluates `request` at the household's leader. It is repeated only if it certainly had no effect.
+/// Evaluates a request at the household's leader. It is repeated if it certainly had no effect, and
+/// a membership request, which is idempotent, also if a leader change interrupts it.
 pub(crate) async fn submit_request(node: &Arc<Node>, submission: Submission) -> NodeResult<request::Response> {
-    let household = submission.0;
-    let mut search = LeaderSearch::new(node, household.shard);
+    let mut search = LeaderSearch::new(node, submission.0.shard);
+    let is_idempotent = matches!(submission.2, request::Request::Membership(_));
     loop {
-        let leader = search.find_next().await?;
-        if leader.node == node.get_id() {
-            if node.get_led_term(household.shard).is_some() {
-                return node.submit_at_leader(household, submission.1, submission.2).await;
-            }
-            continue;
-        }
-        let (parts, ()) = Request::post(SUBMIT_PATH).body(()).expect("the path is valid").into_parts();
-        let body = postcard::to_stdvec(&submission).map_err(NodeError::from_invalid_input)?;
-        if let Some(response) = send_request(node, household, leader, &parts, body.into()).await? {
-            let body = to_bytes(response.into_body(), MAX_MESSAGE_BYTES).await.map_err(NodeError::from_unavailable)?;
-            return postcard::from_bytes(&body).map_err(NodeError::from_unavailable)?;
+        match submit_to_node(node, search.find_next().await?, &submission).await {
+            Err(NodeError::Unavailable(_)) if is_idempotent && search.confirm_leader_change().await => {}
+            Err(error) => return Err(error),
+            Ok(Some(response)) => return Ok(response),
+            Ok(None) => {}
         }
     }
+}
+
+/// Returns `None` if the request did not reach an authority.
+async fn submit_to_node(
+    node: &Arc<Node>,
+    leader: Leader,
+    submission: &Submission,
+) -> NodeResult<Option<request::Response>> {
+    let household = submission.0;
+    if leader.node == node.get_id() {
+        if node.get_led_term(household.shard).is_none() {
+            return Ok(None);
+        }
+        return node.submit_at_leader(household, submission.1.clone(), submission.2.clone()).await.map(Some);
+    }
+    let (parts, ()) = Request::post(SUBMIT_PATH).body(()).expect("the path is valid").into_parts();
+    let body = postcard::to_stdvec(submission).map_err(NodeError::from_invalid_input)?;
+    let Some(response) = send_request(node, household, leader, &parts, body.into()).await? else { return Ok(None) };
+    let body = to_bytes(response.into_body(), MAX_MESSAGE_BYTES).await.map_err(NodeError::from_unavailable)?;
+    postcard::from_bytes::<NodeResult<_>>(&body).map_err(NodeError::from_unavailable)?.map(Some)
 }
 
 /// The handler of [`SUBMIT_PATH`].

@@ -29,6 +29,10 @@ use crate::{
 
 /// How long a session or request waits for an election before it is refused.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How much later than the former leader this node may learn of a leader change.
+const LEADER_CHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bounds the repetitions of one request.
+const MAX_LEADER_CHANGES: u32 = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const INITIAL_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -47,12 +51,13 @@ struct LeaderSearch<'a> {
     previous: Option<Leader>,
     /// A new leader ends this wait early.
     retry_interval: Duration,
+    change_count: u32,
 }
 
 impl<'a> LeaderSearch<'a> {
     fn new(node: &'a Node, shard: ShardId) -> Self {
         let deadline = tokio::time::Instant::now() + LEADER_TIMEOUT;
-        Self { node, shard, deadline, previous: None, retry_interval: Duration::ZERO }
+        Self { node, shard, deadline, previous: None, retry_interval: Duration::ZERO, change_count: 0 }
     }
 
     /// Each call after the first means that the previous leader did not serve the attempt.
@@ -76,6 +81,16 @@ impl<'a> LeaderSearch<'a> {
         self.previous = leader;
         self.retry_interval = (2 * self.retry_interval).clamp(INITIAL_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         leader.ok_or_else(|| NodeError::Unavailable(format!("shard {shard} has no reachable leader")))
+    }
+
+    /// Call it when the last leader has answered that it is unavailable. Returns whether it has lost
+    /// the shard, and is not overloaded, and then gives the search for its successor the full timeout.
+    async fn confirm_leader_change(&mut self) -> bool {
+        let Some(leader) = self.previous.filter(|_| self.change_count < MAX_LEADER_CHANGES) else { return false };
+        let change = wait_for_leader_change(self.node, self.shard, leader);
+        let has_changed = timeout(LEADER_CHANGE_TIMEOUT, change).await.is_ok();
+        (self.deadline, self.change_count) = (tokio::time::Instant::now() + LEADER_TIMEOUT, self.change_count + 1);
+        has_changed
     }
 }
 

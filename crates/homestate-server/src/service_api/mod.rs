@@ -29,6 +29,17 @@ pub(crate) fn build_openapi_route() -> MethodRouter<Arc<Node>> {
     get(async || Json(build_openapi_document(Scope::DeviceAndCloud)))
 }
 
+/// Reports whether the request to `path` may run twice. Only a write without a `request_id` may not.
+pub(crate) fn is_idempotent(path: &str, body: &[u8]) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Identified {
+        request_id: Option<serde::de::IgnoredAny>,
+    }
+    // The router decodes escapes, so an escaped name may be that of a write.
+    let is_write = path.contains('%') || ["/put", "/delete", "/write"].iter().any(|name| path.ends_with(name));
+    !is_write || serde_json::from_slice(body).is_ok_and(|write: Identified| write.request_id.is_some())
+}
+
 async fn handle_operation(
     State(node): State<Arc<Node>>,
     Path((household, name)): Path<(String, String)>,

@@ -71,8 +71,7 @@ impl Driver<'_> {
             let was_synchronized = std::mem::take(&mut self.is_synchronized);
             if let Ok(SessionEnd::Replaced(mut replacement)) = result {
                 self.context.routing.lock().failed_address = Some(link.address.clone());
-                link.liveness.double_delays();
-                replacement.liveness.delay_factor = link.liveness.delay_factor;
+                replacement.liveness.inherit_delays(&link.liveness, Instant::now());
                 link = *replacement;
                 link.modify_exchange().activate();
                 continue;

@@ -19,6 +19,8 @@ const BULK_BYTES: usize = 16 << 10;
 const BULK_ADMISSION_DELAY: Duration = Duration::from_secs(2);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
 const MAX_DELAY_FACTOR: u32 = 64;
+/// The delays halve after this long, and not at once, because a node that was slow for one request is for the next.
+const DELAY_HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Alarm {
@@ -31,7 +33,9 @@ pub(super) enum Alarm {
 pub(super) struct Liveness {
     round_trip: Duration,
     keepalive_interval: Duration,
-    pub delay_factor: u32,
+    delay_factor: u32,
+    /// When `delay_factor` last changed.
+    factor_change_time: Instant,
     pub priority: Priority,
     is_awaiting_reply: bool,
     /// The later of the last input and the start of the wait.
@@ -49,6 +53,7 @@ impl Liveness {
             round_trip,
             keepalive_interval,
             delay_factor: 1,
+            factor_change_time: now,
             priority: Priority::Foreground,
             is_awaiting_reply: true,
             silent_since: now,
@@ -59,12 +64,12 @@ impl Liveness {
 
     /// Awaits the first answer of a new session on the same connection.
     pub fn restart(&mut self, now: Instant) {
-        *self = Self { delay_factor: self.delay_factor, ..Self::new(self.round_trip, self.keepalive_interval, now) };
+        (self.is_awaiting_reply, self.silent_since, self.upload_end, self.alarm_count) = (true, now, now, 0);
     }
 
     pub fn record_input(&mut self, now: Instant) {
         if self.alarm_count > 0 {
-            self.double_delays();
+            self.double_delays(self.delay_factor, now);
         }
         (self.silent_since, self.alarm_count) = (now, 0);
     }
@@ -78,15 +83,25 @@ impl Liveness {
         self.upload_end = self.upload_end.min(now);
     }
 
-    pub fn double_delays(&mut self) {
-        self.delay_factor = (self.delay_factor * 2).min(MAX_DELAY_FACTOR);
+    /// A replacement waits twice as long as the connection that it replaced, whose node may only be slow.
+    pub fn inherit_delays(&mut self, replaced: &Self, now: Instant) {
+        self.double_delays(replaced.delay_factor, now);
+    }
+
+    fn double_delays(&mut self, delay_factor: u32, now: Instant) {
+        (self.delay_factor, self.factor_change_time) = ((delay_factor * 2).min(MAX_DELAY_FACTOR), now);
     }
 
     pub fn record_step(&mut self, sent_bytes: usize, is_awaiting_reply: bool, now: Instant) {
         if !is_awaiting_reply {
-            (self.upload_end, self.delay_factor) = (now, 1);
+            self.upload_end = now;
         } else if !self.is_awaiting_reply {
             self.silent_since = now;
+            let halving_count = (now - self.factor_change_time).as_secs() / DELAY_HALF_LIFE.as_secs();
+            if halving_count > 0 {
+                self.delay_factor = (self.delay_factor >> halving_count.min(8)).max(1);
+                self.factor_change_time = now;
+            }
         }
         self.is_awaiting_reply = is_awaiting_reply;
         if sent_bytes > BULK_BYTES {
@@ -144,5 +159,25 @@ mod tests {
         assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(2000 + 400 + 2 * 150), Alarm::Probe));
         liveness.record_step(0, false, start);
         assert_eq!(liveness.get_alarm(), (start + keepalive_interval, Alarm::Probe));
+    }
+
+    #[test]
+    fn a_slow_node_is_not_hedged_at_every_request() {
+        let (mut now, reply_time) = (Instant::now(), Duration::from_millis(500));
+        let mut liveness = Liveness::new(MIN_ROUND_TRIP, Duration::from_secs(60), now);
+        let mut hedge_count = 0;
+        for _ in 0..100 {
+            liveness.record_step(100, true, now);
+            now += reply_time;
+            while let (time, alarm) = liveness.get_alarm()
+                && time < now
+            {
+                hedge_count += u32::from(alarm == Alarm::Hedge);
+                liveness.acknowledge_alarm(time);
+            }
+            liveness.record_input(now);
+            liveness.record_step(0, false, now);
+        }
+        assert!((1..=3).contains(&hedge_count), "{hedge_count}");
     }
 }

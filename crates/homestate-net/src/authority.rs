@@ -1,15 +1,19 @@
-//! The cluster's certificate authority.
+//! The cluster's certificate authority, which has two unrelated keys.
+//!
+//! Any node enrolls and renews devices, so every node holds the [`DeviceIssuer`]. The key that signs
+//! node certificates stays with the operator, so a node cannot issue one.
 
 use homestate_core::DeviceId;
 use rcgen::{
-    BasicConstraints, Certificate, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType, IsCa,
-    Issuer, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType, IsCa, Issuer,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
 };
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
 use crate::{
     Credentials, DeviceIdentity, DeviceKey, Error, Identity, Result, TrustRoot,
+    credentials::Anchor,
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
     validate_member,
 };
@@ -17,24 +21,42 @@ use crate::{
 /// After this a node accepts a device certificate only for renewal.
 pub const DEVICE_CERTIFICATE_LIFETIME_S: i64 = 90 * 86_400;
 
-/// Every node holds it, because any node may enroll a device. Store it with mode 0600.
+const NODE_ISSUER_NAME: &str = "homestate";
+const DEVICE_ISSUER_NAME: &str = "homestate devices";
+
+/// Only the operator holds it. Store it with mode 0600.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CertificateAuthority {
+    node_key: DeviceKey,
+    certificate_pem: String,
+    device_issuer: DeviceIssuer,
+}
+
+/// Signs device certificates only. Store it with mode 0600.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeviceIssuer {
     private_key: DeviceKey,
     trust_root: TrustRoot,
-    certificate_pem: String,
 }
 
 impl CertificateAuthority {
     pub fn generate() -> Result<Self> {
-        let private_key = DeviceKey::generate()?;
-        let certificate = build_authority_parameters().self_signed(&private_key.parse_key_pair()?)?;
-        let trust_root = TrustRoot::from_certificate(certificate.der())?;
-        Ok(Self { private_key, trust_root, certificate_pem: certificate.pem() })
+        let (node_key, private_key) = (DeviceKey::generate()?, DeviceKey::generate()?);
+        let node_root = build_authority_parameters(NODE_ISSUER_NAME).self_signed(&node_key.parse_key_pair()?)?;
+        let device_root = build_authority_parameters(DEVICE_ISSUER_NAME).self_signed(&private_key.parse_key_pair()?)?;
+        let trust_root = TrustRoot {
+            nodes: Anchor::from_certificate(node_root.der())?,
+            devices: Anchor::from_certificate(device_root.der())?,
+        };
+        Ok(Self { node_key, certificate_pem: node_root.pem(), device_issuer: DeviceIssuer { private_key, trust_root } })
     }
 
     pub fn trust_root(&self) -> &TrustRoot {
-        &self.trust_root
+        self.device_issuer.trust_root()
+    }
+
+    pub fn device_issuer(&self) -> &DeviceIssuer {
+        &self.device_issuer
     }
 
     /// The root certificate for HTTPS clients.
@@ -48,8 +70,23 @@ impl CertificateAuthority {
         let private_key = DeviceKey::generate()?;
         let names = [&[NODE_SERVER_NAME.to_owned()], host_names].concat();
         let parameters = build_parameters(&Identity::Node(node_id).to_string(), names)?;
-        let certificate = self.sign_certificate(&parameters, &private_key.parse_key_pair()?)?.der().to_vec();
-        Ok(Credentials { trust_root: self.trust_root.clone(), certificate, private_key })
+        let certificate =
+            sign_certificate(NODE_ISSUER_NAME, &self.node_key, &parameters, &private_key.parse_key_pair()?)?;
+        Ok(Credentials { trust_root: self.trust_root().clone(), certificate, private_key })
+    }
+
+    /// Generates a device's key and certificate without enrollment, for tests and provisioning.
+    pub fn issue_device_credentials(&self, identity: &DeviceIdentity, now_s: i64) -> Result<Credentials> {
+        let private_key = DeviceKey::generate()?;
+        let certificate =
+            self.device_issuer.sign_device_certificate(&private_key.parse_key_pair()?, identity, now_s)?;
+        Ok(Credentials { trust_root: self.trust_root().clone(), certificate, private_key })
+    }
+}
+
+impl DeviceIssuer {
+    pub fn trust_root(&self) -> &TrustRoot {
+        &self.trust_root
     }
 
     /// Verifies a DER signing request and issues a DER certificate at Unix time `now_s`.
@@ -72,13 +109,6 @@ impl CertificateAuthority {
         self.sign_device_certificate(&SubjectPublicKeyInfo::from_der(fields.public_key)?, &identity, now_s)
     }
 
-    /// Generates a device's key and certificate without enrollment, for tests and provisioning.
-    pub fn issue_device_credentials(&self, identity: &DeviceIdentity, now_s: i64) -> Result<Credentials> {
-        let private_key = DeviceKey::generate()?;
-        let certificate = self.sign_device_certificate(&private_key.parse_key_pair()?, identity, now_s)?;
-        Ok(Credentials { trust_root: self.trust_root.clone(), certificate, private_key })
-    }
-
     fn sign_device_certificate(
         &self,
         public_key: &impl PublicKeyData,
@@ -93,13 +123,19 @@ impl CertificateAuthority {
         let mut parameters = build_parameters(&Identity::Device(identity.clone()).to_string(), names)?;
         parameters.not_after = OffsetDateTime::from_unix_timestamp(now_s.saturating_add(DEVICE_CERTIFICATE_LIFETIME_S))
             .map_err(|error| Error::InvalidCredentials(format!("now_s {now_s}: {error}")))?;
-        Ok(self.sign_certificate(&parameters, public_key)?.der().to_vec())
+        sign_certificate(DEVICE_ISSUER_NAME, &self.private_key, &parameters, public_key)
     }
+}
 
-    fn sign_certificate(&self, parameters: &CertificateParams, public_key: &impl PublicKeyData) -> Result<Certificate> {
-        let issuer = Issuer::new(build_authority_parameters(), self.private_key.parse_key_pair()?);
-        Ok(parameters.signed_by(public_key, &issuer)?)
-    }
+/// Returns the certificate in DER.
+fn sign_certificate(
+    issuer_name: &str,
+    issuer_key: &DeviceKey,
+    parameters: &CertificateParams,
+    public_key: &impl PublicKeyData,
+) -> Result<Vec<u8>> {
+    let issuer = Issuer::new(build_authority_parameters(issuer_name), issuer_key.parse_key_pair()?);
+    Ok(parameters.signed_by(public_key, &issuer)?.der().to_vec())
 }
 
 /// Verifies the signature of a DER signing request and returns its P-256 public key.
@@ -120,9 +156,39 @@ fn build_parameters(common_name: &str, subject_names: Vec<String>) -> Result<Cer
     Ok(parameters)
 }
 
-fn build_authority_parameters() -> CertificateParams {
-    let mut parameters = build_parameters("homestate", Vec::new()).expect("there are no subject names to parse");
+fn build_authority_parameters(name: &str) -> CertificateParams {
+    let mut parameters = build_parameters(name, Vec::new()).expect("there are no subject names to parse");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Acceptor, Connector, Protocol};
+
+    async fn can_connect(client: &Credentials, server: &Credentials, protocol: Protocol) -> bool {
+        let (connector, acceptor) =
+            (Connector::for_node(client, protocol).unwrap(), Acceptor::for_node(server).unwrap());
+        let (client_stream, server_stream) = tokio::io::duplex(64 << 10);
+        let (connected, accepted) = tokio::join!(connector.connect(client_stream), acceptor.accept(server_stream));
+        connected.is_ok() && accepted.is_ok()
+    }
+
+    #[tokio::test]
+    async fn the_key_that_nodes_hold_cannot_issue_a_node_certificate() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let node = authority.issue_node_credentials(1, &[]).unwrap();
+        let parameters = build_parameters("node/2", vec![NODE_SERVER_NAME.to_owned()]).unwrap();
+        let (issuer_key, key_pair) = (&authority.device_issuer.private_key, node.private_key.parse_key_pair().unwrap());
+        for issuer_name in [NODE_ISSUER_NAME, DEVICE_ISSUER_NAME] {
+            let certificate = sign_certificate(issuer_name, issuer_key, &parameters, &key_pair).unwrap();
+            let forged = Credentials { certificate, ..node.clone() };
+            for protocol in [Protocol::Raft, Protocol::Proxy] {
+                assert!(can_connect(&node, &node, protocol).await);
+                assert!(!can_connect(&forged, &node, protocol).await && !can_connect(&node, &forged, protocol).await);
+            }
+        }
+    }
 }

@@ -29,16 +29,23 @@ pub(crate) mod base64_bytes {
     }
 }
 
-/// The name and public key of a cluster's certificate authority: the pin in an invite.
+/// The issuers of a cluster's certificates: the pin in an invite.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrustRoot {
+    pub(crate) nodes: Anchor,
+    pub(crate) devices: Anchor,
+}
+
+/// The name and public key of one issuer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Anchor {
     #[serde(with = "base64_bytes")]
     subject: Vec<u8>,
     #[serde(with = "base64_bytes")]
     public_key: Vec<u8>,
 }
 
-impl TrustRoot {
+impl Anchor {
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self> {
         let anchor = webpki::anchor_from_trusted_cert(certificate)
             .map_err(|error| Error::InvalidCredentials(error.to_string()))?;

@@ -15,7 +15,7 @@ mod protocol;
 mod read_ahead;
 mod tls;
 
-pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S};
+pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S, DeviceIssuer};
 pub use credentials::{Credentials, DeviceKey, TrustRoot};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};

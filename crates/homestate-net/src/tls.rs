@@ -18,6 +18,7 @@ use rustls::{
     time_provider::{DefaultTimeProvider, TimeProvider},
     version::TLS13,
 };
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -26,6 +27,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::{
     Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
+    credentials::Anchor,
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
     protocol::BACKGROUND_ALPN,
     read_ahead::ReadAhead,
@@ -35,6 +37,8 @@ pub type TlsStream<S> = tokio_rustls::TlsStream<ReadAhead<S>>;
 
 /// rustls encrypts at most this much ahead of the socket, so a log chunk takes one system call.
 const MAX_ENCRYPTED_OUTPUT_BYTES: usize = 512 << 10;
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
@@ -60,10 +64,13 @@ impl TimeProvider for FixedTime {
     }
 }
 
-/// Opens a TCP connection with Nagle's algorithm disabled.
+/// Opens a TCP connection with Nagle's algorithm disabled. While it is idle, the kernel notices
+/// within about 21 s that the other machine is gone, and the process there is not woken.
 pub async fn connect_tcp(address: &str) -> std::io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL).with_retries(3);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(stream)
 }
 
@@ -82,21 +89,21 @@ pub struct Connected<S> {
 impl Connector {
     /// From a device (`Sync`, or `Enroll` for renewal) or a node (`Proxy`, `Raft`) to any node.
     pub fn for_node(credentials: &Credentials, protocol: Protocol) -> Result<Self> {
-        Self::new(&credentials.trust_root, Some(credentials), protocol, NODE_SERVER_NAME.to_owned())
+        Self::new(&credentials.trust_root.nodes, Some(credentials), protocol, NODE_SERVER_NAME.to_owned())
     }
 
     /// From a device that has only an invite to any node.
     pub fn for_enrollment(trust_root: &TrustRoot) -> Result<Self> {
-        Self::new(trust_root, None, Protocol::Enroll, NODE_SERVER_NAME.to_owned())
+        Self::new(&trust_root.nodes, None, Protocol::Enroll, NODE_SERVER_NAME.to_owned())
     }
 
     /// From a device to another device of its household.
     pub fn for_peer(credentials: &Credentials) -> Result<Self> {
         let server_name = format_household_server_name(parse_household(credentials)?);
-        Self::new(&credentials.trust_root, Some(credentials), Protocol::Sync, server_name)
+        Self::new(&credentials.trust_root.devices, Some(credentials), Protocol::Sync, server_name)
     }
 
-    fn new(root: &TrustRoot, credentials: Option<&Credentials>, protocol: Protocol, name: String) -> Result<Self> {
+    fn new(root: &Anchor, credentials: Option<&Credentials>, protocol: Protocol, name: String) -> Result<Self> {
         let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(root.build_store());
@@ -251,7 +258,10 @@ pub fn build_https_client_config(root_pem: Option<&str>) -> Result<ClientConfig>
 }
 
 fn build_endpoint(credentials: &Credentials, protocol: Protocol, clock: Arc<dyn TimeProvider>) -> Result<Endpoint> {
-    let roots = Arc::new(credentials.trust_root.build_store());
+    let roots = Arc::new(match protocol {
+        Protocol::Sync | Protocol::Enroll => credentials.trust_root.devices.build_store(),
+        Protocol::Proxy | Protocol::Raft => credentials.trust_root.nodes.build_store(),
+    });
     let mut builder = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone()).clear_root_hint_subjects();
     if protocol == Protocol::Enroll {
         builder = builder.allow_unauthenticated();

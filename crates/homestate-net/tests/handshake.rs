@@ -106,7 +106,8 @@ async fn expired_certificate_is_accepted_only_for_renewal() {
     let (_, server) = run_handshake(Connector::for_node(&device, Protocol::Enroll), &cluster.acceptor).await;
     assert_eq!(server.unwrap(), Some(Identity::Device(build_identity(1))));
 
-    device.certificate = cluster.authority.renew_device_certificate(&device.certificate, get_now_s()).unwrap();
+    device.certificate =
+        cluster.authority.device_issuer().renew_device_certificate(&device.certificate, get_now_s()).unwrap();
     assert!(!device.is_renewal_due(get_now_s()));
     let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
     client.unwrap();
@@ -140,7 +141,8 @@ async fn invite_and_signing_request_produce_working_credentials() {
     let retried_request = private_key.build_signing_request().unwrap();
     assert_eq!(derive_device_id(&request).unwrap(), derive_device_id(&retried_request).unwrap());
     assert!(derive_device_id(&request[1..]).is_err());
-    let certificate = cluster.authority.issue_device_certificate(&request, &build_identity(1), get_now_s()).unwrap();
+    let certificate =
+        cluster.authority.device_issuer().issue_device_certificate(&request, &build_identity(1), get_now_s()).unwrap();
     let device = Credentials { trust_root: invite.trust_root, certificate, private_key };
     let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
     client.unwrap();

@@ -23,7 +23,7 @@ pub const PORTS_PER_NODE: u16 = 10;
 pub struct Config {
     pub format_version: u32,
     pub data_directory: PathBuf,
-    /// Holds the node's certificate, the certificate authority and the API tokens.
+    /// Holds the node's certificate, the key that signs device certificates, and the API tokens' hashes.
     pub credentials_directory: PathBuf,
     /// The local address of all three listeners.
     pub listen_ip: IpAddr,

@@ -33,7 +33,7 @@ async fn issue_certificate(
     client: Option<(Identity, Vec<u8>)>,
 ) -> NodeResult<Vec<u8>> {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs() as i64);
-    let authority = &node.secrets.authority;
+    let authority = &node.secrets.device_issuer;
     let certificate = match (request, client) {
         (Request::Enroll { household, secret, device_name, signing_request }, _) => {
             let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;

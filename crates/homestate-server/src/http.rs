@@ -20,7 +20,6 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use serde::de::DeserializeOwned;
-use subtle::ConstantTimeEq;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
@@ -32,6 +31,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Node, NodeError, NodeResult, admin,
     connection::Stream,
+    credentials::TokenHash,
     forward,
     listener::{HANDSHAKE_TIMEOUT, accept_connection},
     metrics, service_api,
@@ -65,10 +65,10 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
 }
 
 fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
-    let protect = |routes: Router<Arc<Node>>, token: &str| {
+    let protect = |routes: Router<Arc<Node>>, token: &TokenHash| {
         routes
             .route_layer(from_fn_with_state(node.clone(), forward::forward_to_leader))
-            .route_layer(from_fn_with_state(Arc::<str>::from(token), check_token))
+            .route_layer(from_fn_with_state(token.clone(), check_token))
     };
     Router::new()
         .route("/healthz", get(check_health))
@@ -120,10 +120,10 @@ async fn serve_connection(routes: Router, stream: impl AsyncRead + AsyncWrite + 
     }
 }
 
-async fn check_token(State(expected): State<Arc<str>>, request: Request, next: Next) -> NodeResult<Response> {
+async fn check_token(State(expected): State<TokenHash>, request: Request, next: Next) -> NodeResult<Response> {
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if !token.is_some_and(|token| token.ct_eq(expected.as_bytes()).into()) {
+    if !token.is_some_and(|token| expected.matches(token)) {
         return Err(NodeError::Unauthenticated);
     }
     Ok(next.run(request).await)

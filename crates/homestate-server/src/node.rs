@@ -21,7 +21,7 @@ use crate::{
     NodeError, NodeId, NodeResult,
     admission::Admission,
     config::Config,
-    credentials::ClusterSecrets,
+    credentials::NodeSecrets,
     forward::{self, HttpForwarder, SessionForwarder},
     household::{Command, Households, SendError},
     metrics::Metrics,
@@ -33,7 +33,7 @@ const MAX_PUBLIC_ADDRESSES: usize = 6;
 
 pub struct Node {
     pub(crate) config: Config,
-    pub(crate) secrets: ClusterSecrets,
+    pub(crate) secrets: NodeSecrets,
     pub(crate) consensus: Consensus,
     pub(crate) storage: Storage,
     pub(crate) households: Households,

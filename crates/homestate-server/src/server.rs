@@ -16,7 +16,7 @@ use crate::{
     Node,
     admission::Admission,
     config::{Config, NodeAddresses, parse_port},
-    credentials::{ClusterSecrets, load_node_credentials},
+    credentials::NodeSecrets,
     forward::{HttpForwarder, SessionForwarder},
     http, listener,
     metrics::Metrics,
@@ -68,9 +68,9 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
 
 /// Dropping the returned tasks closes the listeners.
 fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
-    let secrets = ClusterSecrets::load(&config.credentials_directory)?;
+    let secrets = NodeSecrets::load(&config.credentials_directory, config.node.id)?;
     let outbox = outbox::Outbox::new(&config.webhooks)?;
-    let credentials = load_node_credentials(&config.credentials_directory, config.node.id)?;
+    let credentials = secrets.credentials.clone();
     let test_controls = config.test_controls_file.as_deref().map(ActiveTestControls::load).transpose()?.map(Arc::new);
     if test_controls.is_some() {
         tracing::warn!("test controls are enabled; this configuration is not for production");

@@ -34,6 +34,15 @@ async fn admin_api_needs_its_own_token_and_test_controls_are_off_by_default() {
     }
     assert_eq!(cluster.send_http_get(1, "/v1/admin/cluster", Some(&secrets.admin_token)).await.0, 200);
     assert_eq!(cluster.send_http_get(1, "/internal/submit", Some(&secrets.admin_token)).await.0, 404);
+    let authority = std::fs::read_to_string(cluster.get_path().join("authority.json")).unwrap();
+    let node_key = serde_json::from_str::<serde_json::Value>(&authority).unwrap()["node_key"].take();
+    for file in std::fs::read_dir(cluster.processes.get_directory().get_node_directory(1).join("credentials")).unwrap()
+    {
+        let text = std::fs::read_to_string(file.unwrap().path()).unwrap();
+        for secret in [&secrets.admin_token, &secrets.service_token, node_key.as_str().unwrap()] {
+            assert!(!text.contains(secret), "a node holds one of the operator's secrets");
+        }
+    }
     assert_eq!(cluster.send_http_get(1, "/healthz", None).await.0, 200);
     let result = cluster.admin.set_test_controls(1, &TestControls::default()).await;
     assert!(matches!(result, Err(AdminError::Refused { status: 403, .. })), "{result:?}");

@@ -226,7 +226,9 @@ impl Authority {
     pub fn finish_round(&mut self, log: &mut dyn HouseholdLog) -> Result<()> {
         let (expected_head, head) = (self.expected_head.take(), log.get_head()?);
         if expected_head != Some(head) {
-            return Err(Error::LeaderChanged(format!("the log ends at {head:?}, but the round expected {expected_head:?}")));
+            return Err(Error::LeaderChanged(format!(
+                "the log ends at {head:?}, but the round expected {expected_head:?}"
+            )));
         }
         self.sessions.values_mut().for_each(Session::confirm_replies);
         Ok(())

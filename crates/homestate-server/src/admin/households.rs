@@ -100,7 +100,7 @@ pub async fn create_invite(
         membership::Response::Invite(record) => record.expires_at_ms,
         other => return Err(NodeError::from_unexpected(other)),
     };
-    let trust_root = node.secrets.authority.trust_root().clone();
+    let trust_root = node.secrets.device_issuer.trust_root().clone();
     let invite = Invite { addresses: node.list_public_addresses(), trust_root, household, secret };
     Ok(Json(InviteCreated { invite: invite.to_string(), expires_at_ms }))
 }

@@ -40,6 +40,7 @@ fn write_fixtures() {
         ..ClusterSecrets::generate().unwrap()
     };
     secrets.issue_node(1, &[], &output_directory.join(CREDENTIALS_DIRECTORY)).unwrap();
+    secrets.save(&output_directory.join(CREDENTIALS_DIRECTORY)).unwrap();
     let mut fixture = start_node(&output_directory, None);
     fixture.household = fixture.run_admin_command(&CREATE_HOUSEHOLD)["household"].as_str().unwrap().to_owned();
     let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);

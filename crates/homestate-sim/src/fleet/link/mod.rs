@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::Rng as _;
-use tokio::{io::DuplexStream, net::TcpStream, sync::watch};
+use tokio::{io::DuplexStream, sync::watch};
 
 use super::{random::Rng, timer::sleep_until, workload::LinkProfile};
 
@@ -107,8 +107,7 @@ impl Link {
         }
         let syn_arrival = self.schedule_segment(Direction::Upload, 1, Instant::now());
         sleep_until(self.schedule_segment(Direction::Download, 1, syn_arrival)).await;
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+        let socket = homestate_net::connect_tcp(address).await?;
         // Setup opens more connections than there are ephemeral ports; a reset leaves no TIME_WAIT.
         socket.set_zero_linger()?;
         let (device_end, link_end) = tokio::io::duplex(STREAM_BUFFER_BYTES);

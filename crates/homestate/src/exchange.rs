@@ -54,6 +54,8 @@ pub struct Step {
     pub events: Vec<Event>,
     /// The step stopped at its output limit. Run another once the messages are sent.
     pub has_more: bool,
+    /// The step has added one to [`Store::watch_commits`] for messages that need no further step.
+    pub has_committed: bool,
     /// The end of the store's visible or staged log.
     pub position: Position,
     /// Ends the session, after the messages and events.
@@ -208,19 +210,23 @@ impl Exchange {
             })
             .err();
         store.wait_for_guard();
+        // An observer that woke earlier would find the store busy with the rest of the step.
+        if step.has_committed {
+            store.notify_commit();
+        }
         step
     }
 
     /// Applies `incoming` in one transaction, and then lets the actions react.
     fn apply_messages(&mut self, store: &Store, incoming: Vec<Message>, step: &mut Step) -> Result<()> {
         let (has_input, mut events, mut result) = (!incoming.is_empty(), Vec::new(), Ok(()));
-        let committed = store.write_without_maintenance(|transaction| {
+        let committed = store.write_without_notification(|transaction| {
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, step, &mut events);
             Ok(transaction.get_received_position())
         });
-        step.position = match committed {
-            Ok(position) => position,
+        (step.position, step.has_committed) = match committed {
+            Ok((position, has_changed)) => (position, has_changed || step.has_committed),
             Err(error) => return result.and(Err(error)),
         };
         let result = events.into_iter().try_for_each(|event| self.handle_event(store, event, step)).and(result);

@@ -47,7 +47,7 @@ pub use self::{
     options::Options,
     store::{
         Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, StoreTransaction,
-        SystemChanges, VersionSummary, Write,
+        VersionSummary, Write,
     },
     subscription::Subscription,
 };

@@ -17,7 +17,7 @@ pub struct Options {
     pub dialer: Arc<dyn Dialer>,
     /// With `false`, a power loss can corrupt the store. Only for generating test data.
     pub sync_to_disk: bool,
-    /// The limit of SQLite's page cache.
+    /// The limit of SQLite's page cache. The cache of read items takes up to half as much again.
     pub cache_kib: u32,
     /// Bounds `join`, `sync` and each online request, retries included.
     pub request_timeout: Duration,

@@ -145,7 +145,8 @@ fn a_newer_format_is_refused_and_left_unchanged() {
     let (store, directory) = create_store();
     store
         .write(|transaction| {
-            Ok(transaction.get_connection().pragma_update(None, "user_version", FORMAT_VERSION + 1)?)
+            transaction.get_connection().pragma_update(None, "user_version", FORMAT_VERSION + 1)?;
+            transaction.save_transaction(&[Write::put("key", "1")])
         })
         .unwrap();
     drop(store);

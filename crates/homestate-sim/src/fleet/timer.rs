@@ -8,10 +8,13 @@ use std::{
     pin::Pin,
     sync::Once,
     task::{Context, Poll, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+
+/// The least time between two wakeups of the thread. In a storm each then serves several deadlines.
+const MIN_WAKEUP_INTERVAL: Duration = Duration::from_micros(200);
 
 struct Queue {
     wakers: BTreeMap<(Instant, u64), Waker>,
@@ -64,7 +67,7 @@ impl Drop for Sleep {
 }
 
 fn run_timer() {
-    let mut due_wakers = Vec::new();
+    let (mut due_wakers, mut earliest_wakeup) = (Vec::new(), Instant::now());
     let mut queue = QUEUE.lock();
     loop {
         let now = Instant::now();
@@ -73,8 +76,10 @@ fn run_timer() {
         }
         if !due_wakers.is_empty() {
             MutexGuard::unlocked(&mut queue, || due_wakers.drain(..).for_each(Waker::wake));
-        } else if let Some((&(deadline, _), _)) = queue.wakers.first_key_value() {
-            FIRST_DEADLINE_CHANGED.wait_until(&mut queue, deadline);
+            earliest_wakeup = now + MIN_WAKEUP_INTERVAL;
+        }
+        if let Some((&(deadline, _), _)) = queue.wakers.first_key_value() {
+            FIRST_DEADLINE_CHANGED.wait_until(&mut queue, deadline.max(earliest_wakeup));
         } else {
             FIRST_DEADLINE_CHANGED.wait(&mut queue);
         }

@@ -32,6 +32,8 @@ pub(super) struct Watches {
     watches: Vec<(i64, Watch)>,
     /// Every write through this position has been compared with every watch.
     checked_position: Position,
+    /// What the replica showed at the last comparison, unless a watch was added since.
+    checked_knowledge: Option<Knowledge>,
 }
 
 impl Watches {
@@ -42,7 +44,7 @@ impl Watches {
             statement.query_and_then([], |row| Ok((row.get(0)?, postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?)))?;
         let watches: Vec<(i64, Watch)> = rows.collect::<Result<_>>()?;
         let checked_position = watches.iter().map(|(_, watch)| watch.position).min().unwrap_or(Position::MAX);
-        Ok(Self { watches, checked_position })
+        Ok(Self { watches, checked_position, checked_knowledge: None })
     }
 
     /// Starts watching the reads of a committed action, and stops watching the oldest actions.
@@ -65,12 +67,16 @@ impl Watches {
         let mut statement =
             transaction.get_connection().prepare_cached("INSERT INTO watched_actions VALUES (NULL, ?)")?;
         self.watches.push((statement.insert([postcard::to_stdvec(&watch)?])?, watch));
-        self.checked_position = self.checked_position.min(position);
+        (self.checked_position, self.checked_knowledge) = (self.checked_position.min(position), None);
         Ok(())
     }
 
     /// Returns the request ids of the newly contested actions, and stops watching them.
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
+        let knowledge = Some(transaction.get_knowledge()?);
+        if std::mem::replace(&mut self.checked_knowledge, knowledge) == self.checked_knowledge {
+            return Ok(Vec::new());
+        }
         let active = || self.watches.iter().map(|(_, watch)| watch).filter(|watch| !watch.is_expired(now));
         let selectors = SelectorSet::for_reads(active().flat_map(|watch| watch.reads.iter()));
         let mut changed_keys = BTreeSet::new();

@@ -235,7 +235,7 @@ impl Link {
         let has_input = !incoming.is_empty();
         let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
         (self.inbox_bytes, self.is_step_due) = (0, false);
-        self.commits.mark_unchanged();
+        let initial_commit_count = *self.commits.borrow_and_update();
         self.action_changes.mark_unchanged();
         let mut work = pin!(self.context.spawn_blocking(move |context| {
             let step = exchange.run_step(&context.store, incoming, max_output_bytes);
@@ -248,6 +248,7 @@ impl Link {
         })
         .await;
 
+        self.is_step_due |= *self.commits.borrow_and_update() != initial_commit_count + u64::from(step.has_committed);
         let initial_bytes = self.framed.queued_bytes();
         let queued = step.messages.iter().try_for_each(|message| self.framed.queue(message));
         if !exchange.has_unacknowledged_writes() {
@@ -309,7 +310,9 @@ impl Link {
         let is_idle = !self.is_awaiting_reply() && self.inbox.is_empty();
         if (is_idle && input_bytes > 0) || input_bytes > MAINTENANCE_INPUT_BYTES {
             self.maintained_input_bytes += input_bytes;
-            drop(self.context.spawn_blocking(|context| while context.store.run_maintenance_step() {}));
+            if self.context.store.is_maintenance_due() {
+                drop(self.context.spawn_blocking(|context| while context.store.run_maintenance_step() {}));
+            }
         }
     }
 }

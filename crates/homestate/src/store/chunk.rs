@@ -202,11 +202,9 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
         } else {
             self.record_actor(position, header.version, header.device);
             self.summary.has_purge_horizon |= header.key == PURGE_HORIZON_KEY;
-            self.transaction.system_changes.record_key(header.key);
             Placement::Log { position, was_pending }
         };
-        self.transaction.updates.push(header, value_bytes, placement);
-        self.transaction.limit_update_buffer()
+        self.transaction.update_index(header, value_bytes, placement)
     }
 
     fn record_actor(&mut self, position: Position, Version { actor, sequence }: Version, device: core::DeviceId) {

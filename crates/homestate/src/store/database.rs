@@ -17,7 +17,7 @@ pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
 const LOCK_FILE: &str = "store.lock";
 /// The WAL is checkpointed after this many pages, and truncated if it has twice as many.
-const CHECKPOINT_PAGE_COUNT: u64 = 96;
+pub(super) const CHECKPOINT_PAGE_COUNT: u32 = 96;
 /// How long a checkpoint waits for the read connection.
 const CHECKPOINT_BUSY_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long a transaction waits for it. A reader briefly takes SQLite's write lock when it races
@@ -142,30 +142,30 @@ pub(super) fn get_blob<'a>(row: &'a rusqlite::Row<'_>, column_index: usize) -> R
     row.get_ref(column_index)?.as_blob().map_err(Error::from_corruption)
 }
 
-/// Checkpoints the WAL if it is long. A short file is reused, because a write that does not extend
-/// a file syncs faster; a long one is truncated, together with the database's free pages.
-pub(super) fn limit_wal(connection: &Connection) -> Result<()> {
-    let mut statement = connection.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?;
-    let page_count: i64 = statement.query_row([], |row| row.get(1))?;
-    match page_count.max(0) as u64 / CHECKPOINT_PAGE_COUNT {
-        0 => Ok(()),
-        1 => run_checkpoint(connection, "PRAGMA wal_checkpoint(RESTART)"),
-        _ => release_disk_space(connection),
+/// Checkpoints a WAL of `page_count` pages, and returns whether no reader prevented that. A short
+/// file is reused, because a write that does not extend a file syncs faster; a long one is
+/// truncated, together with the database's free pages.
+pub(super) fn reset_wal(connection: &Connection, page_count: u32) -> Result<bool> {
+    if page_count < 2 * CHECKPOINT_PAGE_COUNT {
+        run_checkpoint(connection, "PRAGMA wal_checkpoint(RESTART)")
+    } else {
+        release_disk_space(connection)
     }
 }
 
-fn run_checkpoint(connection: &Connection, statement: &str) -> Result<()> {
+fn run_checkpoint(connection: &Connection, statement: &str) -> Result<bool> {
     connection.busy_timeout(CHECKPOINT_BUSY_TIMEOUT)?;
-    let result = run_statement(connection, statement);
+    let busy_count = query_count(connection, statement);
     connection.busy_timeout(BUSY_TIMEOUT)?;
-    result
+    Ok(busy_count? == 0)
 }
 
 /// Removes the free pages and the WAL's contents from the files, and frees the page cache.
-pub(super) fn release_disk_space(connection: &Connection) -> Result<()> {
+pub(super) fn release_disk_space(connection: &Connection) -> Result<bool> {
     run_statement(connection, "PRAGMA incremental_vacuum")?;
-    run_checkpoint(connection, "PRAGMA wal_checkpoint(TRUNCATE)")?;
-    Ok(connection.release_memory()?)
+    let is_complete = run_checkpoint(connection, "PRAGMA wal_checkpoint(TRUNCATE)")?;
+    connection.release_memory()?;
+    Ok(is_complete)
 }
 
 #[cfg(test)]
@@ -179,6 +179,7 @@ mod tests {
         let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
         let options = Options { guard: std::sync::Arc::new(MemoryGuard::default()), ..Options::default() };
         let store = Store::create(directory.path(), principal, &options).unwrap();
+        store.writer.lock().get_idle_connection().unwrap();
         let other = open_connection(directory.path(), 64).unwrap();
         other.execute_batch("BEGIN IMMEDIATE").unwrap();
         std::thread::spawn(move || {

@@ -5,9 +5,12 @@ use homestate_core::{
     knowledge::{Epoch, EpochHistory},
     log::ActorEntry,
 };
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, Row};
+use serde::{Deserialize, Serialize};
 
 use crate::Result;
+
+const MAX_RECENT_ACTORS: usize = 16;
 
 pub(super) fn insert_epochs(connection: &Connection, epochs: &[Epoch]) -> Result<()> {
     for epoch in epochs {
@@ -40,38 +43,102 @@ pub(super) fn find_epoch(connection: &Connection, position: Position) -> Result<
     Ok(EpochId(id.unwrap_or(0) as u64))
 }
 
-/// Returns the actor's highest sequence that has a position, or 0.
-pub(super) fn read_sequence(connection: &Connection, actor: ActorId) -> Result<u64> {
-    let mut statement = connection.prepare_cached("SELECT sequence FROM actors WHERE actor = ?")?;
-    Ok(statement.query_row([actor.0 as i64], |row| row.get(0)).optional()?.unwrap_or(0))
+/// Each actor's highest positioned sequence. The entries that changed last are part of the store's
+/// state, which every commit rewrites anyway, and the others are rows of the table `actors`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ActorTable {
+    /// Oldest change first. An entry overrides the actor's row.
+    recent_entries: Vec<ActorEntry>,
+    has_rows: bool,
 }
 
-/// Raises the actor's sequence and position to those of `entry`.
-pub(super) fn raise_actor(connection: &Connection, entry: &ActorEntry) -> Result<()> {
-    let mut statement = connection.prepare_cached(
-        "INSERT INTO actors VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE
-         SET sequence = max(sequence, excluded.sequence), position = max(position, excluded.position)",
-    )?;
-    statement.execute((entry.actor.0 as i64, entry.device.0 as i64, entry.sequence, entry.position))?;
-    Ok(())
+fn decode_actor(row: &Row<'_>) -> rusqlite::Result<ActorEntry> {
+    Ok(ActorEntry {
+        actor: ActorId(row.get::<_, i64>(0)? as u64),
+        device: DeviceId(row.get::<_, i64>(1)? as u64),
+        sequence: row.get(2)?,
+        position: row.get(3)?,
+    })
 }
 
-pub(super) fn replace_actor(connection: &Connection, entry: &ActorEntry) -> Result<()> {
-    connection.prepare_cached("DELETE FROM actors WHERE actor = ?")?.execute([entry.actor.0 as i64])?;
-    if entry.sequence > 0 { raise_actor(connection, entry) } else { Ok(()) }
+impl ActorTable {
+    fn read_entry(&self, connection: &Connection, actor: ActorId) -> Result<Option<ActorEntry>> {
+        let recent_entry = self.recent_entries.iter().find(|entry| entry.actor == actor);
+        if recent_entry.is_some() || !self.has_rows {
+            return Ok(recent_entry.copied());
+        }
+        let mut statement = connection.prepare_cached("SELECT * FROM actors WHERE actor = ?")?;
+        Ok(statement.query_row([actor.0 as i64], decode_actor).optional()?)
+    }
+
+    /// Returns the actor's highest sequence that has a position, or 0.
+    pub fn read_sequence(&self, connection: &Connection, actor: ActorId) -> Result<u64> {
+        Ok(self.read_entry(connection, actor)?.map_or(0, |entry| entry.sequence))
+    }
+
+    /// Returns the entries whose position is greater than `after`.
+    pub fn read_entries(&self, connection: &Connection, after: Position) -> Result<Vec<ActorEntry>> {
+        let mut entries = Vec::new();
+        if self.has_rows {
+            let mut statement = connection.prepare_cached("SELECT * FROM actors WHERE position > ?")?;
+            entries = statement.query_map([after], decode_actor)?.collect::<Result<Vec<_>, _>>()?;
+            entries.retain(|entry| self.recent_entries.iter().all(|recent| recent.actor != entry.actor));
+        }
+        entries.extend(self.recent_entries.iter().filter(|entry| entry.position > after));
+        entries.retain(|entry| entry.sequence > 0);
+        Ok(entries)
+    }
+
+    /// Raises the actor's sequence and position to those of `entry`.
+    pub fn raise_entry(&mut self, connection: &Connection, entry: &ActorEntry) -> Result<()> {
+        let known = self.read_entry(connection, entry.actor)?.unwrap_or(*entry);
+        let (sequence, position) = (known.sequence.max(entry.sequence), known.position.max(entry.position));
+        self.replace_entry(connection, &ActorEntry { sequence, position, ..known })
+    }
+
+    /// A sequence of 0 means that no write of the actor has a position.
+    pub fn replace_entry(&mut self, connection: &Connection, entry: &ActorEntry) -> Result<()> {
+        self.recent_entries.retain(|recent| recent.actor != entry.actor);
+        self.recent_entries.push(*entry);
+        if self.recent_entries.len() > MAX_RECENT_ACTORS {
+            let ActorEntry { actor, device, sequence, position } = self.recent_entries.remove(0);
+            let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO actors VALUES (?, ?, ?, ?)")?;
+            statement.execute((actor.0 as i64, device.0 as i64, sequence, position))?;
+            self.has_rows = true;
+        }
+        Ok(())
+    }
 }
 
-/// Returns the entries whose position is greater than `after`.
-pub(super) fn read_actors(connection: &Connection, after: Position) -> Result<Vec<ActorEntry>> {
-    let mut statement =
-        connection.prepare_cached("SELECT actor, device, sequence, position FROM actors WHERE position > ?")?;
-    let entries = statement.query_map([after], |row| {
-        Ok(ActorEntry {
-            actor: ActorId(row.get::<_, i64>(0)? as u64),
-            device: DeviceId(row.get::<_, i64>(1)? as u64),
-            sequence: row.get(2)?,
-            position: row.get(3)?,
-        })
-    })?;
-    Ok(entries.collect::<Result<_, _>>()?)
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::store::database::create_schema;
+
+    #[test]
+    fn recent_entries_and_rows_together_match_a_map() {
+        let (connection, mut random) = (Connection::open_in_memory().unwrap(), StdRng::seed_from_u64(1));
+        create_schema(&connection, || Ok(())).unwrap();
+        let (mut table, mut expected) = (ActorTable::default(), BTreeMap::<ActorId, ActorEntry>::new());
+        for _ in 0..2000 {
+            let [actor, sequence, position, after] = [40, 20, 100, 100].map(|end| random.random_range(0..end));
+            let entry = ActorEntry { actor: ActorId(actor), device: DeviceId(actor), sequence, position };
+            let known = expected.entry(entry.actor).or_insert(entry);
+            if random.random_bool(0.3) {
+                table.replace_entry(&connection, &entry).unwrap();
+                *known = entry;
+            } else {
+                table.raise_entry(&connection, &entry).unwrap();
+                (known.sequence, known.position) = (known.sequence.max(sequence), known.position.max(position));
+            }
+            assert_eq!(table.read_sequence(&connection, entry.actor).unwrap(), known.sequence);
+            let mut entries = table.read_entries(&connection, after).unwrap();
+            entries.sort_by_key(|entry| entry.actor);
+            assert!(entries.iter().eq(expected.values().filter(|entry| entry.sequence > 0 && entry.position > after)));
+        }
+    }
 }

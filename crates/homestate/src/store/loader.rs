@@ -7,9 +7,7 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     item::{Item, LiveVersion},
-    system::is_system_key,
 };
-use rustc_hash::FxHashMap;
 
 use super::{
     StoreTransaction,
@@ -27,25 +25,6 @@ const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
     read_position: 0,
     timestamp_ms: 0,
 };
-const MAX_CACHED_BYTES: usize = 32 << 10;
-
-/// Recently read system items, such as the policy, which every write consults. A version's content
-/// never changes, so nothing is invalidated.
-#[derive(Debug, Default)]
-pub(super) struct SystemItemCache {
-    versions: FxHashMap<Version, LiveVersion>,
-    byte_count: usize,
-}
-
-impl SystemItemCache {
-    fn insert(&mut self, live: &LiveVersion) {
-        if self.byte_count > MAX_CACHED_BYTES {
-            *self = Self::default();
-        }
-        self.byte_count += size_of::<LiveVersion>() + live.value.as_ref().map_or(0, Bytes::len);
-        self.versions.insert(live.version, live.clone());
-    }
-}
 
 fn build_live_version(header: &WriteHeader<'_>, value: &[u8], position: Option<Position>) -> LiveVersion {
     LiveVersion {
@@ -89,10 +68,9 @@ impl StoreTransaction<'_> {
             let mut versions = Vec::with_capacity(row.entries.len());
             versions.extend(row.needs_delete_marker(&self.state).then_some(LOCAL_DELETE_MARKER));
             for entry in row.iter_visible(self.state.head.position) {
-                match (entry.get_position(), self.system_cache.versions.get(&entry.version)) {
-                    (position @ Some(_), Some(cached)) => versions.push(LiveVersion { position, ..cached.clone() }),
-                    (Some(position), None) => log_reads.push((position, items.len())),
-                    (None, _) => versions.push(self.load_pending_version(entry.version)?),
+                match entry.get_position() {
+                    Some(position) => log_reads.push((position, items.len())),
+                    None => versions.push(self.load_pending_version(entry.version)?),
                 }
             }
             items.push(Item { key, versions });
@@ -101,11 +79,7 @@ impl StoreTransaction<'_> {
         let positions: Vec<Position> = log_reads.iter().map(|&(position, _)| position).collect();
         records::read_writes(self.connection, &positions, |index, header, value| {
             let (position, item_index) = log_reads[index];
-            let live = build_live_version(header, value, Some(position));
-            if is_system_key(header.key) {
-                self.system_cache.insert(&live);
-            }
-            items[item_index].versions.push(live);
+            items[item_index].versions.push(build_live_version(header, value, Some(position)));
         })?;
         Ok(items.into_iter().map(|item| Item::new(item.key, item.versions)).collect())
     }

@@ -17,6 +17,7 @@ mod compaction;
 mod database;
 mod history;
 mod index;
+mod item_cache;
 mod items;
 mod levels;
 mod loader;
@@ -28,13 +29,17 @@ mod state;
 mod status;
 mod transaction;
 mod transfer;
+mod writer;
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
-use homestate_core::{Principal, Version};
+use homestate_core::Principal;
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 use tokio::sync::watch;
@@ -44,35 +49,24 @@ pub use self::{
     database::FORMAT_VERSION,
     items::{ItemPage, ItemRead, PageRequest, Write},
     status::{Status, VersionSummary},
-    transaction::{StoreTransaction, SystemChanges},
+    transaction::StoreTransaction,
 };
-use self::{compaction::CompactionPass, database::DirectoryLock, loader::SystemItemCache, state::State};
+use self::{compaction::CompactionPass, database::DirectoryLock, item_cache::ItemCache, state::State, writer::Writer};
 use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
 
 const PRINCIPAL_DOCUMENT: &str = "principal";
 const READ_CACHE_KIB: u32 = 512;
-
-struct Writer {
-    connection: Connection,
-    system_cache: SystemItemCache,
-    /// The committed state, or `None` if a failed commit left it unknown.
-    state: Option<State>,
-    last_local_version: Option<Version>,
-}
-
-struct Reader {
-    connection: Connection,
-    system_cache: SystemItemCache,
-}
 
 /// A device's durable replica of its household.
 ///
 /// Every method is synchronous and local. A write is on disk when its method returns.
 pub struct Store {
     /// Opened by the first read that finds the writer busy.
-    reader: Mutex<Option<Reader>>,
+    reader: Mutex<Option<Connection>>,
     writer: Mutex<Writer>,
     compaction: Mutex<Option<CompactionPass>>,
+    /// Readable without waiting for a lock.
+    is_maintenance_due: AtomicBool,
     commit_count: watch::Sender<u64>,
     principal: Principal,
     clock: Arc<dyn Clock>,
@@ -160,7 +154,7 @@ impl Store {
     pub fn copy_to_memory(&self, options: &Options) -> Result<Self> {
         let mut connection = Connection::open_in_memory()?;
         database::configure_connection(&connection, options.cache_kib)?;
-        rusqlite::backup::Backup::new(&self.writer.lock().connection, &mut connection)?.step(-1)?;
+        rusqlite::backup::Backup::new(self.writer.lock().get_idle_connection()?, &mut connection)?.step(-1)?;
         Self::from_connection(connection, None, options)
     }
 
@@ -186,11 +180,11 @@ impl Store {
         let principal = database::read_document(&connection, PRINCIPAL_DOCUMENT)?
             .ok_or_else(|| Error::from_corruption("it names no device"))?;
         let (directory, lock) = directory.unzip();
-        let writer = Writer { connection, system_cache: Default::default(), state: None, last_local_version: None };
         let store = Self {
             reader: Mutex::new(None),
-            writer: Mutex::new(writer),
+            writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024 / 2))?),
             compaction: Mutex::new(None),
+            is_maintenance_due: AtomicBool::new(true),
             commit_count: watch::Sender::new(0),
             actions: ActionRuntime::new(options),
             principal,
@@ -227,7 +221,8 @@ impl Store {
 
     /// Changes [`Options::sync_to_disk`]. Enabling it syncs what was committed before.
     pub fn set_sync_to_disk(&self, is_enabled: bool) -> Result<()> {
-        let connection = &self.writer.lock().connection;
+        let writer = self.writer.lock();
+        let connection = writer.get_idle_connection()?;
         connection.pragma_update(None, "synchronous", if is_enabled { "FULL" } else { "OFF" })?;
         if is_enabled {
             // The checkpoint of any changed page syncs the whole database file.
@@ -239,15 +234,11 @@ impl Store {
 
     /// Runs `read` on a snapshot of the last commit. It must not write, or call the store's methods.
     pub fn read<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
-        let mut writer = match (self.writer.try_lock(), &self.directory) {
-            (Some(writer), _) => writer,
-            (None, None) => self.writer.lock(),
-            (None, Some(directory)) => return self.read_concurrently(directory, read),
-        };
-        let Writer { connection, system_cache, state, .. } = &mut *writer;
-        let _scope = TransactionScope::begin(connection)?;
-        let state = get_or_load_state(state, connection)?.clone();
-        read(&mut StoreTransaction::new(self, connection, system_cache, state, None))
+        match (self.writer.try_lock(), &self.directory) {
+            (Some(mut writer), _) => writer.read(self, read),
+            (None, None) => self.writer.lock().read(self, read),
+            (None, Some(directory)) => self.read_concurrently(directory, read),
+        }
     }
 
     fn read_concurrently<T>(
@@ -256,16 +247,16 @@ impl Store {
         read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
         let mut reader = self.reader.lock();
-        let Reader { connection, system_cache } = match &mut *reader {
+        let connection = match &mut *reader {
             Some(reader) => reader,
             unopened => {
                 let connection = database::open_connection(directory, READ_CACHE_KIB)?;
                 connection.pragma_update(None, "query_only", true)?;
-                unopened.insert(Reader { connection, system_cache: Default::default() })
+                unopened.insert(connection)
             }
         };
-        let _scope = TransactionScope::begin(connection)?;
-        read(&mut StoreTransaction::new(self, connection, system_cache, State::load(connection)?, None))
+        let _scope = ReadScope::begin(connection)?;
+        read(&mut StoreTransaction::new(self, connection, &mut Default::default(), State::load(connection)?, None))
     }
 
     /// Runs `write` and commits durably if it succeeds. Its item writes replicate as one transaction.
@@ -281,31 +272,39 @@ impl Store {
         &self,
         write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
-        let mut writer = self.writer.lock();
-        let Writer { connection, system_cache, state, last_local_version } = &mut *writer;
-        let initial_change_count = connection.total_changes();
-        let scope = TransactionScope::begin_write(connection)?;
-        let initial_state = get_or_load_state(state, connection)?;
-        let mut transaction =
-            StoreTransaction::new(self, connection, system_cache, initial_state.clone(), *last_local_version);
-        let result = write(&mut transaction)?;
-        transaction.prepare_commit(initial_state)?;
-        // A failed commit may still be on disk, so its versions must not be used again.
-        (*state, *last_local_version) = (None, None);
-        scope.commit()?;
-        (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
-        let has_changed = connection.total_changes() != initial_change_count;
-        MutexGuard::unlock_fair(writer);
+        let (result, has_changed) = self.write_without_notification(write)?;
         if has_changed {
-            self.commit_count.send_modify(|count| *count += 1);
+            self.notify_commit();
         }
         Ok(result)
+    }
+
+    /// As [`Self::write_without_maintenance`]. If it returns `true`, the caller calls [`Self::notify_commit`].
+    pub(crate) fn write_without_notification<T>(
+        &self,
+        write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
+    ) -> Result<(T, bool)> {
+        let mut writer = self.writer.lock();
+        let result = writer.write(self, write);
+        self.is_maintenance_due.fetch_or(writer.is_maintenance_due(), Ordering::Relaxed);
+        MutexGuard::unlock_fair(writer);
+        result
+    }
+
+    pub(crate) fn notify_commit(&self) {
+        self.commit_count.send_modify(|count| *count += 1);
+    }
+
+    /// Reports whether [`Self::run_maintenance_step`] may have work to do. It never blocks.
+    pub fn is_maintenance_due(&self) -> bool {
+        self.is_maintenance_due.load(Ordering::Relaxed)
     }
 
     /// Does a bounded amount of compaction and checkpointing, and returns whether more is due.
     /// Writes and sync call it, so an application need not.
     pub fn run_maintenance_step(&self) -> bool {
-        self.compaction.try_lock().is_some_and(|mut pass| self.advance_maintenance(&mut pass))
+        self.is_maintenance_due()
+            && self.compaction.try_lock().is_some_and(|mut pass| self.advance_maintenance(&mut pass))
     }
 
     /// Completes the compaction that is due, unless this handle has changed nothing. A pass does not
@@ -317,7 +316,12 @@ impl Store {
     }
 
     fn advance_maintenance(&self, pass: &mut Option<CompactionPass>) -> bool {
-        let result = self.continue_compaction(pass).and_then(|()| database::limit_wal(&self.writer.lock().connection));
+        let result = self.continue_compaction(pass).and_then(|()| {
+            let writer = self.writer.lock();
+            writer.limit_wal()?;
+            self.is_maintenance_due.store(pass.is_some() || writer.is_maintenance_due(), Ordering::Relaxed);
+            Ok(())
+        });
         if let Err(error) = result {
             tracing::warn!(%error, "store maintenance failed and will be retried");
         }
@@ -343,40 +347,24 @@ impl Store {
         *pass = Some(self.write_without_maintenance(|transaction| transaction.start_compaction(true))?);
         while pass.is_some() {
             self.continue_compaction(&mut pass)?;
-            database::limit_wal(&self.writer.lock().connection)?;
+            self.writer.lock().limit_wal()?;
         }
         let writer = self.writer.lock();
         let _excluded_reader = self.reader.lock();
-        database::release_disk_space(&writer.connection)
+        database::release_disk_space(writer.get_idle_connection()?).map(drop)
     }
 }
 
-fn get_or_load_state<'a>(state: &'a mut Option<State>, connection: &Connection) -> Result<&'a State> {
-    Ok(match state {
-        Some(state) => state,
-        unknown => unknown.insert(State::load(connection)?),
-    })
-}
+/// A transaction of the read connection that ends when dropped. Unlike rusqlite's, it uses cached statements.
+struct ReadScope<'a>(&'a Connection);
 
-/// An open SQLite transaction that rolls back when dropped. Unlike rusqlite's, it uses cached statements.
-struct TransactionScope<'a>(&'a Connection);
-
-impl<'a> TransactionScope<'a> {
+impl<'a> ReadScope<'a> {
     fn begin(connection: &'a Connection) -> Result<Self> {
         database::run_statement(connection, "BEGIN").map(|()| Self(connection))
     }
-
-    /// Takes the write lock first. A transaction that has read would fail at once if it were busy.
-    fn begin_write(connection: &'a Connection) -> Result<Self> {
-        database::run_statement(connection, "BEGIN IMMEDIATE").map(|()| Self(connection))
-    }
-
-    fn commit(self) -> Result<()> {
-        database::run_statement(self.0, "COMMIT")
-    }
 }
 
-impl Drop for TransactionScope<'_> {
+impl Drop for ReadScope<'_> {
     fn drop(&mut self) {
         if !self.0.is_autocommit()
             && let Err(error) = database::run_statement(self.0, "ROLLBACK")

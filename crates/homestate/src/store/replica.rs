@@ -53,7 +53,7 @@ impl LogSource for StoreTransaction<'_> {
     }
 
     fn get_actor_changes(&mut self, after: Position) -> core::Result<Vec<ActorEntry>> {
-        Ok(history::read_actors(self.connection, after)?)
+        Ok(self.state.actors.read_entries(self.connection, after)?)
     }
 }
 
@@ -78,7 +78,6 @@ impl Replica for StoreTransaction<'_> {
             }
             batch.visit_writes(|entry, value| {
                 if !seen.contains(entry.header.version) {
-                    this.system_changes.record_key(entry.header.key);
                     this.add_pending_write(&entry.header, value)?;
                 }
                 Ok(())
@@ -142,7 +141,7 @@ impl Replica for StoreTransaction<'_> {
         Ok(self.run_mutation(|this| {
             this.flush_index()?;
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
-            (this.state.is_recovering, this.system_changes.is_unbounded) = (false, true);
+            this.state.is_recovering = false;
             this.record_positioned_actors(&end.actors)?;
             this.rebuild_overlay(Some(live_positions))
         })?)
@@ -165,7 +164,7 @@ impl StoreTransaction<'_> {
     fn record_positioned_actors<'e>(&mut self, entries: impl IntoIterator<Item = &'e ActorEntry>) -> Result<bool> {
         let (mut positioned, mut dropped_count) = (VersionVector::default(), 0);
         for entry in entries {
-            history::raise_actor(self.connection, entry)?;
+            self.state.actors.raise_entry(self.connection, entry)?;
             if self.state.unpositioned.get_sequence(entry.actor) > 0 {
                 let version = Version { actor: entry.actor, sequence: entry.sequence };
                 dropped_count += pending::delete_writes_through(self.connection, version)?;
@@ -188,8 +187,7 @@ impl StoreTransaction<'_> {
                 if position > through {
                     return remainder.store_write(self.connection, position, header, value);
                 }
-                self.updates.push(header, value.len(), Placement::Unstaged { position });
-                self.limit_update_buffer()
+                self.update_index(header, value.len(), Placement::Unstaged { position })
             })?;
             remainder.flush(self.connection)?;
         }
@@ -201,7 +199,7 @@ impl StoreTransaction<'_> {
     fn rebuild_overlay(&mut self, live_positions: Option<&RoaringTreemap>) -> Result<()> {
         let mut positioned = VersionVector::default();
         for Version { actor, .. } in self.state.unpositioned.iter() {
-            positioned.insert(Version { actor, sequence: history::read_sequence(self.connection, actor)? });
+            positioned.insert(Version { actor, sequence: self.state.actors.read_sequence(self.connection, actor)? });
         }
         let unpositioned = self.state.unpositioned.clone();
         self.rewrite_index(|row| {
@@ -219,6 +217,7 @@ impl StoreTransaction<'_> {
     /// Scans the index, and stores the rows that `change` modifies or whose conflict flag is out of date.
     pub(super) fn rewrite_index(&mut self, change: impl Fn(&mut IndexRow)) -> Result<()> {
         self.flush_index()?;
+        self.item_cache.clear();
         let mut changed_keys = Vec::new();
         index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, is_conflict| {
             let mut changed_row = IndexRow { entries: smallvec::SmallVec::from_slice(&row.entries) };
@@ -238,8 +237,7 @@ impl StoreTransaction<'_> {
         self.state.purge_horizon = system::get_purge_horizon(self)?;
         let unpositioned = self.state.unpositioned.clone();
         pending::scan_writes(self.connection, &unpositioned, &VersionVector::default(), |header, _| {
-            self.updates.push(&header, 0, Placement::Reapplied);
-            self.limit_update_buffer().map(ControlFlow::Continue)
+            self.update_index(&header, 0, Placement::Reapplied).map(ControlFlow::Continue)
         })
     }
 }

@@ -59,7 +59,7 @@ impl StoreTransaction<'_> {
         unterminated_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
 
         let mut lost_positions = self.read_lost_positions()?;
-        for mut entry in history::read_actors(self.connection, fork)? {
+        for mut entry in self.state.actors.read_entries(self.connection, fork)? {
             if let Some(first_sequence) = first_sequences.get(&entry.actor) {
                 let last_version = Version { actor: entry.actor, sequence: entry.sequence };
                 self.state.unpositioned.insert(last_version);
@@ -67,13 +67,12 @@ impl StoreTransaction<'_> {
                 entry.sequence = first_sequence - 1;
             }
             entry.position = fork;
-            history::replace_actor(self.connection, &entry)?;
+            self.state.actors.replace_entry(self.connection, &entry)?;
         }
         self.write_document(LOST_POSITIONS_DOCUMENT, &lost_positions)?;
         history::delete_epochs_after(self.connection, fork)?;
         self.state.head = Cursor { epoch: history::find_epoch(self.connection, fork)?, position: fork };
         self.state.compaction_horizon = self.state.compaction_horizon.min(fork);
-        self.system_changes.is_unbounded = true;
 
         self.rewrite_index(|row| {
             for entry in &mut row.entries {
@@ -89,7 +88,7 @@ impl StoreTransaction<'_> {
     pub(super) fn list_recovery_actors(&mut self) -> Result<Vec<RecoveryActor>> {
         self.flush_index()?;
         let (mut actors, mut positioned) = (BTreeMap::new(), self.read_lost_positions()?);
-        for entry in history::read_actors(self.connection, 0)? {
+        for entry in self.state.actors.read_entries(self.connection, 0)? {
             positioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
             actors.insert(entry.actor, (entry.device, entry.sequence, RoaringTreemap::new()));
         }

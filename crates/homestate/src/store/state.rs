@@ -4,6 +4,7 @@ use homestate_core::{Cursor, Knowledge, Position, knowledge::VersionVector, wire
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
+use super::history::ActorTable;
 use crate::Result;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,7 @@ pub(super) struct State {
     pub unpositioned: VersionVector,
     /// The pending writes that the cloud has acknowledged.
     pub acknowledged: VersionVector,
+    pub actors: ActorTable,
     /// The keys and values of all index entries.
     pub live_bytes: u64,
     /// An estimate of what became reclaimable since the last compaction pass started.

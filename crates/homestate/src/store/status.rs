@@ -3,7 +3,7 @@
 use homestate_core::{Position, Version, knowledge::VersionVector};
 
 use super::{
-    Store, database, history,
+    Store, database,
     index::{self, KeyRange},
     pending,
 };
@@ -78,7 +78,7 @@ impl Store {
 
     pub fn get_version_summary(&self) -> Result<VersionSummary> {
         self.read(|transaction| {
-            let entries = history::read_actors(transaction.connection, 0)?;
+            let entries = transaction.state.actors.read_entries(transaction.connection, 0)?;
             let mut visible: VersionVector =
                 entries.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect();
             let mut confirmed = visible.clone();

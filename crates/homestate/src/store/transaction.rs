@@ -7,7 +7,6 @@ use homestate_core::{
     batch::{self, Operation, WriteHeader},
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
-    system,
     token::SelectorSet,
     view::{ItemView, Transaction},
 };
@@ -17,50 +16,19 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{
     Store, database, history,
     index::{self, Placement, RowFilter, UpdateBuffer},
-    loader::SystemItemCache,
+    item_cache::ItemCache,
     pending, records,
     state::State,
 };
 use crate::Result;
 
-/// Bounds [`StoreTransaction::take_system_changes`].
-const MAX_REPORTED_SYSTEM_KEYS: usize = 1024;
-
-/// The system items that sync changed in one transaction.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SystemChanges {
-    /// Possibly with repetitions.
-    pub keys: Vec<String>,
-    /// Any system item may have changed, as after a staged catch-up or a rewind.
-    pub is_unbounded: bool,
-}
-
-impl SystemChanges {
-    pub fn is_empty(&self) -> bool {
-        self.keys.is_empty() && !self.is_unbounded
-    }
-
-    /// Reports whether an item under `prefix` may have changed.
-    pub fn may_include(&self, prefix: &str) -> bool {
-        self.is_unbounded || self.keys.iter().any(|key| key.starts_with(prefix))
-    }
-
-    pub(super) fn record_key(&mut self, key: &str) {
-        if system::is_system_key(key) && !self.is_unbounded {
-            self.keys.push(key.to_owned());
-            self.is_unbounded = self.keys.len() >= MAX_REPORTED_SYSTEM_KEYS;
-        }
-    }
-}
-
 /// A consistent view of the store. See [`Store::read`] and [`Store::write`].
 pub struct StoreTransaction<'a> {
     pub(super) store: &'a Store,
     pub(super) connection: &'a Connection,
-    pub(super) system_cache: &'a mut SystemItemCache,
+    pub(super) item_cache: &'a mut ItemCache,
     pub(super) state: State,
-    pub(super) updates: UpdateBuffer,
-    pub(super) system_changes: SystemChanges,
+    updates: UpdateBuffer,
     /// The version of this store's last write since it was opened.
     pub(super) last_local_version: Option<Version>,
     /// The row of the last local write, until it is marked as the end of its transaction.
@@ -73,18 +41,16 @@ impl<'a> StoreTransaction<'a> {
     pub(super) fn new(
         store: &'a Store,
         connection: &'a Connection,
-        system_cache: &'a mut SystemItemCache,
+        item_cache: &'a mut ItemCache,
         state: State,
         last_local_version: Option<Version>,
     ) -> Self {
-        let (updates, system_changes) = Default::default();
         Self {
             store,
             connection,
-            system_cache,
+            item_cache,
             state,
-            updates,
-            system_changes,
+            updates: UpdateBuffer::default(),
             last_local_version,
             unterminated_id: None,
             failure: None,
@@ -109,11 +75,6 @@ impl<'a> StoreTransaction<'a> {
         database::write_document(self.connection, name, document)
     }
 
-    /// Returns and resets the system items that sync has changed in this transaction.
-    pub fn take_system_changes(&mut self) -> SystemChanges {
-        std::mem::take(&mut self.system_changes)
-    }
-
     /// Records that the cloud durably has the writes that `seen` covers.
     pub fn record_acknowledgement(&mut self, seen: &VersionVector) {
         let State { unpositioned, acknowledged, .. } = &mut self.state;
@@ -134,13 +95,14 @@ impl<'a> StoreTransaction<'a> {
     /// Reports whether the cloud durably has the write `version`.
     pub fn is_confirmed(&self, version: Version) -> Result<bool> {
         Ok(self.state.acknowledged.contains(version)
-            || history::read_sequence(self.connection, version.actor)? >= version.sequence)
+            || self.state.actors.read_sequence(self.connection, version.actor)? >= version.sequence)
     }
 
     /// Returns the number of writes that have no position, superseded ones included.
     pub(crate) fn count_unpositioned_writes(&self) -> Result<u64> {
-        let count_writes =
-            |last: Version| Ok(last.sequence.saturating_sub(history::read_sequence(self.connection, last.actor)?));
+        let count_writes = |last: Version| {
+            Ok(last.sequence.saturating_sub(self.state.actors.read_sequence(self.connection, last.actor)?))
+        };
         self.state.unpositioned.iter().map(count_writes).sum()
     }
 
@@ -159,7 +121,15 @@ impl<'a> StoreTransaction<'a> {
         self.run_mutation(|this| this.updates.flush(this.connection, &mut this.state))
     }
 
-    pub(super) fn limit_update_buffer(&mut self) -> Result<()> {
+    /// Records in the index what happened to a write.
+    pub(super) fn update_index(
+        &mut self,
+        header: &WriteHeader<'_>,
+        value_bytes: usize,
+        placement: Placement,
+    ) -> Result<()> {
+        self.item_cache.invalidate_key(header.key);
+        self.updates.push(header, value_bytes, placement);
         if self.updates.is_full() { self.flush_index() } else { Ok(()) }
     }
 
@@ -184,8 +154,7 @@ impl<'a> StoreTransaction<'a> {
     pub(super) fn add_pending_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<i64> {
         let id = pending::insert_write(self.connection, None, header, value)?;
         self.state.unpositioned.insert(header.version);
-        self.updates.push(header, value.len(), Placement::Pending { read_position: header.read_position });
-        self.limit_update_buffer()?;
+        self.update_index(header, value.len(), Placement::Pending { read_position: header.read_position })?;
         Ok(id)
     }
 
@@ -233,18 +202,31 @@ impl ItemView for StoreTransaction<'_> {
 
     fn get_highest_sequence(&mut self, actor: ActorId) -> core::Result<u64> {
         match self.state.unpositioned.get_sequence(actor) {
-            0 => Ok(history::read_sequence(self.connection, actor)?),
+            0 => Ok(self.state.actors.read_sequence(self.connection, actor)?),
             sequence => Ok(sequence),
         }
     }
 
     fn get_item(&mut self, key: &str) -> core::Result<Item> {
+        if let Some(item) = self.item_cache.get_item(key) {
+            return Ok(item.clone());
+        }
         let row = self.read_index_row(key)?;
-        Ok(self.load_items(vec![(key.to_owned(), row)])?.swap_remove(0))
+        let item = self.load_items(vec![(key.to_owned(), row)])?.swap_remove(0);
+        self.item_cache.insert_item(&item);
+        Ok(item)
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<Vec<Item>> {
-        Ok(self.find_items(prefix, after_key, limit, RowFilter::All)?)
+        let is_complete = after_key.is_none() && limit == usize::MAX;
+        if let Some(items) = self.item_cache.get_listing(prefix).filter(|_| is_complete) {
+            return Ok(items.to_vec());
+        }
+        let items = self.find_items(prefix, after_key, limit, RowFilter::All)?;
+        if is_complete {
+            self.item_cache.insert_listing(prefix, &items);
+        }
+        Ok(items)
     }
 
     fn scan_changes(

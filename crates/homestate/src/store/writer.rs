@@ -1,0 +1,115 @@
+//! The connection that writes, with the committed state and the cache that only it can keep current.
+//!
+//! Its SQLite transaction stays open after a read and after a write that changed nothing, so those
+//! run no statement to begin or end. No other connection writes, so the open transaction blocks nothing.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering},
+};
+
+use homestate_core::Version;
+use rusqlite::Connection;
+
+use super::{Store, StoreTransaction, database, item_cache::ItemCache, state::State};
+use crate::Result;
+
+pub(super) struct Writer {
+    connection: Connection,
+    item_cache: ItemCache,
+    /// The committed state, or `None` while a transaction runs and after one has failed.
+    state: Option<State>,
+    last_local_version: Option<Version>,
+    /// Set by SQLite at each commit.
+    wal_page_count: Arc<AtomicU32>,
+    is_compaction_due: bool,
+}
+
+impl Writer {
+    pub fn new(mut connection: Connection, item_cache: ItemCache) -> Result<Self> {
+        let wal_page_count = Arc::new(AtomicU32::new(0));
+        let reported_count = wal_page_count.clone();
+        connection.wal_hook(Some(move |_: &mut _, page_count: i32| {
+            reported_count.store(page_count as u32, Ordering::Relaxed);
+            Ok(())
+        }))?;
+        let (state, last_local_version) = Default::default();
+        Ok(Self { connection, item_cache, state, last_local_version, wal_page_count, is_compaction_due: false })
+    }
+
+    /// Returns the connection outside a transaction, as checkpoints and some pragmas need it.
+    pub fn get_idle_connection(&self) -> Result<&Connection> {
+        if !self.connection.is_autocommit() {
+            database::run_statement(&self.connection, "ROLLBACK")?;
+        }
+        Ok(&self.connection)
+    }
+
+    /// Ensures an open transaction without changes, and takes its state.
+    fn begin_transaction(&mut self) -> Result<State> {
+        if self.state.is_none() {
+            self.item_cache.clear();
+            self.get_idle_connection()?;
+        }
+        if self.connection.is_autocommit() {
+            // A transaction that began with a read would fail at once if the write lock were busy.
+            database::run_statement(&self.connection, "BEGIN IMMEDIATE")?;
+        }
+        self.state.take().map_or_else(|| State::load(&self.connection), Ok)
+    }
+
+    pub fn read<T>(&mut self, store: &Store, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let (state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
+        let mut transaction = StoreTransaction::new(store, &self.connection, &mut self.item_cache, state, None);
+        let result = read(&mut transaction);
+        if result.is_ok() && self.connection.total_changes() == initial_change_count {
+            self.state = Some(transaction.state);
+        }
+        result
+    }
+
+    /// Commits if `write` succeeds. Also returns whether it changed anything.
+    pub fn write<T>(
+        &mut self,
+        store: &Store,
+        write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
+    ) -> Result<(T, bool)> {
+        let (initial_state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
+        let Self { connection, item_cache, state, last_local_version, is_compaction_due, .. } = self;
+        let mut transaction =
+            StoreTransaction::new(store, connection, item_cache, initial_state.clone(), *last_local_version);
+        let result = write(&mut transaction).and_then(|value| {
+            transaction.prepare_commit(&initial_state)?;
+            let has_changed = connection.total_changes() != initial_change_count;
+            if has_changed {
+                *is_compaction_due = transaction.is_compaction_due()?;
+                // A failed commit may still be on disk, so its versions must not be used again.
+                *last_local_version = None;
+                database::run_statement(connection, "COMMIT")?;
+            }
+            (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
+            Ok((value, has_changed))
+        });
+        if result.is_err()
+            && let Err(error) = self.get_idle_connection()
+        {
+            tracing::error!(%error, "rollback failed");
+        }
+        result
+    }
+
+    pub fn is_maintenance_due(&self) -> bool {
+        self.is_compaction_due || self.wal_page_count.load(Ordering::Relaxed) >= database::CHECKPOINT_PAGE_COUNT
+    }
+
+    /// Checkpoints the WAL if it is long.
+    pub fn limit_wal(&self) -> Result<()> {
+        let page_count = self.wal_page_count.load(Ordering::Relaxed);
+        if page_count >= database::CHECKPOINT_PAGE_COUNT
+            && database::reset_wal(self.get_idle_connection()?, page_count)?
+        {
+            self.wal_page_count.store(0, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}

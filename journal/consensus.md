@@ -47,7 +47,26 @@ To test the tests, each rule was disabled in turn, with 200 seeds and the script
 | Dropping replies to an earlier boot | 0 | no |
 | `previous_voters` | 0 | no |
 
-The last three rest on reasoning alone.
+The last three now each have a scripted test that fails without the rule:
+
+| Rule | Test | Without the rule |
+|---|---|---|
+| Resetting a restarted follower | `follower_that_was_rolled_back_by_many_entries_catches_up_and_counts_again` | The library ignores acknowledgements below the matched index, so each lost append costs a timeout. One lost entry, as in the older test, fits in the probe. This is liveness only: the follower's floor includes the leader's log. |
+| Dropping replies to an earlier boot | `vote_for_an_earlier_boot_elects_nobody` | A delayed vote request from before a rollback elects the candidate. No lost entry was constructed from this, because the floor seems to cover it. The rule is one comparison, and stays. |
+| `previous_voters` | `recovery_waits_for_a_removed_voter_that_can_still_campaign` | Recovery completes without a removed voter that may hold this replica's vote. The test checks the wait, not the two leaders that could follow. |
+
+## A quorum of answers is not enough
+
+Working out what the reset protects showed that the design's rule loses a committed entry with five voters. The leader and follower A hold an entry. A returns with an old disk, and recovers from B, C and D, which intersect every quorum but lack the entry. B then acknowledges it, and the leader commits on A's earlier acknowledgement. The leader and B fail, and A, C and D elect a leader without the entry. A vote has the same flaw. Over a million random seeds had not produced this; the script (`acknowledgement_that_a_rollback_undid_loses_no_entry_among_five_voters`) did at once. With three voters the quorum is both others, so the default was safe, except in the moment of a voter change.
+
+| Option | Outcome |
+|---|---|
+| Also require the leader's answer | Rejected: a silent candidate can hold a vote in any higher term. |
+| Make the voters that answer raise their term | Rejected for the same reason. |
+| Carry every voter's known boot id in each acknowledgement and vote | Keeps the availability, but that table must itself survive rollbacks. Not built. |
+| Hear from every other voter | Chosen. With five voters and one dead node, a restarted replica now stays out, and a second one stalls the shard. |
+
+Two majorities of one even set share two voters, so there the old rule stands. That keeps a repair, which passes through four voters, from waiting for the dead node.
 
 ## The WAL: raft-engine against our own segments
 

@@ -1,8 +1,9 @@
 //! The rule for an old or empty disk.
 //!
 //! A node cannot see that its disk was rolled back, so after every start a replica neither votes, campaigns nor
-//! acknowledges until enough other voters have answered a query to intersect every quorum without it.
-//! Whatever it promised before the start is then known to one of them. It adopts the highest term heard as
+//! acknowledges until the other voters have answered a query. Whatever it promised before the start is then known
+//! to one of them. Answers that intersect every quorum are not enough: a silent leader or candidate may hold the
+//! promise, and complete its quorum afterwards. It adopts the highest term heard as
 //! already voted in, and supports no candidate whose log is behind the most advanced one heard: the *log floor*.
 //!
 //! The floor may include an entry that was never synced and is later lost. So a replica that is still behind it
@@ -89,6 +90,12 @@ fn list_voter_sets<'a>(states: &[&'a ReplicaState]) -> Vec<&'a [ReplicaId]> {
     [committed].into_iter().chain(pending).flat_map(get_sets).filter(|voters| !voters.is_empty()).collect()
 }
 
+/// Whether `replica` can be the only voter that two quorums share. Two majorities of one even set share two.
+fn can_be_sole_shared_voter(replica: ReplicaId, voter_sets: &[&[ReplicaId]]) -> bool {
+    let mut own_sets = voter_sets.iter().filter(|voters| voters.contains(&replica));
+    own_sets.next().is_some_and(|first| first.len() % 2 == 1 || own_sets.any(|voters| voters != first))
+}
+
 impl QueryRound {
     fn intersects_every_quorum(&self, voters: &[ReplicaId], own_node: NodeId, is_new_group: bool) -> bool {
         let replies = || voters.iter().filter_map(|voter| self.replies.get(&voter.get_node()));
@@ -145,7 +152,10 @@ impl Replica {
         let has_answered = |node: &NodeId| matches!(round.replies.get(node), Some(Some(state)) if state.term > 0);
         unanswered.retain(|node| *node != context.node && !has_answered(node));
 
-        let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0));
+        let has_replied = |voter: &ReplicaId| *voter == self.id || round.replies.contains_key(&voter.get_node());
+        let has_all_replies = |voters: &&[ReplicaId]| !voters.contains(&self.id) || voters.iter().all(has_replied);
+        let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0))
+            && (!can_be_sole_shared_voter(self.id, &voter_sets) || voter_sets.iter().all(has_all_replies));
         let is_overridden = self.recovery.is_disk_confirmed
             && unanswered.iter().all(|node| round.replies.contains_key(node) || !context.peers.is_reachable(*node));
         if is_covered || is_overridden {

@@ -67,6 +67,8 @@ pub struct Network {
     pub duplicate_share: f64,
     /// Links on which only queries and their replies arrive.
     pub query_only: BTreeSet<(NodeId, NodeId)>,
+    /// Links whose packets are collected, for [`World::deliver_packets`].
+    pub delayed: BTreeMap<(NodeId, NodeId), Vec<Packet>>,
     /// Directed links.
     pub blocked: BTreeSet<(NodeId, NodeId)>,
 }
@@ -318,6 +320,9 @@ impl World {
         if self.network.blocked.contains(&(from, to)) || self.random.random_bool(self.network.loss_share) {
             return;
         }
+        if let Some(packets) = self.network.delayed.get_mut(&(from, to)) {
+            return packets.push(packet);
+        }
         if self.network.query_only.contains(&(from, to)) {
             packet.messages.retain(|message| matches!(message, Message::Query { .. } | Message::QueryReply { .. }));
         }
@@ -327,6 +332,10 @@ impl World {
         }
         let delay_ms = 1 + self.random.random_range(0..=self.network.max_extra_delay_ms);
         self.schedule(delay_ms, to, None, Event::Packet(from, packet));
+    }
+
+    pub fn deliver_packets(&mut self, from: NodeId, to: NodeId, packets: Vec<Packet>) {
+        packets.into_iter().for_each(|packet| self.schedule(1, to, None, Event::Packet(from, packet)));
     }
 
     /// A node that is not running never replies.

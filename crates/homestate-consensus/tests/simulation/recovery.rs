@@ -1,9 +1,9 @@
-//! The rule for an old or empty disk. Each test has three nodes and one shard.
+//! The rule for an old or empty disk. Each test has one shard.
 
-use homestate_consensus::simulation::{Disk, World};
+use homestate_consensus::simulation::{Disk, Network, World, build_node_info};
 use homestate_consensus::{
-    Error, NodeId, Options, Priority, ReplicaRole,
-    node::{Message, RaftMessageKind, Reply, Request},
+    ClusterChange, ClusterMap, Error, NodeId, Options, Priority, ReplicaRole,
+    node::{Message, Packet, RaftMessageKind, Reply, Request},
 };
 
 /// Returns the leader and the two followers.
@@ -94,6 +94,21 @@ fn leader_resends_what_a_rolled_back_follower_had_acknowledged() {
 }
 
 #[test]
+fn follower_that_was_rolled_back_by_many_entries_catches_up_and_counts_again() {
+    let (mut world, [leader, victim, other]) = start_world();
+    let disk = world.machines[&victim].disk.copy_durable_state();
+    // Each needs an append of its own, whose acknowledgement is below the index that the leader had matched.
+    (0..10).for_each(|_| _ = world.commit_entry(0, Options::default().max_message_bytes));
+    world.check_convergence();
+    world.restart_with_disk(victim, &disk);
+    world.run_for(100);
+    world.cut_power(other);
+    let request_id = world.propose(0, world.get_leader(0), 8, Priority::Interactive);
+    world.run_for(100);
+    assert!(matches!(world.replies.get(&request_id), Some(Ok(_))), "node {leader} has no quorum");
+}
+
+#[test]
 fn empty_or_corrupt_replica_rejoins_under_a_new_id() {
     for is_corrupt in [false, true] {
         let (mut world, [victim, ..]) = start_world();
@@ -143,4 +158,94 @@ fn two_empty_disks_do_not_recreate_the_group() {
     world.network.blocked.clear();
     world.run_for(5_000);
     assert_eq!((world.get_replica(first, 0), world.get_replica(second, 0)), (None, None));
+}
+
+#[test]
+fn acknowledgement_that_a_rollback_undid_loses_no_entry_among_five_voters() {
+    let map = ClusterMap::new((1..=5).map(build_node_info).collect(), 1, 5).unwrap();
+    let mut world = World::new(1, map, Options::default());
+    world.wait_until_settled();
+    let leader = world.get_leader(0);
+    let [victim, late, third, fourth] = [1, 2, 3, 4].map(|offset| (leader.node + offset - 1) % 5 + 1);
+    let disk = world.machines[&victim].disk.copy_durable_state();
+    world.network.query_only.extend([late, third, fourth].map(|node| (leader.node, node)));
+    let request_id = world.propose(0, leader, 8, Priority::Interactive);
+    world.run_for(20);
+    // Three voters that lack the entry answer the victim. They intersect every quorum, but none has formed yet.
+    world.network.blocked.extend([(victim, leader.node), (leader.node, victim)]);
+    world.restart_with_disk(victim, &disk);
+    world.run_for(50);
+    world.network.query_only.remove(&(leader.node, late));
+    world.wait_for_reply(request_id).unwrap();
+
+    [leader.node, late].into_iter().for_each(|node| world.cut_power(node));
+    world.network = Network::default();
+    world.run_for(20_000);
+    assert_eq!(world.list_leaders(0), []);
+    [leader.node, late].into_iter().for_each(|node| world.start_node(node));
+    world.commit_entry(0, 8);
+    world.check_convergence();
+}
+
+/// Makes `candidate` campaign, and returns its vote request to `voter`. Its packets stay delayed.
+fn capture_vote_request(world: &mut World, [leader, candidate, voter]: [NodeId; 3]) -> Vec<Packet> {
+    world.call(leader, Request::TransferLeadership { shard: 0, node: candidate }).unwrap();
+    world.network.delayed.extend([leader, voter].map(|node| ((candidate, node), Vec::new())));
+    world.run_for(20);
+    let is_vote =
+        |message: &Message| matches!(message, Message::Raft(message) if message.kind == RaftMessageKind::Vote);
+    let mut packets = world.network.delayed[&(candidate, voter)].clone();
+    packets.retain(|packet| packet.messages.iter().any(is_vote));
+    assert_eq!(packets.len(), 1);
+    packets
+}
+
+#[test]
+fn vote_for_an_earlier_boot_elects_nobody() {
+    let (mut world, nodes @ [_, candidate, voter]) = start_world();
+    let disk = world.machines[&candidate].disk.copy_durable_state();
+    let old_request = capture_vote_request(&mut world, nodes);
+    let term = world.get_replica(candidate, 0).unwrap().term;
+    world.cut_power(candidate);
+    world.network.delayed.clear();
+    // The leader gives up the transfer.
+    world.run_for(3_000);
+    world.restart_with_disk(candidate, &disk);
+    world.run_for(100);
+    let new_request = capture_vote_request(&mut world, nodes);
+    assert_eq!(world.get_replica(candidate, 0).unwrap().term, term);
+
+    let has_led = |world: &World| {
+        let mut messages = world.network.delayed[&(candidate, voter)].iter().flat_map(|packet| &packet.messages);
+        messages.any(|message| matches!(message, Message::Raft(message) if message.kind == RaftMessageKind::Append))
+    };
+    // The voter compares its log with one that the candidate may have lost.
+    world.deliver_packets(candidate, voter, old_request);
+    world.run_for(10);
+    assert!(!has_led(&world));
+    world.deliver_packets(candidate, voter, new_request);
+    world.run_for(10);
+    assert!(has_led(&world));
+}
+
+#[test]
+fn recovery_waits_for_a_removed_voter_that_can_still_campaign() {
+    let (mut world, [_, restarted, removed]) = start_world();
+    world.start_node(4);
+    world.call(restarted, Request::ChangeCluster(ClusterChange::AddNode(build_node_info(4)))).unwrap();
+    world.call(restarted, Request::ChangeCluster(ClusterChange::DrainNode(removed))).unwrap();
+    world.wait_until("the removal", 1, |world| {
+        let leaders = world.list_leaders(0);
+        leaders.iter().any(|leader| !world.get_replica(leader.node, 0).unwrap().voters.contains(&removed))
+    });
+    // No later entry commits, so a voter that missed the commit may still count the old voters.
+    world.network.query_only.extend((1..=4).flat_map(|from| (1..=4).map(move |to| (from, to))));
+    world.isolate_node(removed);
+    world.restart_with_disk(restarted, &world.machines[&restarted].disk.clone());
+    world.run_for(3_000);
+    assert_eq!(world.get_replica(restarted, 0).unwrap().role, ReplicaRole::Recovering);
+
+    world.network.blocked.clear();
+    world.run_for(3_000);
+    assert_ne!(world.get_replica(restarted, 0).unwrap().role, ReplicaRole::Recovering);
 }

@@ -39,7 +39,16 @@ pub(super) enum Subject {
         budget: String,
         holder: HolderId,
     },
+    /// The first phase of the restore hold, in which every device uploads what the cloud lost.
     Restore,
+    /// Its second phase, for the submitters of commits whose writes no device had downloaded.
+    LostWrites,
+}
+
+impl Subject {
+    pub fn is_restore_hold(&self) -> bool {
+        matches!(self, Self::Restore | Self::LostWrites)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +96,7 @@ impl Barriers {
 
     /// Returns the devices for which the restore hold waits, or `None` if there is no hold.
     pub fn get_restore_devices(&self) -> Option<BTreeSet<DeviceId>> {
-        let holds = self.open.iter().filter(|barrier| barrier.subject == Subject::Restore);
+        let holds = self.open.iter().filter(|barrier| barrier.subject.is_restore_hold());
         holds.map(|barrier| barrier.devices.clone()).reduce(|left, right| &left | &right)
     }
 
@@ -177,21 +186,27 @@ pub(super) fn update_barriers(
     let original = Barriers::load(context.transaction)?;
     let mut barriers = original.clone();
     change(context, &mut barriers)?;
+    if barriers.get_restore_devices().is_some_and(|devices| devices.is_empty())
+        && !barriers.remove_subjects(|subject| *subject == Subject::Restore).is_empty()
+    {
+        let submitters = &restore::list_submitters_of_lost_writes(context)? - &barriers.excused_devices;
+        barriers.open_barrier(context.now_ms, Subject::LostWrites, submitters);
+    }
     let is_held = barriers.get_restore_devices().is_some_and(|devices| !devices.is_empty());
     let is_complete = |barrier: &mut Barrier| match &barrier.subject {
         _ if is_held => false,
         Subject::Action(action) => context.now_ms >= action.expires_at_ms,
-        Subject::WriteOff { .. } | Subject::Restore => barrier.devices.is_empty(),
+        Subject::WriteOff { .. } | Subject::Restore | Subject::LostWrites => barrier.devices.is_empty(),
     };
     let mut completed: Vec<Barrier> = barriers.open.extract_if(.., is_complete).collect();
     if barriers != original {
         barriers.store(context)?;
     }
-    completed.sort_by_key(|barrier| barrier.subject != Subject::Restore);
+    completed.sort_by_key(|barrier| !barrier.subject.is_restore_hold());
     completed.into_iter().try_for_each(|barrier| match barrier.subject {
         Subject::Action(action) => refuse_waiting_action(context, action, gate::build_expiry_cause()),
         Subject::WriteOff { budget, holder } => escrow::write_off_share(context, &budget, holder),
-        Subject::Restore => restore::finish_restore(context),
+        Subject::Restore | Subject::LostWrites => restore::finish_restore(context),
     })
 }
 
@@ -221,7 +236,12 @@ pub fn get_restore_hold(view: &mut dyn ItemView) -> Result<Option<BTreeSet<Devic
 /// Reports whether `view` shows a restore hold that began after `time_ms` of the authority's clock.
 pub fn is_restored_after(view: &mut dyn ItemView, time_ms: i64) -> Result<bool> {
     let barriers = Barriers::load(view)?.open;
-    Ok(barriers.iter().any(|barrier| barrier.subject == Subject::Restore && barrier.opened_at_ms > time_ms))
+    Ok(barriers.iter().any(|barrier| barrier.subject.is_restore_hold() && barrier.opened_at_ms > time_ms))
+}
+
+/// Reports whether a device may still upload writes that a restore has lost.
+pub(super) fn awaits_uploads(view: &mut dyn ItemView) -> Result<bool> {
+    Ok(Barriers::load(view)?.open.iter().any(|barrier| barrier.subject == Subject::Restore))
 }
 
 fn describe_wait(reason: Reason, devices: &BTreeSet<DeviceId>) -> Cause {

@@ -50,7 +50,7 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, get_record_position,
         list_actions, resolve_action, write_record,
     },
-    restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
+    restore::{Restoration, abandon_forgotten_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
     watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
     write::WriteId,

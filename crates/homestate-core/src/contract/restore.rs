@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
-    barrier::{Subject, refuse_waiting_action, select_devices, update_barriers},
+    barrier::{Subject, awaits_uploads, refuse_waiting_action, select_devices, update_barriers},
     gate::build_idempotency_key,
     get_record, outbox,
     outcome::{credit_action, record_outcome},
@@ -43,7 +43,7 @@ pub(super) fn hold_for_restore(context: &mut Context<'_>, witness: Option<Device
 pub(super) fn override_hold(context: &mut Context<'_>) -> Result<()> {
     update_barriers(context, |_, barriers| {
         for device in barriers.get_restore_devices().unwrap_or_default() {
-            barriers.remove_device(device, |_, subject| *subject == Subject::Restore);
+            barriers.remove_device(device, |_, subject| subject.is_restore_hold());
             barriers.excused_devices.insert(device);
         }
         Ok(())
@@ -63,32 +63,56 @@ pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
     reduced.iter().try_for_each(|(id, _)| credit_action(context, id))
 }
 
+fn has_lost_writes(transaction: &mut dyn Transaction, commit: &Commit) -> Result<bool> {
+    commit.writes.map_or(Ok(false), |(last, _)| Ok(transaction.get_highest_sequence(last.actor)? < last.sequence))
+}
+
+pub(super) fn list_submitters_of_lost_writes(context: &mut Context<'_>) -> Result<BTreeSet<DeviceId>> {
+    let mut submitters = BTreeSet::new();
+    for (id, record) in find_records(context.transaction, |_, commit| commit.writes.is_some())? {
+        if has_lost_writes(context.transaction, record.get_commit().expect("only commits are found"))? {
+            submitters.insert(id.device);
+        }
+    }
+    Ok(select_devices(&list_devices(context.transaction)?, |record| submitters.contains(&record.device)))
+}
+
+/// The result of [`restore_decision`].
+pub struct Restoration {
+    pub has_written: bool,
+    /// False while another device may still upload the commit's writes.
+    pub is_complete: bool,
+}
+
 /// Writes the parts of a gate decision that the submitter's log should show by now and does not,
-/// because a restore lost them before the submitter downloaded them. Returns whether any was missing.
+/// because a restore lost them before the submitter downloaded them.
 pub fn restore_decision(
     transaction: &mut dyn Transaction,
     id: &ActionId,
     submission: &Submission,
     record: &ActionRecord,
-) -> Result<bool> {
-    let mut is_lost = get_record(transaction, id)?.is_none();
-    if is_lost {
-        write_record(transaction, id, record)?;
+) -> Result<Restoration> {
+    let (mut record, mut is_complete) = (record.clone(), true);
+    let mut has_written = get_record(transaction, id)?.is_none();
+    if let Some(commit) = record.get_commit_mut() {
+        // Writing them again takes new versions, so it must not happen if the originals return.
+        if has_lost_writes(transaction, commit)? {
+            is_complete = !awaits_uploads(transaction)?;
+            if is_complete {
+                (commit.writes, has_written) = (apply_writes(transaction, submission.writes.iter().cloned())?, true);
+            }
+        }
+        if let Some(key) = build_idempotency_key(submission)?
+            && transaction.get_item(&key)?.is_absent()
+        {
+            system::write_value(transaction, &key, id)?;
+            has_written = true;
+        }
     }
-    let Some(commit) = record.get_commit() else { return Ok(is_lost) };
-    if let Some((last, _)) = commit.writes
-        && transaction.get_highest_sequence(last.actor)? < last.sequence
-    {
-        apply_writes(transaction, submission.writes.iter().cloned())?;
-        is_lost = true;
+    if has_written {
+        write_record(transaction, id, &record)?;
     }
-    if let Some(key) = build_idempotency_key(submission)?
-        && transaction.get_item(&key)?.is_absent()
-    {
-        system::write_value(transaction, &key, id)?;
-        is_lost = true;
-    }
-    Ok(is_lost)
+    Ok(Restoration { has_written, is_complete })
 }
 
 /// Cancels the pending actions of a removed device. Its shares stay reserved.

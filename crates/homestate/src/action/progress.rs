@@ -126,15 +126,22 @@ pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record:
 /// Returns whether the replica shows the decision and its writes. If a cloud restore lost them
 /// before they were downloaded, the entry's copy is the only one, and is written to the log.
 fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<bool> {
-    let Some(decided_at_ms) = record.decided_at_ms.filter(|_| !entry.progress.is_replicated) else { return Ok(true) };
+    if entry.progress.is_replicated {
+        return Ok(true);
+    }
     let id = entry.get_action_id(step.principal.device);
+    // The gate may answer with a record that another instance of this store wrote.
+    let Some(decided_at_ms) = record.decided_at_ms else {
+        return Ok(contract::get_record(step.transaction, &id)?.is_some());
+    };
     let is_due = step.transaction.get_knowledge()?.cursor.position > record.position
         || contract::is_restored_after(step.transaction, decided_at_ms)?;
     if is_due {
-        step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
-        entry.update(step.transaction, |progress| progress.is_replicated = true)?;
+        let restoration = contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
+        step.output.needs_session |= restoration.has_written;
+        entry.update(step.transaction, |progress| progress.is_replicated = restoration.is_complete)?;
     }
-    Ok(is_due)
+    Ok(entry.progress.is_replicated)
 }
 
 /// Ends an effect that this process is not running and will never get a permit for.

@@ -110,6 +110,12 @@ impl ActionSession {
                 self.connection_token = Some(store.actions.connection_token.clone());
                 self.first_sent.clear();
             }
+            // The requests are sent again, and positions after the fork belong to the lost log.
+            Event::Rewound { fork } => {
+                self.in_flight
+                    .values_mut()
+                    .for_each(|request| request.cursor_position = request.cursor_position.min(*fork));
+            }
             Event::Closed(CloseReason::DeviceRemoved) => self.is_removed = true,
             _ => {}
         }

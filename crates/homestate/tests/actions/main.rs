@@ -1,5 +1,6 @@
 //! Contracts, effects and escrow, between real stores and a real authority.
 
+mod cloud_restore;
 mod contracts;
 mod effects;
 mod escrow;

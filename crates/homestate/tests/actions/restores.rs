@@ -262,7 +262,8 @@ fn decision_that_only_its_submitter_received_survives_a_cloud_restore() {
     world.step_device(LAPTOP, messages);
     world.restore_cloud(backup);
     world.send_request(Request::HoldForRestore).unwrap();
-    world.sync_all();
+    // The submitter writes the lost values again once no other device can have them.
+    (0..2).for_each(|_| world.sync_all());
     assert_eq!((world.effects.len(), world.get_budget().spent), (1, 500));
     assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions.len(), 1);
 }

@@ -1,0 +1,75 @@
+//! Decisions whose reply and whose log entry reach a device separately.
+
+use homestate::{
+    action::{Action, ActionWrite, Reason},
+    core::{contract::Request, wire::Message},
+};
+
+use crate::world::*;
+
+/// Delivers the gate's replies to the laptop, and drops the log that follows them.
+fn deliver_only_replies(world: &mut World) {
+    let mut messages = world.take_cloud_messages(LAPTOP);
+    messages.retain(|message| !matches!(message, Message::Log(_)));
+    world.step_device(LAPTOP, messages);
+}
+
+#[test]
+fn writes_of_a_lost_commit_apply_once_whether_or_not_another_device_has_them() {
+    for is_downloaded_by_phone in [false, true] {
+        let mut world = World::create();
+        let backup = world.log.clone();
+        world.connect(LAPTOP);
+        let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("booked".into()) }];
+        world.get_store(LAPTOP).submit_action(Action { writes, ..Action::new("trip", "book") }).unwrap();
+        world.step_device(LAPTOP, Vec::new());
+        deliver_only_replies(&mut world);
+        world.disconnect(LAPTOP);
+        if is_downloaded_by_phone {
+            world.sync(PHONE);
+        }
+        world.restore_cloud(backup);
+        world.send_request(Request::HoldForRestore).unwrap();
+        [LAPTOP, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+        let expected_hold = (!is_downloaded_by_phone).then(|| vec![get_device_id(LAPTOP)]);
+        assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), expected_hold);
+
+        [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+        let item = world.get_store(WATCH).get("trip/17").unwrap().item;
+        let versions: Vec<_> = item.versions.iter().map(|live| live.version).collect();
+        assert_eq!((versions.len(), &versions), (1, &world.get_status(WATCH, "trip").write_versions));
+        assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), None);
+    }
+}
+
+#[test]
+fn action_that_was_sent_before_a_rewind_is_decided_when_the_hold_ends() {
+    let mut world = World::create();
+    let backup = world.log.clone();
+    // Compaction keeps these writes from returning, so the new log stays shorter than the lost one.
+    (0..100).for_each(|_| _ = world.get_store(PHONE).put("counter", "value").unwrap());
+    world.sync(PHONE);
+    world.log.compact().unwrap();
+    world.sync(LAPTOP);
+    world.restore_cloud(backup);
+    world.send_request(Request::HoldForRestore).unwrap();
+    world.submit(LAPTOP, Action::new("trip", "book"));
+    world.connect(LAPTOP);
+    assert_held(&world.get_status(LAPTOP, "trip"), Reason::CloudRestored);
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+}
+
+#[test]
+fn refusal_by_another_instance_of_the_store_is_known_before_its_record_arrives() {
+    let mut world = World::create();
+    world.submit(LAPTOP, Action::new("trip", "book"));
+    let backup = world.take_backup(LAPTOP);
+    assert_refused(&world.get_store(LAPTOP).cancel_action("trip").unwrap(), Reason::Cancelled);
+    world.sync(LAPTOP);
+    world.reopen_device(LAPTOP, Some(&backup));
+    world.open_link(LAPTOP);
+    world.step_device(LAPTOP, Vec::new());
+    deliver_only_replies(&mut world);
+    assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Cancelled);
+}

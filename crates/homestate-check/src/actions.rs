@@ -80,6 +80,10 @@ fn check_commit(registers: &Registers, record: &ActionRecord, report: &mut Repor
     if needs_gate && household.connectivity.find_cloud_link(action.device, record.submitted_ns) > transaction.end_ns {
         report.add_finding(Category::P5, format!("action {} committed without a link to the gate", action.id));
     }
+    let removal = household.removals.get(&action.device);
+    if transaction.author == GATE && removal.is_some_and(|removal| removal.end_ns < transaction.start_ns) {
+        report.add_finding(Category::P5, format!("action {} committed after its device was removed", action.id));
+    }
     let category = if transaction.author == GATE { Category::P3 } else { Category::P5 };
     let held = &registers.knowledge.pasts[record.transaction];
     for &index in &record.reads {
@@ -125,7 +129,9 @@ fn is_refusal_justified(
             transaction.status != Status::Rejected && transaction.start_ns <= decided_ns
         }),
         RefusalReason::Other(_) => {
-            action.expects_refusal || household.is_retired(Replica::Device(action.device)) || may_have_invalid_read()
+            let is_removed =
+                household.removals.get(&action.device).is_some_and(|removal| removal.start_ns <= decided_ns);
+            action.expects_refusal || is_removed || may_have_invalid_read()
         }
     }
 }
@@ -136,15 +142,18 @@ fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns:
     let household = registers.household;
     let (record, seen) = (&household.reads[read], &registers.knowledge.read_clocks[read]);
     let is_prefix = matches!(record.selector, Some(Selector::Prefix(_)));
-    if is_prefix && household.may_purge {
+    // The gate cannot list the changes since a purged or a lost position.
+    let may_be_lost = |&[backup_ns, restore_ns]: &[u64; 2]| backup_ns <= record.end_ns && restore_ns <= time_ns;
+    if is_prefix && (household.may_purge || household.lost_intervals_ns.iter().any(may_be_lost)) {
         return true;
     }
     record.keys.clone().any(|key| {
         let was_present = record.find_item(key).is_some();
         let mut reachable = registers.find_reachable(key, GATE, time_ns);
         reachable.merge(&registers.find_reachable(key, Author::Replica(submitter), time_ns));
-        // Only a put makes an absent-key read stale.
+        // Only a put makes an absent-key read stale, and a copied value is one.
         (was_present && household.may_have_marker(key))
+            || household.may_have_copy(key)
             || registers
                 .list_between(key, seen, &reachable)
                 .any(|write| is_prefix || was_present || registers.is_put(write))

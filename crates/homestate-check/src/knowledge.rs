@@ -6,6 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use crate::clock::{Clock, Dot};
+use crate::connectivity::NEVER;
 use crate::history::{Operation, Replica, SyncDirection, Version};
 use crate::household::{Author, GATE, Household, Status};
 
@@ -36,6 +37,9 @@ enum Step {
     StartSync(usize),
     StartSubmission(usize),
     StartTransaction(usize),
+    DeviceBackup(usize),
+    CloudBackup(usize),
+    CloudRestore(usize),
     EndRead(usize),
     EndTransaction(usize),
     EndSync(usize),
@@ -50,6 +54,12 @@ struct Derivation<'a> {
     is_read_resolved: Vec<bool>,
     /// Per synchronization in progress: the clocks of the device and the peer at its start.
     syncs: FxHashMap<usize, [Clock; 2]>,
+    /// Per device: the time and the clock of its restored backup.
+    device_backups: FxHashMap<Replica, (u64, Clock)>,
+    /// By lost interval: the cloud's clock at the backup.
+    cloud_backups: FxHashMap<usize, Clock>,
+    /// What the remaining devices held at the last cloud restore. The gate waits for all of it.
+    recovered: Clock,
     /// Every known version with its transaction, sorted.
     versions: Vec<(Version, usize)>,
 }
@@ -73,6 +83,9 @@ impl Knowledge {
             is_transaction_started: vec![false; transaction_count],
             is_read_resolved: vec![false; read_count],
             syncs: FxHashMap::default(),
+            device_backups: FxHashMap::default(),
+            cloud_backups: FxHashMap::default(),
+            recovered: Clock::default(),
             versions,
         };
         for (_, step) in list_steps(household) {
@@ -111,8 +124,12 @@ fn list_steps(household: &Household) -> Vec<(u64, Step)> {
                 steps.extend([(event.start_ns, Step::StartSync(index)), (event.end_ns, Step::EndSync(index))]);
             }
             Operation::Progress { .. } => steps.push((event.end_ns, Step::Progress(index))),
+            Operation::DeviceBackup { .. } => steps.push((event.start_ns, Step::DeviceBackup(index))),
             _ => {}
         }
+    }
+    for (index, &[backup_ns, restore_ns]) in household.lost_intervals_ns.iter().enumerate() {
+        steps.extend([(backup_ns, Step::CloudBackup(index)), (restore_ns, Step::CloudRestore(index))]);
     }
     steps.sort_unstable();
     steps
@@ -137,12 +154,19 @@ impl Derivation<'_> {
                 self.knowledge.submission_clocks[action] = self.get_clock(device);
             }
             Step::StartTransaction(transaction) => self.start_transaction(transaction),
-            Step::EndTransaction(transaction) => {
-                if let Author::Replica(replica) = household.transactions[transaction].author {
-                    let clock = self.replicas.entry(replica).or_default();
-                    clock.merge(&self.knowledge.pasts[transaction]);
-                    self.knowledge.add_transaction(clock, transaction);
+            Step::EndTransaction(transaction) => self.end_transaction(transaction),
+            Step::DeviceBackup(event) => {
+                let event = &household.events[event];
+                if let Operation::DeviceBackup { device, restored_as } = event.operation {
+                    let clock = self.get_clock(Replica::Device(device));
+                    self.replicas.entry(Replica::Device(restored_as)).or_default().merge(&clock);
+                    self.device_backups.insert(Replica::Device(device), (event.start_ns, clock));
                 }
+            }
+            Step::CloudBackup(interval) => drop(self.cloud_backups.insert(interval, self.get_clock(Replica::Cloud))),
+            Step::CloudRestore(interval) => {
+                self.replicas.insert(Replica::Cloud, self.cloud_backups[&interval].clone());
+                self.recovered = self.find_surviving(household.lost_intervals_ns[interval][1]);
             }
             Step::StartSync(event) => {
                 if let Operation::Sync { device, peer, .. } = household.events[event].operation {
@@ -204,15 +228,19 @@ impl Derivation<'_> {
         let household = self.household;
         let transaction = &household.transactions[index];
         // The gate decides an action only after it has received the submitter's whole backlog. A
-        // restored backup that holds the action has lost any part of it that followed the submission.
-        let mut past = match transaction.action {
-            Some(action) if household.is_retired_before(transaction.client, transaction.end_ns) => {
-                self.knowledge.submission_clocks[action].clone()
+        // restored backup that holds the action has lost any part of it that followed the backup.
+        let mut past = match (transaction.action, self.device_backups.get(&transaction.client)) {
+            (Some(action), Some((backup_ns, clock))) if household.actions[action].submitted_ns <= *backup_ns => {
+                clock.clone()
             }
             _ => self.get_clock(transaction.client),
         };
         if transaction.author == GATE {
-            past.merge(&self.get_clock(Replica::Cloud));
+            // A commit can outlive the lost writes that preceded it, or be decided again without them.
+            let backup =
+                household.find_lost_interval(transaction).and_then(|interval| self.cloud_backups.get(&interval));
+            past.merge(&backup.cloned().unwrap_or_else(|| self.get_clock(Replica::Cloud)));
+            past.merge(&self.recovered);
         }
         let replaced_reads = household.writes[transaction.writes.clone()].iter().filter_map(|write| write.read);
         let declared_reads = transaction.action.iter().flat_map(|&action| &household.actions[action].reads);
@@ -225,6 +253,36 @@ impl Derivation<'_> {
             self.knowledge.causal_order.push(index);
         }
         self.knowledge.pasts[index] = past;
+    }
+
+    fn end_transaction(&mut self, index: usize) {
+        let transaction = &self.household.transactions[index];
+        let Author::Replica(replica) = transaction.author else { return };
+        // A peer may deliver a decision that the restored cloud does not have yet.
+        let spans_restore =
+            |&[_, restore_ns]: &[u64; 2]| (transaction.start_ns..transaction.end_ns).contains(&restore_ns);
+        if replica != Replica::Cloud || !self.household.lost_intervals_ns.iter().any(spans_restore) {
+            let clock = self.replicas.entry(replica).or_default();
+            clock.merge(&self.knowledge.pasts[index]);
+            self.knowledge.add_transaction(clock, index);
+        }
+    }
+
+    /// Returns what any replica that is never retired holds now, and what its clients saved before `time_ns`.
+    fn find_surviving(&self, time_ns: u64) -> Clock {
+        let (household, mut surviving) = (self.household, Clock::default());
+        for (_, clock) in self.replicas.iter().filter(|(replica, _)| !household.is_retired(**replica)) {
+            surviving.merge(clock);
+        }
+        for (index, transaction) in household.transactions.iter().enumerate() {
+            if transaction.status == Status::Saved
+                && transaction.end_ns < time_ns
+                && !household.is_retired(transaction.client)
+            {
+                self.knowledge.add_transaction(&mut surviving, index);
+            }
+        }
+        surviving
     }
 
     /// Appends to a chain of `author` that `past` contains entirely, or starts a new one.
@@ -243,15 +301,7 @@ impl Derivation<'_> {
     /// After the drain, every replica must hold what any remaining replica held, and every commit.
     fn resolve_final_states(&mut self) {
         let household = self.household;
-        let mut required = Clock::default();
-        for (_, clock) in self.replicas.iter().filter(|(replica, _)| !household.is_retired(**replica)) {
-            required.merge(clock);
-        }
-        for (index, transaction) in household.transactions.iter().enumerate() {
-            if transaction.status == Status::Saved && !household.is_retired(transaction.client) {
-                self.knowledge.add_transaction(&mut required, index);
-            }
-        }
+        let required = self.find_surviving(NEVER);
         for read in (0..household.reads.len()).filter(|&read| household.reads[read].selector.is_none()) {
             self.knowledge.read_clocks[read] = required.clone();
             self.resolve_read(read);

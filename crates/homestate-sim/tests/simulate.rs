@@ -13,16 +13,30 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
     assert_eq!((summary.seed_count, summary.violation_count), (200, 0), "{:#?}", summary.failures);
     let expected_events = [
         "checked.final_conflict_count",
+        "checked.ledger_count",
         "checked.linearized_commit_count",
         "checked.offline_spend_count",
         "cloud.next_budget_period",
+        "cloud.restore",
         "device.crash_during_effect",
+        "device.removal",
         "device.restore",
         "device.restore_with_undecided_action",
+        "gate.cancelled",
         "gate.duplicate",
+        "gate.expired",
         "gate.over_budget",
         "gate.stale_read",
+        "outbox.deduplicated_retry",
+        "outbox.dispatcher_crash",
+        "outcome.not_run.cancelled",
+        "outcome.not_run.expired",
+        "outcome.not_run.no_handler",
+        "outcome.not_run.stale_read",
+        "sync.diverged",
         "sync.peer",
+        "sync.removed_device_refused",
+        "sync.rewound",
     ];
     for name in expected_events {
         assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);

@@ -81,7 +81,7 @@ pub enum Operation {
     /// Which links `device` can use from `end_ns` on. Record an enabled link before enabling it
     /// and a disabled link after disabling it. Before its first record a device has both links.
     Connectivity { device: DeviceIndex, cloud: bool, peers: bool },
-    /// The store was removed, destroyed or rolled back. It has no final state, and its writes are
+    /// The store was destroyed or rolled back. It has no final state, and its writes are
     /// required only if another replica is known to have received them.
     DeviceRetired { device: DeviceIndex },
     /// An action was submitted at `start_ns`. Its state is recorded by [`Operation::Reply`].
@@ -106,6 +106,15 @@ pub enum Operation {
     /// All items of a replica after the drain. See [`HistoryWriter::record_final_state`].
     /// `items` is `None` if another replica's record lists the items of the same `digest`.
     FinalState { replica: Replica, digest: u128, items: Option<Vec<Item>> },
+    /// The copy of `device` that was made at this time later replaced it, as `restored_as`. Record it
+    /// with [`Operation::DeviceRetired`].
+    DeviceBackup { device: DeviceIndex, restored_as: DeviceIndex },
+    /// The device's removal was requested at `start_ns` and confirmed by `end_ns`. It may keep working,
+    /// but has no final state, and its writes are required only if another replica received them.
+    DeviceRemoved { device: DeviceIndex },
+    /// At `end_ns` the cloud returned to its state at `start_ns`, with the gate held until every device
+    /// has synchronized. No synchronization with the cloud may span `end_ns`.
+    CloudRestored,
 }
 
 /// A put or a delete.

@@ -41,14 +41,17 @@ impl<'a> Household<'a> {
                 actions: Vec::new(),
                 devices: events.iter().filter_map(find_device).collect(),
                 retirement_times_ns: FxHashMap::default(),
+                removals: FxHashMap::default(),
+                lost_intervals_ns: Vec::new(),
                 may_purge: false,
                 retired_keys: Default::default(),
+                removed_keys: Default::default(),
             },
         };
         builder.add_reads();
         builder.add_client_transactions();
         builder.add_actions();
-        builder.find_marker_causes();
+        builder.add_faults();
 
         let Builder { mut household, key_indexes, read_items, report, .. } = builder;
         let mut resolver = VersionResolver::new(&household, key_indexes, report);
@@ -270,7 +273,8 @@ impl<'a> Builder<'a, '_> {
         self.household.transactions.push(Transaction { client, author, status, start_ns, end_ns, writes, action });
     }
 
-    fn find_marker_causes(&mut self) {
+    /// Adds retirements, removals and restores, and finds the keys that the authority may flag.
+    fn add_faults(&mut self) {
         let household = &mut self.household;
         let mut retention = DEFAULT_TOMBSTONE_RETENTION;
         for event in household.events {
@@ -279,14 +283,21 @@ impl<'a> Builder<'a, '_> {
                 Operation::DeviceRetired { device } => {
                     household.retirement_times_ns.insert(device, event.start_ns);
                 }
+                Operation::DeviceRemoved { device } => {
+                    household.retirement_times_ns.entry(device).or_insert(NEVER);
+                    household.removals.insert(device, event);
+                }
+                Operation::CloudRestored => household.lost_intervals_ns.push([event.start_ns, event.end_ns]),
                 _ => {}
             }
         }
+        household.lost_intervals_ns.sort_unstable();
         let delete_count = household.writes.iter().filter(|write| write.value.is_none()).count();
         household.may_purge = delete_count as u64 > retention;
-        household.retired_keys = (household.writes.iter())
-            .filter(|write| household.is_retired(household.transactions[write.transaction].client))
-            .map(|write| write.key)
-            .collect();
+        for write in &household.writes {
+            let Replica::Device(device) = household.transactions[write.transaction].client else { continue };
+            household.retired_keys.extend(household.retirement_times_ns.get(&device).map(|_| write.key));
+            household.removed_keys.extend(household.removals.get(&device).map(|_| write.key));
+        }
     }
 }

@@ -122,11 +122,17 @@ pub struct Household<'a> {
     /// In submission order.
     pub actions: Vec<ActionRecord<'a>>,
     pub devices: BTreeSet<DeviceIndex>,
+    /// `NEVER` for a removed device, which may keep working.
     pub retirement_times_ns: FxHashMap<DeviceIndex, u64>,
+    pub removals: FxHashMap<DeviceIndex, &'a Event>,
+    /// For each cloud restore, the times of the backup and of the restore.
+    pub lost_intervals_ns: Vec<[u64; 2]>,
     /// There are more deletes than the household must keep tombstones for.
     pub may_purge: bool,
     /// Keys that a retired device wrote.
     retired_keys: FxHashSet<usize>,
+    /// Keys that a removed device wrote.
+    removed_keys: FxHashSet<usize>,
 }
 
 impl Household<'_> {
@@ -135,13 +141,20 @@ impl Household<'_> {
         self.may_purge || self.retired_keys.contains(&key)
     }
 
+    /// Returns true if the authority may keep a value of `key` beside a removed device's write.
+    pub fn may_have_copy(&self, key: usize) -> bool {
+        self.removed_keys.contains(&key)
+    }
+
     pub fn is_retired(&self, replica: Replica) -> bool {
         matches!(replica, Replica::Device(device) if self.retirement_times_ns.contains_key(&device))
     }
 
-    pub fn is_retired_before(&self, replica: Replica, time_ns: u64) -> bool {
-        let Replica::Device(device) = replica else { return false };
-        self.retirement_times_ns.get(&device).is_some_and(|&retired_ns| retired_ns < time_ns)
+    /// Returns the first lost interval in which the gate may have decided `transaction`.
+    pub fn find_lost_interval(&self, transaction: &Transaction) -> Option<usize> {
+        let overlaps =
+            |&[backup_ns, restore_ns]: &[u64; 2]| transaction.start_ns <= restore_ns && backup_ns <= transaction.end_ns;
+        self.lost_intervals_ns.iter().position(overlaps).filter(|_| transaction.author == GATE)
     }
 
     pub fn get_transaction(&self, write: usize) -> &Transaction {

@@ -14,6 +14,14 @@ pub struct VersionResolver<'a> {
     by_value: FxHashMap<(usize, Option<ValueHash>), SmallVec<[usize; 1]>>,
 }
 
+fn is_copied_value(household: &Household, key: usize, value: Option<ValueHash>) -> bool {
+    household.may_have_copy(key)
+        && household.writes.iter().any(|write| {
+            (write.key, write.value) == (key, value)
+                && household.transactions[write.transaction].status != Status::Rejected
+        })
+}
+
 impl<'a> VersionResolver<'a> {
     pub fn new(household: &Household, key_indexes: FxHashMap<&'a str, usize>, report: &mut Report) -> Self {
         let mut resolver = Self { key_indexes, by_version: FxHashMap::default(), by_value: FxHashMap::default() };
@@ -85,6 +93,7 @@ impl<'a> VersionResolver<'a> {
                 }
                 Ok(write) => observed.writes.push(write),
                 Err(_) if value.is_none() && household.may_have_marker(key) => observed.has_marker = true,
+                Err(_) if is_copied_value(household, key, value) => observed.has_marker = true,
                 Err(error) => errors.push(error),
             }
         }

@@ -192,15 +192,6 @@ fn action_write_to_an_undeclared_key_may_conflict_with_a_put_at_the_authority() 
     assert_eq!(scenario.check_complete(), []);
 }
 
-/// The offline laptop holds an action that writes `stored` without having read its key.
-fn hold_blind_write(scenario: &mut Scenario, stored: &Stored) -> ActionId {
-    scenario.set_online(LAPTOP, false);
-    let write = Write { key: stored.key.clone(), value: stored.value, version: None, replaces: None };
-    let id = scenario.submit(Action { writes: vec![write], ..Action::default() });
-    scenario.reply(id, Held);
-    id
-}
-
 #[test]
 fn blind_action_write_supersedes_what_its_device_held_at_submission() {
     let run = |shows_earlier_write: bool, shows_concurrent_write: bool| {
@@ -208,7 +199,7 @@ fn blind_action_write_supersedes_what_its_device_held_at_submission() {
         scenario.set_online(LAPTOP, false);
         let earlier = scenario.put(LAPTOP, "trip", None);
         let stored = scenario.create_version("trip", true);
-        let id = hold_blind_write(&mut scenario, &stored);
+        let id = scenario.hold_blind_write(&stored);
         let concurrent = scenario.put(PHONE, "trip", None);
         scenario.sync(&[PHONE]);
         scenario.set_online(LAPTOP, true);
@@ -221,25 +212,4 @@ fn blind_action_write_supersedes_what_its_device_held_at_submission() {
     assert_eq!(run(false, true), []);
     assert_eq!(run(false, false), [P1]);
     assert_eq!(run(true, true), [P1]);
-}
-
-#[test]
-fn action_of_a_restored_store_depends_only_on_writes_before_its_submission() {
-    let run = |is_restored: bool, shows_earlier_write: bool| {
-        let mut scenario = Scenario::new();
-        let earlier = scenario.put(LAPTOP, "note", None);
-        let stored = scenario.create_version("trip", true);
-        let id = hold_blind_write(&mut scenario, &stored);
-        scenario.put(LAPTOP, "rule", None);
-        scenario.set_online(LAPTOP, true);
-        if is_restored {
-            scenario.record(Operation::DeviceRetired { device: LAPTOP });
-        }
-        scenario.reply(id, Committed);
-        scenario.list(PHONE, "", &[&earlier, &stored][usize::from(!shows_earlier_write)..]);
-        scenario.check()
-    };
-    assert_eq!(run(true, true), []);
-    assert_eq!(run(true, false), [P2]);
-    assert_eq!(run(false, true), [P2]);
 }

@@ -4,5 +4,6 @@ mod actions;
 mod budgets;
 mod files;
 mod model_store;
+mod restores;
 mod scenario;
 mod writes;

@@ -111,6 +111,13 @@ impl Scenario {
         id
     }
 
+    /// The offline laptop holds an action that writes `stored` without having read its key.
+    pub fn hold_blind_write(&mut self, stored: &Stored) -> ActionId {
+        self.set_online(LAPTOP, false);
+        let write = Write { key: stored.key.clone(), value: stored.value, version: None, replaces: None };
+        self.run_action(Action { writes: vec![write], ..Action::default() }, ActionState::Held)
+    }
+
     pub fn record_final_states(&mut self, devices: &[DeviceIndex], state: &[&Stored]) {
         for &device in devices {
             self.writer.record_final_state(self.time_ns + 5, Replica::Device(device), build_items(state));

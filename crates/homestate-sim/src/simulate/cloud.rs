@@ -2,20 +2,24 @@
 //!
 //! This follows the server's household driver. A round is proposed or confirmed in the authority's term, and any
 //! failure drops the authority with its sessions. A paused node keeps its authority, and resumes with it.
+//!
+//! A restore from backup starts a new *generation*: every node's log becomes the backup, and the Raft entries of
+//! earlier generations are ignored, as if the cluster had been created again.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use homestate_consensus::{
     NodeId, Priority, ShardId,
     node::{Request as RaftRequest, RequestId},
     simulation::World,
 };
 use homestate_core::{
-    EpochId, Principal, Role,
-    authority::{Authority, Round, SessionId},
+    EpochId, Principal,
+    authority::{Authority, Round, SessionId, prepare_restore_hold},
+    contract::{Outbox, get_outbox},
     memory_log::MemoryLog,
-    request::Request,
+    record::Append,
     wire::Message,
 };
 use rand::Rng as _;
@@ -50,20 +54,21 @@ pub struct CloudSession {
 
 pub struct Cloud {
     pub world: World,
-    /// Carries the seed's log settings.
-    empty_log: MemoryLog,
+    /// The log at the start of the generation. It carries the seed's log settings.
+    initial_log: MemoryLog,
+    generation: u32,
     servers: BTreeMap<NodeId, Server>,
     last_session_id: SessionId,
 }
 
 impl Cloud {
-    pub fn new(world: World, empty_log: MemoryLog) -> Self {
-        Self { world, empty_log, servers: BTreeMap::new(), last_session_id: 0 }
+    pub fn new(world: World, initial_log: MemoryLog) -> Self {
+        Self { world, initial_log, generation: 0, servers: BTreeMap::new(), last_session_id: 0 }
     }
 
     /// Brings the node's log to its state machine's applied index, which a crash may have lowered.
     pub fn get_log(&mut self, node: NodeId) -> Result<&mut MemoryLog> {
-        let create_server = || Server { log: self.empty_log.clone(), applied_count: 0, driver: None };
+        let create_server = || Server { log: self.initial_log.clone(), applied_count: 0, driver: None };
         let server = self.servers.entry(node).or_insert_with(create_server);
         let state_machine = &self.world.machines[&node].disk.state_machine;
         let applied_count = state_machine.get_applied_index(SHARD) as usize;
@@ -74,11 +79,46 @@ impl Cloud {
             for payload in
                 state_machine.get_payloads(SHARD)[server.applied_count..].iter().filter(|data| !data.is_empty())
             {
-                server.log.apply(&postcard::from_bytes(payload)?)?;
+                let (generation, append): (u32, Append) = postcard::from_bytes(payload)?;
+                if generation == self.generation {
+                    server.log.apply(&append)?;
+                }
             }
             server.applied_count = applied_count;
         }
         Ok(&mut server.log)
+    }
+
+    /// Returns `None` unless a leader has applied every committed entry.
+    pub fn take_backup(&mut self) -> Result<Option<MemoryLog>> {
+        let committed_count = self.world.checker.logs[&SHARD].len() as u64;
+        let is_current =
+            |node: &NodeId| self.world.machines[node].disk.state_machine.get_applied_index(SHARD) == committed_count;
+        let node = self.world.list_leaders(SHARD).iter().map(|leader| leader.node).find(is_current);
+        node.map(|node| self.get_log(node).cloned()).transpose()
+    }
+
+    /// Ends every session. `now_ms` is the wall time.
+    pub fn restore_backup(&mut self, mut backup: MemoryLog, now_ms: i64) -> Result<()> {
+        let epoch = EpochId(self.world.random.random::<u64>() | 1);
+        let hold = prepare_restore_hold(&mut backup, epoch, now_ms)?;
+        backup.apply(&hold.context("the restore hold wrote nothing")?)?;
+        (self.initial_log, self.generation) = (backup, self.generation + 1);
+        self.servers.clear();
+        Ok(())
+    }
+
+    pub fn was_restored(&self) -> bool {
+        self.generation > 0
+    }
+
+    /// Returns the effects that any authority shows as pending.
+    pub fn list_pending_effects(&mut self) -> Result<Outbox> {
+        let mut pending = Outbox::new();
+        for server in self.servers.values_mut().filter(|server| server.driver.is_some()) {
+            pending.extend(get_outbox(&mut server.log)?);
+        }
+        Ok(pending)
     }
 
     /// Starts and drops authorities, and advances their rounds.
@@ -123,7 +163,8 @@ impl Cloud {
             Some(Round::Barrier) => RaftRequest::ReadBarrier { shard: SHARD, term },
             Some(Round::Append(append)) => {
                 let priority = if world.random.random_bool(0.3) { Priority::Bulk } else { Priority::Interactive };
-                RaftRequest::Propose { shard: SHARD, term, data: postcard::to_stdvec(&append)?.into(), priority }
+                let data = postcard::to_stdvec(&(self.generation, append))?.into();
+                RaftRequest::Propose { shard: SHARD, term, data, priority }
             }
         };
         driver.round = Some(world.submit_request(node, request));
@@ -166,28 +207,5 @@ impl Cloud {
         let is_paused = self.world.is_paused(session.node);
         let Some((authority, log)) = self.find_session(session).filter(|_| !is_paused) else { return Ok(None) };
         Ok(authority.poll_message(log, session.id)?)
-    }
-
-    /// Sends an operator's request without waiting for its response. Returns `None` if there is no authority.
-    pub fn submit_request(&mut self, request: Request) -> Option<CloudSession> {
-        let session = self.open_session(Principal::for_cloud(Role::Owner))?;
-        self.send_message(session, Message::Request { id: 0, request });
-        Some(session)
-    }
-
-    /// Runs the cluster until the operator's request has succeeded. Only for a cluster without faults.
-    pub fn complete_request(&mut self, request: Request, history: &mut History) -> Result<()> {
-        self.run_step(history)?;
-        let session = self.submit_request(request).context("the shard has no leader")?;
-        let deadline_ms = self.world.now_ms + 10_000;
-        loop {
-            self.run_step(history)?;
-            if let Some(Message::Response { result, .. }) = self.poll_message(session)? {
-                self.close_session(session);
-                return Ok(result.map(drop)?);
-            }
-            ensure!(self.world.now_ms < deadline_ms, "a setup request got no response");
-            self.world.run_for(5);
-        }
     }
 }

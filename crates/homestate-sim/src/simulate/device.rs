@@ -47,12 +47,17 @@ pub struct RecordedRead {
     pub id: ReadId,
 }
 
+struct Backup {
+    store: Store,
+    held: BTreeMap<ActionId, String>,
+    time_ns: u64,
+}
+
 pub struct SimulatedDevice {
     pub store: Store,
     pub clock: Arc<SimulatedClock>,
     guard: Arc<MemoryGuard>,
-    /// With the actions that were held at the time.
-    backup: Option<(Store, BTreeMap<ActionId, String>)>,
+    backup: Option<Backup>,
     /// Changes when the store is restored.
     pub history_index: DeviceIndex,
     pub has_cloud_link: bool,
@@ -108,9 +113,9 @@ impl SimulatedDevice {
         Ok(())
     }
 
-    pub fn take_backup(&mut self, seed: u64) -> Result<()> {
+    pub fn take_backup(&mut self, seed: u64, history: &mut History) -> Result<()> {
         let store = self.store.copy_to_memory(&build_options(&self.clock, Arc::new(UnavailableGuard), seed))?;
-        self.backup = Some((store, self.held.clone()));
+        self.backup = Some(Backup { store, held: self.held.clone(), time_ns: history.read_clock_ns() });
         Ok(())
     }
 
@@ -123,7 +128,9 @@ impl SimulatedDevice {
         // The restored store carries the retired one's writes and actions over its own links.
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
-        let (store, held) = self.backup.take().expect("checked by the caller");
+        let Backup { store, held, time_ns } = self.backup.take().expect("checked by the caller");
+        history
+            .record_since(time_ns, Operation::DeviceBackup { device: self.history_index, restored_as: history_index });
         if held.keys().any(|action| self.held.contains_key(action)) {
             history.count_event("device.restore_with_undecided_action");
         }
@@ -136,6 +143,9 @@ impl SimulatedDevice {
     /// Connections over a disabled link must be closed.
     pub fn set_links(&mut self, cloud: bool, peers: bool, history: &mut History) {
         (self.has_cloud_link, self.has_peer_link) = (cloud, peers);
+        if cloud {
+            history.outcomes.record_cloud_link(self.store.get_principal().device);
+        }
         history.record(Operation::Connectivity { device: self.history_index, cloud, peers });
     }
 
@@ -145,6 +155,7 @@ impl SimulatedDevice {
             let status = self.store.get_action_status(&request_id)?;
             if status.state != ActionState::Held {
                 self.held.remove(&action);
+                history.outcomes.check_decision(&status)?;
                 history
                     .count_event(&status.reason.map_or("gate.committed".to_owned(), |reason| format!("gate.{reason}")));
                 history.record(Operation::Reply { action, state: convert_state(&status) });
@@ -153,10 +164,12 @@ impl SimulatedDevice {
         Ok(())
     }
 
-    /// Records which writes the store claims to hold, and which it believes the cloud to hold.
-    pub fn record_progress(&self, history: &mut History) -> Result<()> {
+    /// Records which writes the store claims to hold, and which it believes the cloud to hold. A restore may have
+    /// made that belief wrong.
+    pub fn record_progress(&self, was_cloud_restored: bool, history: &mut History) -> Result<()> {
         let summary = self.store.get_version_summary()?;
-        for (replica, versions) in [(self.get_replica(), summary.visible), (Replica::Cloud, summary.confirmed)] {
+        let confirmed = (!was_cloud_restored).then_some((Replica::Cloud, summary.confirmed));
+        for (replica, versions) in [(self.get_replica(), summary.visible)].into_iter().chain(confirmed) {
             history.record(Operation::Progress { replica, versions: versions.iter().map(convert_version).collect() });
         }
         Ok(())

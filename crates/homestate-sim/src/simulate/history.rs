@@ -4,9 +4,9 @@ use std::hash::{DefaultHasher, Hasher};
 
 use anyhow::{Result, bail};
 use homestate::Item;
-use homestate_check::history::{HistoryWriter, Operation, ReadId, Replica, Selector};
+use homestate_check::history::{ActionId, HistoryWriter, Operation, ReadId, Replica, Selector};
 
-use super::Counts;
+use super::{Counts, outcomes::OutcomeChecker};
 use crate::fleet::household::convert_item;
 
 pub struct History {
@@ -14,6 +14,7 @@ pub struct History {
     /// Simulated time. Each reading advances it, so that operations within one step are ordered.
     time_ns: u64,
     pub trace: DefaultHasher,
+    pub outcomes: OutcomeChecker,
     counts: Counts,
     is_tracing: bool,
 }
@@ -24,8 +25,8 @@ fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
 
 impl History {
     pub fn new(is_tracing: bool) -> Self {
-        let writer = HistoryWriter::create_in_memory();
-        Self { writer, time_ns: 0, trace: DefaultHasher::new(), counts: Counts::new(), is_tracing }
+        let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
+        Self { writer, outcomes, time_ns: 0, trace: DefaultHasher::new(), counts: Counts::new(), is_tracing }
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {
@@ -59,6 +60,11 @@ impl History {
     pub fn record(&mut self, operation: Operation) {
         let start_ns = self.read_clock_ns();
         self.record_since(start_ns, operation);
+    }
+
+    pub fn record_effect(&mut self, action: ActionId) {
+        self.outcomes.record_effect(action);
+        self.record(Operation::Effect { action });
     }
 
     pub fn record_read(&mut self, replica: Replica, selector: Selector, items: &[Item]) -> ReadId {

@@ -6,13 +6,17 @@
 
 mod cloud;
 mod device;
+mod faults;
 mod history;
 mod network;
+mod operator;
+mod outbox;
+mod outcomes;
 mod scenario;
 mod workload;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     num::NonZeroUsize,
     panic,
@@ -25,7 +29,7 @@ use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-/// The summary lists this many failed seeds, lowest first.
+/// The summary describes the violations of this many seeds, lowest first.
 const MAX_LISTED_FAILURE_COUNT: usize = 20;
 
 #[derive(clap::Args)]
@@ -55,7 +59,8 @@ pub struct Summary {
     /// Covers every Raft packet's time, endpoints and length, every device message and every history event.
     #[serde(serialize_with = "serialize_hash")]
     pub trace_hash: u64,
-    /// The first violation of each failed seed.
+    pub failed_seeds: BTreeSet<u64>,
+    /// The first violation of each of the lowest failed seeds.
     pub failures: BTreeMap<u64, String>,
     pub counts: Counts,
 }
@@ -77,6 +82,7 @@ impl Summary {
             }
             Err(violation) => {
                 self.violation_count += 1;
+                self.failed_seeds.insert(seed);
                 self.failures.insert(seed, violation);
                 if self.failures.len() > MAX_LISTED_FAILURE_COUNT {
                     self.failures.pop_last();

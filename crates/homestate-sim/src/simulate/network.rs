@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, hash::Hasher as _};
 
 use anyhow::{Context as _, Result};
-use homestate::{Exchange, exchange::Event};
+use homestate::{DeviceId, Exchange, exchange::Event};
 use homestate_check::history::{Operation, Replica, SyncDirection};
-use homestate_core::wire::Message;
+use homestate_core::wire::{CloseReason, Message};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
@@ -26,6 +26,7 @@ struct Stream {
 pub struct StepContext<'a> {
     pub now_ms: u64,
     pub max_delay_ms: u64,
+    pub was_cloud_restored: bool,
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
 }
@@ -52,10 +53,25 @@ fn is_lost_catch_up(error: &homestate::Error) -> bool {
         && ["another sender took over", "a chunk starts after"].iter().any(|cause| text.contains(cause))
 }
 
+fn is_removal(error: &homestate::Error) -> bool {
+    matches!(
+        error,
+        homestate::Error::Closed(CloseReason::DeviceRemoved)
+            | homestate::Error::Core(homestate_core::Error::PermissionDenied(_))
+    )
+}
+
+fn is_divergence(error: &homestate::Error) -> bool {
+    matches!(error, homestate::Error::Closed(CloseReason::Unavailable))
+        || error.is_transient() && error.to_string().contains("the cloud was restored")
+}
+
 /// A device's end of a connection.
 struct Endpoint {
     device: usize,
     exchange: Exchange,
+    /// The device at the other end, or the cloud.
+    remote_id: DeviceId,
     incoming: Stream,
     /// The device's revision at the last step, or `None` if a step is due anyway.
     revision: Option<u64>,
@@ -67,10 +83,11 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    fn new(device: usize, exchange: Exchange, now_ms: u64) -> Self {
+    fn new(device: usize, remote_id: DeviceId, now_ms: u64) -> Self {
         Self {
             device,
-            exchange,
+            exchange: if remote_id == DeviceId::CLOUD { Exchange::for_cloud() } else { Exchange::for_peer(remote_id) },
+            remote_id,
             incoming: Stream::default(),
             revision: None,
             opened_ms: now_ms,
@@ -109,12 +126,25 @@ impl Endpoint {
             context.history.record_since(start_ns, operation);
             context.history.count_event(if peer == Replica::Cloud { "sync.cloud" } else { "sync.peer" });
         }
+        if step.events.iter().any(|event| matches!(event, Event::Rewound { .. })) {
+            context.history.count_event("sync.rewound");
+        }
         device.record_decisions(context.history)?;
+        let involves_removed_device = (context.history.outcomes.removed_device)
+            .is_some_and(|removed| [device.store.get_principal().device, self.remote_id].contains(&removed));
         match step.error {
             None => Ok(true),
             // A store stages one catch-up at a time. The session that loses it ends, and the device reconnects.
             Some(error) if device.last_peer_step_ms >= self.opened_ms && is_lost_catch_up(&error) => {
                 context.history.count_event("sync.catch_up_taken_over");
+                Ok(false)
+            }
+            Some(error) if involves_removed_device && is_removal(&error) => {
+                context.history.count_event("sync.removed_device_refused");
+                Ok(false)
+            }
+            Some(error) if context.was_cloud_restored && is_divergence(&error) => {
+                context.history.count_event("sync.diverged");
                 Ok(false)
             }
             Some(error) => Err(error).with_context(|| format!("device {} with {peer:?}", device.history_index)),
@@ -136,13 +166,12 @@ pub struct Connection {
 impl Connection {
     pub fn to_cloud(device: usize, session: CloudSession, now_ms: u64) -> Self {
         let remote = Remote::Cloud { session, incoming: Stream::default() };
-        Self { local: Endpoint::new(device, Exchange::for_cloud(), now_ms), remote, has_requested_sync: false }
+        Self { local: Endpoint::new(device, DeviceId::CLOUD, now_ms), remote, has_requested_sync: false }
     }
 
     pub fn to_peer(device: usize, peer: usize, devices: &[SimulatedDevice], now_ms: u64) -> Self {
-        let create_endpoint = |own: usize, other: usize| {
-            Endpoint::new(own, Exchange::for_peer(devices[other].store.get_principal().device), now_ms)
-        };
+        let create_endpoint =
+            |own: usize, other: usize| Endpoint::new(own, devices[other].store.get_principal().device, now_ms);
         Self {
             local: create_endpoint(device, peer),
             remote: Remote::Peer(Box::new(create_endpoint(peer, device))),

@@ -1,17 +1,14 @@
 //! One seed: setup, load with faults, a drain that must make progress, and the check.
 
-use std::{collections::BTreeMap, hash::Hasher as _};
+use std::hash::Hasher as _;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use homestate::{
     DeviceId, Principal, Role,
     action::{BudgetDefinition, Outcome, PeriodLength},
 };
 use homestate_check::history::{Operation, Replica};
-use homestate_consensus::{
-    NodeId,
-    simulation::{self, Disk},
-};
+use homestate_consensus::simulation;
 use homestate_core::{contract, log::LogSource, membership, memory_log::MemoryLog, request::Request, view::ItemView};
 use rand::{Rng as _, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -21,39 +18,52 @@ use super::{
     device::SimulatedDevice,
     history::History,
     network::{Connection, StepContext},
-    workload::{BUDGET, Client, POLICY, Workload},
+    operator::OperatorRequest,
+    outbox::Dispatchers,
+    workload::{BUDGET, POLICY, Workload},
 };
 use crate::fleet::household::parse_action_id;
 
-const STEP_COUNT: usize = 400;
 const DRAIN_TIMEOUT_MS: u64 = 120_000;
 const BUDGET_LIMIT: u64 = 1_000;
 const ESCROW_CAP: u64 = 600;
-const WEEK_MS: u64 = 7 * 86_400_000;
+pub(super) const WEEK_MS: u64 = 7 * 86_400_000;
 const YEAR_MS: i64 = 365 * 86_400_000;
 
-struct Scenario {
-    random: SmallRng,
-    history: History,
-    cloud: Cloud,
-    devices: Vec<SimulatedDevice>,
-    connections: Vec<Connection>,
-    workload: Workload,
-    max_delay_ms: u64,
-    has_faults: bool,
-    allows_restores: bool,
-    /// The node that may lose its disk, and the copies of that disk.
-    victim: NodeId,
-    disk_backups: BTreeMap<NodeId, Vec<Disk>>,
-    /// When the clocks were stepped into the next budget period.
-    rollover_ns: Option<u64>,
+/// The fault by which a seed may lose writes that one replica holds. Two kinds together can lose every copy of a
+/// decision, which is outside the fault model.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DataLoss {
+    None,
+    DeviceRestore,
+    DeviceRemoval,
+    CloudRestore,
 }
 
-fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
+pub(super) struct Scenario {
+    pub random: SmallRng,
+    pub history: History,
+    pub cloud: Cloud,
+    pub dispatchers: Dispatchers,
+    pub devices: Vec<SimulatedDevice>,
+    pub connections: Vec<Connection>,
+    pub workload: Workload,
+    max_delay_ms: u64,
+    pub has_faults: bool,
+    pub data_loss: DataLoss,
+    /// With the time at which it was taken.
+    pub cloud_backup: Option<(MemoryLog, u64)>,
+    /// An unconfirmed removal: the device's index, and the time of the request.
+    pub removal: Option<(usize, u64, OperatorRequest)>,
+    /// When the clocks were stepped into the next budget period.
+    pub rollover_ns: Option<u64>,
+}
+
+pub(super) fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
     *values.choose(random).expect("not empty")
 }
 
-fn build_split(random: &mut SmallRng, device_count: u64) -> contract::Request {
+pub(super) fn build_split(random: &mut SmallRng, device_count: u64) -> contract::Request {
     let targets = (1..=device_count).map(|id| (DeviceId(id), random.random_range(0..=ESCROW_CAP / device_count)));
     contract::Request::SplitBudget { name: BUDGET.into(), targets: targets.collect() }
 }
@@ -81,17 +91,21 @@ impl Scenario {
             history.record(Operation::TombstoneRetention { count: count as u64 });
         }
         Self {
-            victim: choose(&mut random, &world.list_nodes()),
             workload: Workload::new(choose(&mut random, &[1, 3, 10])),
             max_delay_ms: choose(&mut random, &[0, 20, 150]),
-            allows_restores: random.random_bool(0.3),
+            data_loss: choose(
+                &mut random,
+                &[DataLoss::None, DataLoss::DeviceRestore, DataLoss::DeviceRemoval, DataLoss::CloudRestore],
+            ),
             random,
             history,
             cloud: Cloud::new(world, log),
             devices: Vec::new(),
             connections: Vec::new(),
             has_faults: false,
-            disk_backups: BTreeMap::new(),
+            dispatchers: Dispatchers::default(),
+            cloud_backup: None,
+            removal: None,
             rollover_ns: None,
         }
     }
@@ -124,18 +138,39 @@ impl Scenario {
         }
         let split = Request::Contract(build_split(&mut self.random, device_count.into()));
         for request in requests.into_iter().map(Request::Membership).chain([split]) {
-            self.cloud.complete_request(request, &mut self.history)?;
+            self.complete_request(request)?;
         }
         self.history.record(Operation::SetBudget { budget: 0, limit: BUDGET_LIMIT, escrow_cap: ESCROW_CAP });
         Ok(())
     }
 
-    fn run_step(&mut self, duration_ms: u64) -> Result<()> {
+    /// Runs the cluster alone until the operator's request has succeeded.
+    fn complete_request(&mut self, request: Request) -> Result<()> {
+        let deadline_ms = self.cloud.world.now_ms + DRAIN_TIMEOUT_MS;
+        let mut request = OperatorRequest::send(request, &mut self.cloud);
+        while request.poll_response(&mut self.cloud)?.is_none() {
+            ensure!(self.cloud.world.now_ms < deadline_ms, "the operator's request got no response");
+            self.cloud.world.run_for(5);
+            self.cloud.run_step(&mut self.history)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn run_step(&mut self, duration_ms: u64) -> Result<()> {
         self.cloud.world.run_for(duration_ms);
         let now_ms = self.cloud.world.now_ms;
         self.history.advance_to(now_ms);
         self.devices.iter().for_each(|device| device.clock.advance(duration_ms));
+        self.history.outcomes.now_ms = ORIGIN_MS + (now_ms + self.rollover_ns.map_or(0, |_| WEEK_MS)) as i64;
         self.cloud.run_step(&mut self.history)?;
+        self.dispatchers.run_step(self.has_faults, &mut self.cloud, &mut self.random, &mut self.history)?;
+        if let Some((index, start_ns, request)) = &mut self.removal
+            && request.poll_response(&mut self.cloud)?.is_some()
+        {
+            self.history
+                .record_since(*start_ns, Operation::DeviceRemoved { device: self.devices[*index].history_index });
+            self.removal = None;
+        }
         for index in 0..self.devices.len() {
             self.run_effects(index)?;
             let is_own =
@@ -147,7 +182,8 @@ impl Scenario {
             }
         }
         let (max_delay_ms, random, history) = (self.max_delay_ms, &mut self.random, &mut self.history);
-        let mut context = StepContext { now_ms, max_delay_ms, random, history };
+        let mut context =
+            StepContext { now_ms, max_delay_ms, was_cloud_restored: self.cloud.was_restored(), random, history };
         for mut connection in std::mem::take(&mut self.connections) {
             if connection.run_step(&mut self.devices, &mut self.cloud, &mut context)? {
                 self.connections.push(connection);
@@ -164,7 +200,7 @@ impl Scenario {
             let outcomes = [Some(Outcome::Succeeded); 7].into_iter().chain([Some(Outcome::Failed), None]);
             let outcome = choose(&mut self.random, &outcomes.collect::<Vec<_>>());
             if outcome == Some(Outcome::Succeeded) || outcome.is_none() && self.random.random() {
-                self.history.record(Operation::Effect { action: parse_action_id(&started.effect.request_id) });
+                self.history.record_effect(parse_action_id(&started.effect.request_id));
             }
             self.devices[index].revision += 1;
             match outcome {
@@ -176,7 +212,7 @@ impl Scenario {
     }
 
     /// Messages in flight are lost. The cloud notices only some closures.
-    fn close_connections(&mut self, is_closed: impl Fn(&Connection) -> bool) {
+    pub(super) fn close_connections(&mut self, is_closed: impl Fn(&Connection) -> bool) {
         for connection in self.connections.extract_if(.., |connection| is_closed(connection)) {
             if let Some(session) = connection.get_cloud_session().filter(|_| self.random.random_bool(0.8)) {
                 self.cloud.close_session(session);
@@ -184,101 +220,13 @@ impl Scenario {
         }
     }
 
-    fn restart_device(&mut self, index: usize, event_name: &str) -> Result<()> {
+    pub(super) fn restart_device(&mut self, index: usize, event_name: &str) -> Result<()> {
         self.history.count_event(event_name);
         self.close_connections(|connection| connection.involves_device(index));
         self.devices[index].restart(self.random.random())
     }
 
-    fn run_faults(&mut self) -> Result<()> {
-        self.has_faults = true;
-        simulation::degrade_network(&mut self.cloud.world);
-        let server_fault_share = choose(&mut self.random, &[0.0, 0.02, 0.05, 0.15]);
-        let device_fault_share = choose(&mut self.random, &[0.05, 0.2]);
-        for _ in 0..STEP_COUNT {
-            let index = self.random.random_range(0..self.devices.len());
-            if self.random.random_bool(0.25) {
-                let (workload, device) = (&mut self.workload, &mut self.devices[index]);
-                Client { workload, device, random: &mut self.random, history: &mut self.history }.run_operation()?;
-            }
-            if self.random.random_bool(server_fault_share) {
-                self.history.count_event("cloud.fault_or_repair");
-                simulation::inject_fault(&mut self.cloud.world, self.victim, &mut self.disk_backups);
-            }
-            if self.random.random_bool(device_fault_share) {
-                self.inject_household_event(index)?;
-            }
-            let duration_ms = self.random.random_range(1..40);
-            self.run_step(duration_ms)?;
-        }
-        Ok(())
-    }
-
-    fn inject_household_event(&mut self, index: usize) -> Result<()> {
-        let other = (index + self.random.random_range(1..self.devices.len())) % self.devices.len();
-        self.devices[index].revision += 1;
-        match self.random.random_range(0..20) {
-            0..4 => {
-                let (cloud, peers) = (self.random.random_bool(0.55), self.random.random_bool(0.6));
-                self.close_connections(|connection| connection.involves_device(index));
-                self.devices[index].set_links(cloud, peers, &mut self.history);
-            }
-            4 | 5 => self.close_connections(|connection| connection.involves_device(index)),
-            6..9 if self.devices[index].has_peer_link && self.devices[other].has_peer_link => {
-                self.close_connections(|connection| {
-                    connection.involves_device(index) && connection.involves_device(other)
-                });
-                let mut connection = Connection::to_peer(index, other, &self.devices, self.cloud.world.now_ms);
-                connection.request_sync(&mut self.history);
-                self.connections.push(connection);
-            }
-            9 | 10 => self.connections.iter_mut().for_each(|connection| connection.request_sync(&mut self.history)),
-            11 => {
-                if self.random.random() {
-                    self.devices[index].clock.reboot();
-                }
-                self.restart_device(index, "device.restart")?;
-            }
-            12 => {
-                self.history.count_event("device.compaction");
-                self.devices[index].store.compact()?;
-            }
-            13 | 14 => {
-                self.history.count_event("cloud.compaction");
-                for leader in self.cloud.world.list_leaders(SHARD) {
-                    self.cloud.get_log(leader.node)?.compact()?;
-                }
-            }
-            15 => drop(
-                self.cloud.submit_request(Request::Contract(build_split(&mut self.random, self.devices.len() as u64))),
-            ),
-            16 => {
-                // An amount above the share is refused, which is as good a test.
-                let (recipient, amount) = (DeviceId(other as u64 + 1), self.random.random_range(1..100));
-                if self.devices[index].store.transfer_share(BUDGET, recipient, amount).is_ok() {
-                    self.history.count_event("device.share_transfer");
-                }
-            }
-            17 | 18 if self.allows_restores && self.devices[index].has_backup() => {
-                self.history.count_event("device.restore");
-                self.close_connections(|connection| connection.involves_device(index));
-                let history_index =
-                    self.devices.iter().map(|device| device.history_index + 1).max().expect("not empty");
-                self.devices[index].restore_backup(history_index, self.random.random(), &mut self.history)?;
-            }
-            17 | 18 if self.allows_restores => self.devices[index].take_backup(self.random.random())?,
-            19 if self.rollover_ns.is_none() && self.random.random_bool(0.2) => {
-                self.history.count_event("cloud.next_budget_period");
-                self.rollover_ns = Some(self.history.read_clock_ns());
-                self.cloud.world.machines.values_mut().for_each(|machine| machine.clock_offset_ms += WEEK_MS);
-                self.devices.iter().for_each(|device| device.clock.advance(WEEK_MS));
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Repeats until every action is decided, and a sync of all devices leaves the authority's log unchanged.
+    /// Repeats until every action is decided, every webhook has ended, and a sync of all devices leaves the authority's log unchanged.
     fn sync_all_devices(&mut self) -> Result<()> {
         let deadline_ms = self.cloud.world.now_ms + DRAIN_TIMEOUT_MS;
         // The log's head at the end of the previous pass.
@@ -288,7 +236,8 @@ impl Scenario {
             if is_connected && self.connections.iter().all(Connection::has_completed_sync) {
                 let leader = self.cloud.world.list_leaders(SHARD).into_iter().max_by_key(|leader| leader.term);
                 let head = leader.map(|leader| anyhow::Ok(self.cloud.get_log(leader.node)?.get_head()?)).transpose()?;
-                if head.is_some() && head == previous_head && self.devices.iter().all(|device| device.held.is_empty()) {
+                let is_idle = self.dispatchers.is_idle() && self.devices.iter().all(|device| device.held.is_empty());
+                if head.is_some() && head == previous_head && is_idle {
                     return Ok(());
                 }
                 previous_head = head;
@@ -299,6 +248,11 @@ impl Scenario {
             }
             if self.cloud.world.now_ms >= deadline_ms {
                 self.cloud.world.build_reports().iter().for_each(|report| self.history.log(format_args!("{report:?}")));
+                for device in &self.devices {
+                    let (hold, knowledge) =
+                        (device.store.get_restore_hold()?, device.store.read(|view| Ok(view.get_knowledge()?))?);
+                    self.history.log(format_args!("{:?}: restore hold {hold:?}, {knowledge:?}", device.get_replica()));
+                }
                 let held: Vec<_> = self.devices.iter().flat_map(|device| device.held.keys()).collect();
                 bail!("the devices did not finish a sync; held actions: {held:?}");
             }
@@ -312,6 +266,7 @@ impl Scenario {
         simulation::end_faults(&mut self.cloud.world);
         self.close_connections(|connection| connection.get_cloud_session().is_none());
         self.devices.iter_mut().for_each(|device| device.set_links(true, false, &mut self.history));
+        self.discard_removed_device()?;
         self.sync_all_devices()?;
         if let Some(start_ns) = self.rollover_ns {
             self.history.record_since(start_ns, Operation::PeriodBoundary);
@@ -326,6 +281,39 @@ impl Scenario {
                 let items = self.cloud.get_log(node)?.list_items("", None, usize::MAX)?;
                 self.history.record_final_state(Replica::Server(node as u32), &items);
             }
+        }
+        self.check_outcomes()
+    }
+
+    fn discard_removed_device(&mut self) -> Result<()> {
+        let Some(removed) = self.history.outcomes.removed_device else { return Ok(()) };
+        let deadline_ms = self.cloud.world.now_ms + DRAIN_TIMEOUT_MS;
+        while self.removal.is_some() {
+            ensure!(self.cloud.world.now_ms < deadline_ms, "the removal of device {removed} got no response");
+            self.run_step(20)?;
+        }
+        // Connections name devices by index.
+        self.close_connections(|_| true);
+        self.devices.retain(|device| device.store.get_principal().device != removed);
+        Ok(())
+    }
+
+    fn check_outcomes(&mut self) -> Result<()> {
+        let store = &self.devices[0].store;
+        let statuses = store.list_actions()?;
+        for status in &statuses {
+            self.history.outcomes.check_final_status(status)?;
+            if let Some(outcome) = status.outcome {
+                let reason = status.reason.map(|reason| format!(".{reason}")).unwrap_or_default();
+                self.history.count_event(&format!("outcome.{outcome}{reason}"));
+            }
+        }
+        // Each period has its own total, and a restored store has lost the records of some spends.
+        if self.rollover_ns.is_none() && self.data_loss != DataLoss::DeviceRestore {
+            let (spent, charged) =
+                (store.get_budget(BUDGET)?.spent, statuses.iter().filter_map(|status| status.charged).sum::<u64>());
+            ensure!(spent == charged, "the ledger shows {spent} spent, but the actions were charged {charged}");
+            self.history.count_event("checked.ledger_count");
         }
         Ok(())
     }

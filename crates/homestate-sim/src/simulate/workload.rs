@@ -13,6 +13,7 @@ use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 use super::{
     device::{RecordedRead, SimulatedDevice},
     history::History,
+    outbox::{IDEMPOTENT_KIND, KIND_WITHOUT_TARGET},
 };
 use crate::fleet::household::{convert_state, convert_version, hash_value};
 
@@ -34,6 +35,7 @@ pub struct Client<'a> {
     pub device: &'a mut SimulatedDevice,
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
+    pub was_cloud_restored: bool,
 }
 
 impl Workload {
@@ -45,12 +47,13 @@ impl Workload {
 impl Client<'_> {
     pub fn run_operation(&mut self) -> Result<()> {
         self.device.revision += 1;
-        match self.random.random_range(0..16) {
+        match self.random.random_range(0..17) {
             0..3 => self.read_random().map(drop),
             3 => self.read_prefix("").map(drop),
-            4 => self.device.record_progress(self.history),
+            4 => self.device.record_progress(self.was_cloud_restored, self.history),
             5..11 => self.save_transaction(),
             11..15 => self.submit_new_action(),
+            15 => self.cancel_action(),
             _ => match self.device.submitted.choose(self.random).cloned() {
                 Some((action, description)) => self.submit_action(action, description),
                 None => Ok(()),
@@ -127,11 +130,20 @@ impl Client<'_> {
         let kinds =
             [("book", Gated), ("book", Gated), ("book", Gated), ("buy", Escrow), ("buy", Escrow), ("timer", Local)];
         let (kind, consistency) = *kinds.choose(self.random).expect("not empty");
-        let mut action = Action { expires_in_s: Some(ACTION_EXPIRY_S), ..Action::new(id.to_string(), kind) };
-        let mut description =
-            history::Action { id, device: self.device.history_index, consistency, ..Default::default() };
+        // Such an action expires soon, or may be cancelled.
+        let expects_refusal = self.random.random_bool(0.25);
+        let expires_in_s = if expects_refusal { [1, 2, ACTION_EXPIRY_S] } else { [ACTION_EXPIRY_S; 3] };
+        let mut action =
+            Action { expires_in_s: expires_in_s.choose(self.random).copied(), ..Action::new(id.to_string(), kind) };
+        let device = self.device.history_index;
+        let mut description = history::Action { id, device, consistency, expects_refusal, ..Default::default() };
         if self.random.random_bool(0.8) {
             (action.executor, description.has_executor) = (Executor::Device, true);
+            if consistency == Gated && self.random.random_bool(0.4) {
+                let kinds = [kind, kind, kind, IDEMPOTENT_KIND, IDEMPOTENT_KIND, KIND_WITHOUT_TARGET];
+                (action.executor, action.kind) =
+                    (Executor::Cloud, kinds.choose(self.random).expect("not empty").to_string());
+            }
         }
         let mut read_key = None;
         for _ in 0..self.random.random_range(0..if consistency == Escrow { 2 } else { 3 }) {
@@ -162,8 +174,20 @@ impl Client<'_> {
             let (device, amount) = (self.device.history_index, self.device.store.get_budget(BUDGET)?.local_share);
             self.history.record(Operation::Share { device, budget: 0, amount, is_usable: true });
         }
+        self.history.outcomes.add_action(&action, self.device.store.get_principal().device, self.device.has_cloud_link);
         self.device.submitted.push((action.clone(), description.clone()));
         self.submit_action(action, description)
+    }
+
+    fn cancel_action(&mut self) -> Result<()> {
+        let mut submitted = self.device.submitted.iter().rev();
+        let Some((action, description)) = submitted.find(|(_, description)| description.expects_refusal) else {
+            return Ok(());
+        };
+        self.history.outcomes.record_cancellation(description.id);
+        self.history.log(format_args!("Cancel {}", description.id));
+        self.device.store.cancel_action(&action.request_id)?;
+        self.device.record_decisions(self.history)
     }
 
     fn submit_action(&mut self, action: Action, description: history::Action) -> Result<()> {

@@ -1,0 +1,128 @@
+//! The server's webhook dispatchers and their targets, around the production outbox.
+//!
+//! A dispatcher can crash at any step, and a second one can start for the same effect, as after an election.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use homestate_core::{
+    contract::{self, ActionId, Dispatch, Outcome},
+    request::{Request, Response},
+};
+use rand::{Rng as _, rngs::SmallRng};
+
+use super::{cloud::Cloud, history::History, operator::OperatorRequest};
+use crate::fleet::household::parse_action_id;
+
+/// Its target deduplicates requests within [`RETRY_WINDOW_MS`]. The other kinds' target does not.
+pub const IDEMPOTENT_KIND: &str = "notify";
+pub const KIND_WITHOUT_TARGET: &str = "print";
+const RETRY_WINDOW_MS: u64 = 1_500;
+
+struct Dispatcher {
+    action: ActionId,
+    /// Repeated while an idempotent target's answer is unknown.
+    start_request: contract::Request,
+    request: OperatorRequest,
+}
+
+#[derive(Default)]
+pub struct Dispatchers {
+    running: Vec<Dispatcher>,
+    /// The actions whose webhook has reached its target.
+    pub delivered: BTreeSet<ActionId>,
+    /// What the idempotent target did with each action.
+    stored_outcomes: BTreeMap<ActionId, Outcome>,
+}
+
+impl Dispatchers {
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    pub fn stop_all(&mut self) {
+        self.running.clear();
+    }
+
+    pub fn run_step(
+        &mut self,
+        has_faults: bool,
+        cloud: &mut Cloud,
+        random: &mut SmallRng,
+        history: &mut History,
+    ) -> Result<()> {
+        for (action, entry) in cloud.list_pending_effects()? {
+            let is_running = self.running.iter().any(|dispatcher| dispatcher.action == action);
+            let start_share = match (is_running, has_faults) {
+                (false, false) => 1.0,
+                (false, true) => 0.2,
+                (true, true) => 0.02,
+                (true, false) => 0.0,
+            };
+            if random.random_bool(start_share) {
+                let (id, retry_window_ms) =
+                    (action.clone(), (entry.kind == IDEMPOTENT_KIND).then_some(RETRY_WINDOW_MS));
+                let start_request = match entry.kind.as_str() {
+                    KIND_WITHOUT_TARGET => contract::Request::SkipEffect { id },
+                    _ => contract::Request::StartEffect { id, dispatcher: random.random(), retry_window_ms },
+                };
+                let request = OperatorRequest::send(Request::Contract(start_request.clone()), cloud);
+                self.running.push(Dispatcher { action, start_request, request });
+            }
+        }
+        for mut dispatcher in std::mem::take(&mut self.running) {
+            if has_faults && random.random_bool(0.03) {
+                history.count_event("outbox.dispatcher_crash");
+                continue;
+            }
+            match dispatcher.request.poll_response(cloud)? {
+                None => {}
+                Some(Response::Contract(contract::Response::Dispatch(Some(dispatch)))) => {
+                    let (id, outcome) = (dispatcher.action.clone(), self.send_webhook(&dispatch, random, history)?);
+                    let request = match outcome {
+                        Outcome::Unknown if dispatch.effect.kind == IDEMPOTENT_KIND => dispatcher.start_request.clone(),
+                        _ => contract::Request::FinishEffect { id, result: outcome.into() },
+                    };
+                    dispatcher.request = OperatorRequest::send(Request::Contract(request), cloud);
+                }
+                Some(Response::Contract(contract::Response::Dispatch(None) | contract::Response::Done { .. })) => {
+                    continue;
+                }
+                Some(response) => bail!("the authority answered a dispatcher with {response:?}"),
+            }
+            self.running.push(dispatcher);
+        }
+        Ok(())
+    }
+
+    /// The request or its response may be lost, and the outcome is then unknown.
+    fn send_webhook(&mut self, dispatch: &Dispatch, random: &mut SmallRng, history: &mut History) -> Result<Outcome> {
+        let effect = &dispatch.effect;
+        let id = ActionId::new(&effect.request_id, effect.device);
+        history.count_event("outbox.webhook");
+        if random.random_bool(0.1) {
+            return Ok(Outcome::Unknown);
+        }
+        self.delivered.insert(id.clone());
+        let outcome = match self.stored_outcomes.get(&id) {
+            Some(&outcome) => {
+                ensure!(
+                    dispatch.elapsed_ms < RETRY_WINDOW_MS,
+                    "{id:?} was sent again after {} ms",
+                    dispatch.elapsed_ms
+                );
+                history.count_event("outbox.deduplicated_retry");
+                outcome
+            }
+            None => {
+                let outcome = if random.random_bool(0.8) { Outcome::Succeeded } else { Outcome::Failed };
+                if outcome == Outcome::Succeeded {
+                    history.record_effect(parse_action_id(&effect.request_id));
+                }
+                self.stored_outcomes.extend((effect.kind == IDEMPOTENT_KIND).then_some((id, outcome)));
+                outcome
+            }
+        };
+        Ok(if random.random_bool(0.2) { Outcome::Unknown } else { outcome })
+    }
+}

@@ -115,6 +115,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
         households: Default::default(),
         backup_tasks: Default::default(),
+        digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
         metrics: Metrics::new(),
         outbox,

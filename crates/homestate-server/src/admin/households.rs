@@ -182,6 +182,11 @@ pub async fn get_replica_digest(
     Path(household): Path<HouseholdId>,
     JsonBody(query): JsonBody<ReplicaQuery>,
 ) -> NodeResult<Vec<u8>> {
+    // A node without a replica answers at once.
+    let _permit = match node.storage.get_household(household) {
+        Some(_) => node.digest_permits.acquire().await.ok(),
+        None => None,
+    };
     node.read_replica(household, |log| {
         let mut digest = ReplicaDigest { head: log.get_head()?, items: Vec::new(), truncated: true };
         let mut limit = DIGEST_FIRST_READ_ITEMS;

@@ -4,12 +4,13 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use homestate_check::history::{self, Replica, read_clock_ns};
 use homestate_server::admin::{ItemDigest, ReplicaDigest};
 
 use super::{
     Household,
+    device::FleetDevice,
     items::{combine_value_digest, convert_item, convert_version},
 };
 use crate::fleet::{
@@ -39,17 +40,21 @@ impl Household {
     pub async fn verify(self: Arc<Self>) -> Result<RunResult> {
         let devices = self.list_devices();
         // A device that cannot synchronize is still compared, and then counts as divergent.
-        let syncs = tokio::time::timeout(
-            FINAL_SYNC_TIMEOUT,
-            try_join_all(devices.iter().map(|device| self.sync_with_cloud(device))),
-        )
-        .await;
-        self.record_outcome(syncs.context("the final sync timed out").and_then(|outcome| outcome.map(drop)));
+        for outcome in join_all(devices.iter().map(|device| self.run_final_sync(device))).await {
+            self.record_outcome(outcome);
+        }
         let server_indexes = self.record_server_states().await.with_context(|| self.get_name())?;
         let household = self.clone();
         tokio::task::spawn_blocking(move || household.record_device_states()).await??;
         try_join_all(devices.iter().map(|device| device.destroy())).await?;
         tokio::task::spawn_blocking(move || self.build_result(&server_indexes)).await?
+    }
+
+    async fn run_final_sync(&self, device: &FleetDevice) -> Result<()> {
+        tokio::time::timeout(FINAL_SYNC_TIMEOUT, self.sync_with_cloud(device)).await.with_context(|| {
+            let state = device.get_handle().map(|handle| handle.get_sync_state());
+            format!("the final sync of device {} timed out in state {state:?}", device.index)
+        })?
     }
 
     /// Returns the indexes of the servers that have a replica.

@@ -9,7 +9,7 @@ use crate::{
     knowledge::{EpochHistory, VersionVector},
     record::Record,
     view::ItemView,
-    wire::{CatchUpEnd, LogChunk, RecoveryActor, StagedCatchUp},
+    wire::{CatchUpEnd, EarlyLedger, LogChunk, RecoveryActor, StagedCatchUp},
 };
 
 /// An actor's highest sequence among the writes that have a position. It is never compacted.
@@ -88,6 +88,9 @@ pub trait Replica: LogSource {
     /// `chunk.through`. `chunk.after <= head < chunk.through`. Staged writes at or below the new
     /// head are discarded, and the whole staged catch-up if the head reaches its end.
     fn apply_chunk(&mut self, chunk: &LogChunk) -> Result<()>;
+
+    /// Keeps `ledgers` for [`ItemView::find_early_ledger`], in place of earlier ones with their keys.
+    fn add_early_ledgers(&mut self, ledgers: Vec<EarlyLedger>);
 
     fn get_staged(&mut self) -> Result<Option<StagedCatchUp>>;
 

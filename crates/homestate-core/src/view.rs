@@ -33,6 +33,11 @@ pub trait ItemView {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version),
     ) -> Result<()>;
+
+    /// Returns the value of the ledger `key` if the authority has sent one ahead of this view's log.
+    fn find_early_ledger(&self, _key: &str) -> Option<&[u8]> {
+        None
+    }
 }
 
 /// A view whose writes become durable and visible together, or not at all if the caller fails.

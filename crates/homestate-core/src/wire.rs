@@ -81,6 +81,17 @@ pub enum Message {
     /// The authority has stored these writes of a rewound device. They take effect only after its
     /// `BacklogEnd`. The first one precedes `Welcome`, and resumes an interrupted upload.
     Staged(VersionVector),
+    /// A part of an encoded `Log` or `Packed`. Replies may come between two fragments.
+    Fragment {
+        bytes: Bytes,
+        is_last: bool,
+    },
+    /// Acknowledges the oldest fragments that were not acknowledged yet.
+    FragmentsReceived {
+        fragment_count: u32,
+    },
+    /// Ledgers that have changed in a part of the log that is still waiting for the link.
+    EarlyLedgers(Vec<EarlyLedger>),
 }
 
 impl Message {
@@ -88,6 +99,7 @@ impl Message {
     pub fn get_bulk_bytes(&self) -> usize {
         match self {
             Self::Log(chunk) => chunk.get_encoded_bytes(),
+            Self::Fragment { bytes, .. } => bytes.len(),
             Self::Packed(packed) => packed.get_bulk_bytes(),
             Self::Writes(writes) => writes.batch.get_encoded_bytes(),
             _ => 0,
@@ -102,8 +114,9 @@ pub struct Hello {
     /// The requests that follow the backlog. The authority starts the download once it has answered
     /// them, so that no decision waits behind bulk data on a slow link.
     pub request_count: u32,
-    /// Asks the authority for [`Message::Packed`], which costs it CPU time and saves bytes.
-    pub is_link_slow: bool,
+    /// On a slow link the authority sends [`Message::Packed`] and [`Message::Fragment`], which cost it
+    /// CPU time, and save bytes and waiting.
+    pub round_trip_ms: u32,
     /// Present from a rewind until the next finished catch-up: one entry for each actor seen.
     pub recovery: Option<Vec<RecoveryActor>>,
 }
@@ -130,6 +143,17 @@ pub struct Welcome {
     pub head: Position,
     /// The sender's highest sequence for each actor that `Hello` listed.
     pub seen: VersionVector,
+}
+
+/// A committed value of a budget's ledger. A device uses it until its own log reaches `position`.
+///
+/// A ledger's counters are cumulative, so a share computed from it and from older counters of the
+/// other holders is never too large.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyLedger {
+    pub key: String,
+    pub position: Position,
+    pub value: Bytes,
 }
 
 /// The progress of a catch-up that is not visible yet.

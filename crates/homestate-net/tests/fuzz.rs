@@ -94,7 +94,7 @@ fn build_batch() -> Batch {
 
 fn build_session(batch: Batch) -> Vec<Message> {
     let knowledge = Knowledge { unpositioned: batch.versions.iter_last_versions().collect(), ..Knowledge::default() };
-    let hello = Hello { knowledge, staged: None, request_count: 0, is_link_slow: true, recovery: None };
+    let hello = Hello { knowledge, staged: None, request_count: 0, round_trip_ms: 50, recovery: None };
     vec![Message::Hello(hello), Message::Writes(Writes { cursor: Cursor::default(), batch }), Message::BacklogEnd]
 }
 

@@ -280,8 +280,8 @@ impl Exchange {
     fn receive_message(&mut self, transaction: &mut StoreTransaction<'_>, message: Message) -> Result<()> {
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), _) => {}
-            // A restored cloud may have lost what an earlier session acknowledged.
-            (_, Message::Welcome(welcome)) => transaction.reset_acknowledgements(&welcome.seen),
+            // A restored cloud may have lost what an earlier session reported.
+            (_, Message::Welcome(welcome)) => transaction.start_cloud_session(&welcome.seen),
             (_, Message::Seen(seen)) => transaction.record_acknowledgement(seen),
             _ => {}
         }

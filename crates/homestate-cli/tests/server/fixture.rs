@@ -162,13 +162,8 @@ impl Client {
     }
 
     async fn start_session(&mut self) {
-        let hello = Hello {
-            knowledge: Default::default(),
-            staged: None,
-            request_count: 0,
-            is_link_slow: false,
-            recovery: None,
-        };
+        let hello =
+            Hello { knowledge: Default::default(), staged: None, request_count: 0, round_trip_ms: 0, recovery: None };
         self.framed.queue(&Message::Hello(hello)).unwrap();
         self.framed.queue(&Message::BacklogEnd).unwrap();
         if let Some(request) = self.unanswered_request.clone() {

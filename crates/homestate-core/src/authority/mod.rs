@@ -12,6 +12,7 @@
 //! So every reply but a lone `Welcome` is confirmed by a quorum. If any step fails, the driver drops the authority and
 //! closes its sessions. The log must not change during a call.
 
+mod download;
 mod ingest;
 mod maintenance;
 mod overlay;
@@ -35,7 +36,6 @@ use crate::{
     log::HouseholdLog,
     membership,
     record::Append,
-    sync::packing::pack_message,
     system,
     view::ItemView,
     wire::{CloseReason, Message},
@@ -101,6 +101,8 @@ pub struct Authority {
     is_evaluation_requested: bool,
     /// The head that the log has once the round in flight has committed.
     expected_head: Option<Cursor>,
+    /// The time of the last round. It affects only pacing.
+    now_ms: i64,
 }
 
 impl Authority {
@@ -114,6 +116,7 @@ impl Authority {
             repair: None,
             is_evaluation_requested: false,
             expected_head: None,
+            now_ms: 0,
         }
     }
 
@@ -162,6 +165,7 @@ impl Authority {
         if !self.has_work(now_ms) {
             return Ok(None);
         }
+        self.now_ms = now_ms;
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
@@ -200,7 +204,8 @@ impl Authority {
             evaluator.mark_contested_actions()?;
         }
 
-        let Evaluator { mut overlay, household, .. } = evaluator;
+        let Evaluator { mut overlay, household, upload_bytes, .. } = evaluator;
+        download::queue_early_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
             session.acknowledge_writes(&mut overlay)?;
             let is_removed = household.marker_rules.removed_devices.contains(&session.principal.device);
@@ -242,7 +247,7 @@ impl Authority {
     /// Returns the position through which the session has the log, once its download has started.
     pub fn get_download_position(&self, id: SessionId) -> Option<Position> {
         let session = self.sessions.get(&id).filter(|session| session.is_downloading)?;
-        session.log_sender.as_ref().map(crate::sync::LogSender::get_sent_position)
+        session.download.as_ref().map(|download| download.log_sender.get_sent_position())
     }
 
     /// Returns the session's next message: replies first, then the log that it lacks. After
@@ -252,8 +257,7 @@ impl Authority {
         if let Some(message) = session.outbox.pop_front() {
             return Ok(Some(message));
         }
-        let (Some(log_sender), Some(household), true) =
-            (&mut session.log_sender, &self.household, session.is_downloading)
+        let (Some(download), Some(household), true) = (&mut session.download, &self.household, session.is_downloading)
         else {
             return Ok(None);
         };
@@ -261,11 +265,10 @@ impl Authority {
         if household.is_recovery_running || log.get_head()?.position < household.repair_horizon {
             return Ok(None);
         }
-        if log_sender.get_sent_position() < household.repair_horizon {
-            log_sender.start_staging();
+        if download.log_sender.get_sent_position() < household.repair_horizon {
+            download.log_sender.start_staging();
         }
-        let message = log_sender.poll_message(log)?;
-        Ok(if session.is_link_slow { message.map(pack_message) } else { message })
+        download.poll_message(log, self.now_ms)
     }
 
     fn is_recovery_running(&self) -> bool {

@@ -1,7 +1,9 @@
 //! Evaluates the messages of one round against the log and the round's own writes.
 
 use super::{
-    Household, ingest,
+    Household,
+    download::Download,
+    ingest,
     overlay::Overlay,
     recovery::upload::{Upload, discard_uploads},
     session::{Phase, Session},
@@ -87,6 +89,10 @@ impl Evaluator<'_> {
                 session.awaited_request_count = session.awaited_request_count.saturating_sub(1);
                 session.unconfirmed_replies.push(Message::Response { id, result });
             }
+            (_, Message::FragmentsReceived { fragment_count }) => {
+                let now_ms = self.overlay.now_ms;
+                session.download.iter_mut().for_each(|download| download.acknowledge_fragments(fragment_count, now_ms));
+            }
             (_, Message::Ping { id }) => {
                 session.unconfirmed_replies.push(Message::Pong { id, head: self.overlay.get_head_position() });
             }
@@ -119,9 +125,8 @@ impl Evaluator<'_> {
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
         session.unconfirmed_replies.push(Message::Welcome(Welcome { head, seen: seen.clone() }));
         session.phase = Phase::ReceivingBacklog;
-        session.log_sender = Some(log_sender);
+        session.download = Some(Download::new(log_sender, hello.round_trip_ms));
         session.awaited_request_count = hello.request_count;
-        session.is_link_slow = hello.is_link_slow;
         (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
         Ok(())
     }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use super::{overlay::Overlay, recovery::upload::Upload};
+use super::{download::Download, overlay::Overlay, recovery::upload::Upload};
 use crate::{
     Principal, Result,
     batch::Batch,
     knowledge::VersionVector,
-    sync::{LogSender, get_seen},
+    sync::get_seen,
     view::ItemView,
     wire::{CloseReason, Message},
 };
@@ -29,11 +29,10 @@ pub(super) struct Session {
     /// Replies that wait for the round in flight to commit.
     pub unconfirmed_replies: Vec<Message>,
     pub outbox: VecDeque<Message>,
-    pub log_sender: Option<LogSender>,
+    pub download: Option<Download>,
     /// The requests to answer before the download starts.
     pub awaited_request_count: u32,
     pub is_downloading: bool,
-    pub is_link_slow: bool,
     /// The upload of a rewound device, until its end.
     pub recovery: Option<Box<Upload>>,
     /// Writes that the device holds and has not been told that the log has.
@@ -50,10 +49,9 @@ impl Session {
             inbox: VecDeque::new(),
             unconfirmed_replies: Vec::new(),
             outbox: VecDeque::new(),
-            log_sender: None,
+            download: None,
             awaited_request_count: 0,
             is_downloading: false,
-            is_link_slow: false,
             recovery: None,
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
@@ -61,17 +59,18 @@ impl Session {
     }
 
     pub fn close(&mut self, reason: CloseReason) {
-        (self.phase, self.log_sender) = (Phase::Closed, None);
+        (self.phase, self.download) = (Phase::Closed, None);
         self.inbox.clear();
         self.unconfirmed_replies.push(Message::Close(reason));
     }
 
-    /// A device with no backlog sends `BacklogEnd` right behind `Hello`, so its `Welcome` waits for
-    /// the round that confirms both.
+    /// Reports whether the inbox needs no quorum. A device with no backlog sends `BacklogEnd` right
+    /// behind `Hello`, so its `Welcome` waits for the round that confirms both.
     pub fn has_at_most_hello(&self) -> bool {
-        self.inbox
-            .iter()
-            .all(|message| matches!(message, Message::Hello(hello) if !hello.knowledge.unpositioned.is_empty()))
+        self.inbox.iter().all(|message| match message {
+            Message::Hello(hello) => !hello.knowledge.unpositioned.is_empty(),
+            other => matches!(other, Message::FragmentsReceived { .. }),
+        })
     }
 
     pub fn has_at_most_welcome(&self) -> bool {
@@ -86,7 +85,9 @@ impl Session {
     /// Records that the device holds the writes of `batch`.
     pub fn record_upload(&mut self, batch: &Batch) {
         self.unacknowledged.extend(batch.versions.iter_last_versions());
-        self.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(batch.versions.iter_last_versions()));
+        if let Some(download) = &mut self.download {
+            download.log_sender.add_held(batch.versions.iter_last_versions());
+        }
     }
 
     /// Tells the device about its writes that the round adds, whichever device uploaded them.
@@ -108,6 +109,6 @@ impl Session {
     /// Releases the replies of the round that has committed.
     pub fn confirm_replies(&mut self) {
         self.outbox.extend(std::mem::take(&mut self.unconfirmed_replies));
-        self.is_downloading = self.awaited_request_count == 0 && self.recovery.is_none() && self.log_sender.is_some();
+        self.is_downloading = self.awaited_request_count == 0 && self.recovery.is_none() && self.download.is_some();
     }
 }

@@ -255,15 +255,19 @@ pub(super) struct StoredLedger {
 }
 
 pub(super) fn get_stored_ledger(view: &mut dyn ItemView, name: &str) -> Result<Option<StoredLedger>> {
-    decode_ledger(&view.get_item(&build_budget_key(name))?)
+    let item = view.get_item(&build_budget_key(name))?;
+    decode_ledger(view, &item)
 }
 
 pub(super) fn list_stored_ledgers(view: &mut dyn ItemView) -> Result<Vec<StoredLedger>> {
     let items = view.list_items(BUDGET_PREFIX, None, usize::MAX)?;
-    items.iter().filter_map(|item| decode_ledger(item).transpose()).collect()
+    items.iter().filter_map(|item| decode_ledger(view, item).transpose()).collect()
 }
 
-fn decode_ledger(item: &crate::item::Item) -> Result<Option<StoredLedger>> {
+fn decode_ledger(view: &dyn ItemView, item: &crate::item::Item) -> Result<Option<StoredLedger>> {
+    if let Some(value) = view.find_early_ledger(&item.key).filter(|_| !item.is_absent()) {
+        return Ok(Some(StoredLedger { ledger: system::decode_value(value)?, is_forked: false }));
+    }
     let is_forked = item.iter_values().nth(1).is_some();
     Ok(system::decode_item(item, Ledger::merge)?.map(|ledger| StoredLedger { ledger, is_forked }))
 }

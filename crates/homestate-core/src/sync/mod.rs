@@ -4,6 +4,7 @@
 //! in [`crate::authority`]. Both send their log through the same `LogSender`.
 
 mod chunk_builder;
+pub(crate) mod fragments;
 mod log_receiver;
 mod log_sender;
 pub(crate) mod packing;

@@ -15,6 +15,12 @@ use crate::{
 
 /// Fewer key bytes than this do not repay a compression frame.
 const MIN_PACKED_BYTES: usize = 1024;
+/// A link with a longer round trip is taken to be slow, as cellular and Bluetooth links are.
+const MAX_FAST_ROUND_TRIP_MS: u64 = 20;
+
+pub(crate) fn is_link_slow(round_trip_ms: u64) -> bool {
+    round_trip_ms > MAX_FAST_ROUND_TRIP_MS
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Bulk {

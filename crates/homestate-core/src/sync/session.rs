@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{
     LogSender, check_sequences,
+    fragments::FragmentReceiver,
     log_receiver::{build_divergence_error, receive_catch_up_end, receive_chunk},
-    packing::{pack_message, unpack_message},
+    packing::{is_link_slow, pack_message, unpack_message},
     uploader::{Upload, Uploader},
 };
 use crate::{
@@ -19,9 +20,6 @@ use crate::{
     request::{Request, Response},
     wire::{CloseReason, Hello, LogChunk, Message, StagedCatchUp, Welcome, Writes},
 };
-
-/// A link with a longer round trip is taken to be slow, as cellular and Bluetooth links are.
-const MAX_FAST_ROUND_TRIP_MS: u64 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
@@ -91,6 +89,7 @@ pub struct Session {
     /// In a peer session, the replica's head at the last call.
     checked_head: Cursor,
     control_messages: VecDeque<Message>,
+    fragment_receiver: FragmentReceiver,
     queued_requests: VecDeque<Queued>,
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
     unanswered: BTreeMap<u64, Message>,
@@ -113,6 +112,7 @@ impl Session {
             log_sender: None,
             checked_head: Cursor::default(),
             control_messages: VecDeque::new(),
+            fragment_receiver: FragmentReceiver::default(),
             queued_requests: VecDeque::new(),
             unanswered: BTreeMap::new(),
             events: VecDeque::new(),
@@ -176,7 +176,7 @@ impl Session {
         self.check_lineage(replica)?;
         let Some(message) = self.build_next_message(replica)? else { return Ok(None) };
         self.statistics.sent_writes += count_user_writes(&message);
-        Ok(Some(if self.is_link_slow() { pack_message(message) } else { message }))
+        Ok(Some(if is_link_slow(self.round_trip_ms) { pack_message(message) } else { message }))
     }
 
     /// Ends a peer session if another session has rewound the replica. Until its recovery has ended,
@@ -191,13 +191,11 @@ impl Session {
         Ok(())
     }
 
-    fn is_link_slow(&self) -> bool {
-        self.round_trip_ms > MAX_FAST_ROUND_TRIP_MS
-    }
-
     fn build_next_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
         let Some(exchange) = &mut self.exchange else { return self.start_exchange(replica).map(Some) };
-        if let Some(message) = self.control_messages.pop_front() {
+        if let Some(message) =
+            self.control_messages.pop_front().or_else(|| self.fragment_receiver.poll_acknowledgement())
+        {
             return Ok(Some(message));
         }
         // Writes without a position depend on the log, so a peer gets the log first.
@@ -241,7 +239,11 @@ impl Session {
             let hello = self.start_exchange(replica)?;
             self.control_messages.push_back(hello);
         }
-        let message = unpack_message(message)?;
+        let message = match message {
+            Message::Fragment { bytes, is_last } => self.fragment_receiver.receive(&bytes, is_last)?,
+            whole => Some(whole),
+        };
+        let Some(message) = message.map(unpack_message).transpose()? else { return Ok(()) };
         self.statistics.received_writes += count_user_writes(&message);
         let is_peer = self.kind == SessionKind::Peer;
         match message {
@@ -259,6 +261,7 @@ impl Session {
             }
             Message::Writes(writes) if is_peer => self.receive_writes(replica, &writes)?,
             Message::Seen(seen) => self.acknowledge(seen.iter()),
+            Message::EarlyLedgers(ledgers) if !is_peer => replica.add_early_ledgers(ledgers),
             Message::Staged(staged) if !is_peer => self.acknowledge(staged.iter()),
             Message::BacklogEnd if is_peer => {
                 self.control_messages.push_back(Message::BacklogConfirmed { head: 0 });
@@ -299,7 +302,7 @@ impl Session {
             staged: replica.get_staged()?,
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32,
-            is_link_slow: self.is_link_slow(),
+            round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
             recovery: replica.get_recovery()?,
         };
         self.exchange = Some(Exchange {

@@ -2,7 +2,8 @@
 //!
 //! A backlog of several actors may be relayed history that other devices are uploading too. It goes
 //! out in small batches under an adaptive [`Window`], so that acknowledgements of their uploads let
-//! this one skip ahead. A backlog of one actor goes out in few large batches.
+//! this one skip ahead. The window collapses when another device is ahead, because the bytes queued
+//! on this link are then wasted. A backlog of one actor goes out in few large batches.
 
 use std::collections::VecDeque;
 
@@ -15,6 +16,7 @@ use crate::{
 };
 
 const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
+const MIN_WINDOW_BYTES: usize = 8 << 10;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
@@ -49,7 +51,7 @@ impl Uploader {
     pub fn new(backlog: &VersionVector, is_recovery: bool, round_trip_ms: u64) -> Self {
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
         let pacing = if !is_recovery && backlog.iter().count() > 1 {
-            Pacing::Adaptive(Window::new(round_trip_ms))
+            Pacing::Adaptive(Window::new(round_trip_ms, MIN_WINDOW_BYTES))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
         };
@@ -79,12 +81,17 @@ impl Uploader {
         self.in_flight.retain(|batch| {
             let is_acknowledged = self.acknowledged.contains_all(&batch.last_versions);
             if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_acknowledged) {
-                window.record_acknowledgement(batch.byte_count, now_ms.saturating_sub(batch.sent_at_ms));
+                let latency_ms = now_ms.saturating_sub(batch.sent_at_ms);
+                if window.is_premature(latency_ms) {
+                    window.collapse();
+                } else {
+                    window.record_acknowledgement(batch.byte_count, latency_ms);
+                }
             }
             !is_acknowledged
         });
         if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_overtaken) {
-            window.record_overtaking();
+            window.collapse();
         }
     }
 

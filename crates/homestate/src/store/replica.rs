@@ -111,6 +111,11 @@ impl Replica for StoreTransaction<'_> {
         })?)
     }
 
+    fn add_early_ledgers(&mut self, ledgers: Vec<core::wire::EarlyLedger>) {
+        self.state.early_ledgers.retain(|known| ledgers.iter().all(|ledger| ledger.key != known.key));
+        self.state.early_ledgers.extend(ledgers);
+    }
+
     fn get_staged(&mut self) -> core::Result<Option<StagedCatchUp>> {
         Ok(self.state.staged)
     }

@@ -1,6 +1,10 @@
 //! The store's counters and cursors, kept as one document that every commit rewrites.
 
-use homestate_core::{Cursor, Knowledge, Position, knowledge::VersionVector, wire::StagedCatchUp};
+use homestate_core::{
+    Cursor, Knowledge, Position,
+    knowledge::VersionVector,
+    wire::{EarlyLedger, StagedCatchUp},
+};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +27,8 @@ pub(super) struct State {
     /// The pending writes that the cloud has acknowledged.
     pub acknowledged: VersionVector,
     pub actors: ActorTable,
+    /// From the current or last cloud session. Those at or below the head no longer apply.
+    pub early_ledgers: Vec<EarlyLedger>,
     /// The keys and values of all index entries.
     pub live_bytes: u64,
     /// An estimate of what became reclaimable since the last compaction pass started.

@@ -81,8 +81,9 @@ impl<'a> StoreTransaction<'a> {
         acknowledged.extend(seen.iter().filter(|version| unpositioned.get_sequence(version.actor) > 0));
     }
 
-    /// Replaces the acknowledgements with those of a new session.
-    pub fn reset_acknowledgements(&mut self, seen: &VersionVector) {
+    /// Forgets what earlier cloud sessions reported ahead of the log, and records `seen`.
+    pub fn start_cloud_session(&mut self, seen: &VersionVector) {
+        self.state.early_ledgers.clear();
         self.state.acknowledged = VersionVector::default();
         self.record_acknowledgement(seen);
     }
@@ -137,6 +138,7 @@ impl<'a> StoreTransaction<'a> {
     pub(super) fn prepare_commit(&mut self, initial_state: &State) -> Result<()> {
         self.flush_index()?;
         self.end_local_transaction()?;
+        self.state.early_ledgers.retain(|ledger| ledger.position > self.state.head.position);
         if self.state == *initial_state { Ok(()) } else { self.state.save(self.connection) }
     }
 
@@ -227,6 +229,11 @@ impl ItemView for StoreTransaction<'_> {
             self.item_cache.insert_listing(prefix, &items);
         }
         Ok(items)
+    }
+
+    fn find_early_ledger(&self, key: &str) -> Option<&[u8]> {
+        let mut ledgers = self.state.early_ledgers.iter().filter(|ledger| ledger.position > self.state.head.position);
+        ledgers.find(|ledger| ledger.key == key).map(|ledger| &ledger.value[..])
     }
 
     fn scan_changes(

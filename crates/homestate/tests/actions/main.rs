@@ -6,4 +6,5 @@ mod effects;
 mod escrow;
 mod random;
 mod restores;
+mod slow_links;
 mod world;

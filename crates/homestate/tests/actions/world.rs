@@ -1,6 +1,6 @@
 //! A household of real stores and a real authority, connected without sockets and on test clocks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use homestate::{
     BootTime, Clock, DeviceId, Exchange, Options, Principal, Role, SeededRandom, Store,
@@ -65,6 +65,8 @@ pub struct World {
     pub effects: Vec<Effect>,
     /// What handlers return. With `None` they never return.
     pub effect_outcome: Option<Outcome>,
+    /// What the devices take for the round trip of their next sessions.
+    pub round_trip: Duration,
     authority: Authority,
     last_id: u64,
 }
@@ -109,6 +111,7 @@ impl World {
             devices: Vec::new(),
             effects: Vec::new(),
             effect_outcome: Some(Outcome::Succeeded),
+            round_trip: Duration::ZERO,
             authority: Authority::new(EpochId(1)),
             last_id: 1,
         };
@@ -302,8 +305,11 @@ impl World {
         self.disconnect(index);
         self.last_id += 1;
         self.authority.open_session(self.last_id, self.get_store(index).get_principal().clone());
-        self.devices[index].link =
-            Some(Link { exchange: Exchange::for_cloud(), session: self.last_id, is_sync_complete: false });
+        self.devices[index].link = Some(Link {
+            exchange: Exchange::for_cloud().with_round_trip(self.round_trip),
+            session: self.last_id,
+            is_sync_complete: false,
+        });
     }
 
     pub fn connect(&mut self, index: usize) {

@@ -1,6 +1,6 @@
 //! Stores and an authority, joined by connections whose messages the test delivers one at a time.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use homestate::{
     DeviceId, Error, Exchange, Options, Principal, Role, SeededRandom, Store,
@@ -37,6 +37,7 @@ pub struct Coverage {
     pub peer_catch_up_count: u64,
     pub resumed_catch_up_count: u64,
     pub assignment_count: u64,
+    pub fragment_count: u64,
     pub rewind_count: u64,
     pub interrupted_recovery_count: u64,
     pub delivered_bytes: u64,
@@ -112,7 +113,9 @@ impl Network {
             Some(peer) => [Some((index, build_exchange(peer))), Some((peer, build_exchange(index)))],
             None => {
                 self.authority.open_session(session, self.stores[index].get_principal().clone());
-                [Some((index, Exchange::for_cloud())), None]
+                // All replicas but one are on a slow link, with packed keys and fragments.
+                let round_trip = Duration::from_millis(if index == 1 { 0 } else { 100 });
+                [Some((index, Exchange::for_cloud().with_round_trip(round_trip))), None]
             }
         };
         let endpoints = replicas.map(|replica| Endpoint { replica, inbox: VecDeque::new() });
@@ -221,6 +224,7 @@ impl Coverage {
                 self.staged_chunk_count += u64::from(chunk.required_head.is_some());
                 self.assignment_count += chunk.assignments.len() as u64;
             }
+            Message::Fragment { .. } => self.fragment_count += 1,
             Message::CatchUpEnd(_) => self.peer_catch_up_count += u64::from(is_peer),
             Message::Hello(hello) => self.resumed_catch_up_count += u64::from(hello.staged.is_some()),
             _ => {}

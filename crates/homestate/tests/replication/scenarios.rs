@@ -135,6 +135,25 @@ fn a_failover_during_a_download_sends_only_what_is_missing() {
 }
 
 #[test]
+fn a_fragmented_push_is_atomic_at_every_interruption() {
+    for step_count in 0.. {
+        let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));
+        let connection = network.connect(LAPTOP, None);
+        (0..10).for_each(|step| _ = network.run_step(connection, step % 2, 1).unwrap());
+        let writes = ["part/1", "part/2"].map(|key| Write::put(key, generate_value(&mut random, 50_000)));
+        network.stores[PHONE].save_transaction(&writes).unwrap();
+        network.sync_cloud(PHONE);
+        (0..step_count).for_each(|step| _ = network.run_step(connection, step % 2, 1).unwrap());
+        let visible_count = network.stores[LAPTOP].list("part/").unwrap().items.len();
+        network.sync_cloud(LAPTOP);
+        assert_eq!(network.stores[LAPTOP].list("").unwrap().items, network.stores[PHONE].list("").unwrap().items);
+        if visible_count > 0 {
+            return assert!(visible_count == 2 && network.coverage.fragment_count > 3, "{:?}", network.coverage);
+        }
+    }
+}
+
+#[test]
 fn alternating_between_hub_and_cloud_skips_no_write() {
     let mut network = Network::new(3);
     for round in 0..12 {

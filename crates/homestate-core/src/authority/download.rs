@@ -1,0 +1,84 @@
+//! Sends one session the log, and the ledgers that would otherwise wait behind it.
+
+use super::{overlay::Overlay, session::Session};
+use crate::{
+    Position, Result,
+    escrow::BUDGET_PREFIX,
+    item::LiveVersion,
+    log::HouseholdLog,
+    sync::{
+        LogSender,
+        fragments::{FragmentSender, MIN_FRAGMENTED_BYTES},
+        packing::{is_link_slow, pack_message},
+    },
+    view::ItemView,
+    wire::{EarlyLedger, Message},
+};
+
+#[derive(Debug)]
+pub(super) struct Download {
+    pub log_sender: LogSender,
+    round_trip_ms: u64,
+    /// On a slow link, present once the session has been sent the whole log. The catch-up before that
+    /// has no window, which would cost it round trips.
+    fragment_sender: Option<Box<FragmentSender>>,
+}
+
+impl Download {
+    pub fn new(log_sender: LogSender, round_trip_ms: u32) -> Self {
+        Self { log_sender, round_trip_ms: round_trip_ms.into(), fragment_sender: None }
+    }
+
+    pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Message>> {
+        if !is_link_slow(self.round_trip_ms) {
+            return self.log_sender.poll_message(log);
+        }
+        let mut poll_log = || Ok(self.log_sender.poll_message(log)?.map(pack_message));
+        if let Some(fragment_sender) = &mut self.fragment_sender {
+            return fragment_sender.poll_message(now_ms, poll_log);
+        }
+        let message = poll_log()?;
+        if message.is_none() {
+            self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms)));
+        }
+        Ok(message)
+    }
+
+    pub fn acknowledge_fragments(&mut self, fragment_count: u32, now_ms: i64) {
+        self.fragment_sender.iter_mut().for_each(|sender| sender.acknowledge(fragment_count, now_ms));
+    }
+
+    /// Reports whether the round's writes will wait for the window.
+    fn is_round_delayed(&self, committed_head: Position, upload_bytes: usize) -> bool {
+        let has_backlog = self.log_sender.get_sent_position() < committed_head || upload_bytes >= MIN_FRAGMENTED_BYTES;
+        self.fragment_sender.as_ref().is_some_and(|sender| has_backlog || !sender.is_idle())
+    }
+}
+
+/// Sends the ledgers that the round has changed to each session that will receive the round late. A
+/// held spend waits for a recall, so one slow link would otherwise delay another device's decision.
+pub(super) fn queue_early_ledgers(
+    overlay: &mut Overlay<'_>,
+    sessions: &mut [&mut Session],
+    upload_bytes: usize,
+) -> Result<()> {
+    let committed_head = overlay.log.get_head()?.position;
+    let is_delayed = |session: &Session| {
+        session.download.as_ref().is_some_and(|download| download.is_round_delayed(committed_head, upload_bytes))
+    };
+    if !sessions.iter().any(|session| is_delayed(session)) || !overlay.has_system_writes() {
+        return Ok(());
+    }
+    let mut ledgers = Vec::new();
+    for item in overlay.list_items(BUDGET_PREFIX, None, usize::MAX)? {
+        if let [LiveVersion { position: Some(position), value: Some(value), .. }] = &item.versions[..]
+            && *position > committed_head
+        {
+            ledgers.push(EarlyLedger { position: *position, value: value.clone(), key: item.key });
+        }
+    }
+    for session in sessions.iter_mut().filter(|session| !ledgers.is_empty() && is_delayed(session)) {
+        session.unconfirmed_replies.push(Message::EarlyLedgers(ledgers.clone()));
+    }
+    Ok(())
+}

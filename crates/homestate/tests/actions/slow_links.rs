@@ -1,0 +1,76 @@
+//! Decisions and recalls overtake a large push on a slow link.
+
+use std::time::Duration;
+
+use homestate::action::Reason;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+
+use crate::world::*;
+
+const ITEM_COUNT: usize = 400;
+
+/// Connects the watch on a slow link, and lets the laptop upload 4 MB that the watch has not read yet.
+fn start_large_push(shares: [u64; 3]) -> World {
+    let mut world = World::create_with_shares(shares);
+    world.round_trip = Duration::from_millis(120);
+    world.connect(WATCH);
+    let (mut random, mut value) = (StdRng::seed_from_u64(1), vec![0; 10_000]);
+    for index in 0..ITEM_COUNT {
+        random.fill_bytes(&mut value);
+        world.get_store(LAPTOP).put(&format!("item/{index}"), &value).unwrap();
+    }
+    world.open_link(LAPTOP);
+    run_round_trips(&mut world, LAPTOP, 20);
+    assert_eq!(world.get_store(LAPTOP).get_status().unwrap().unsynced_writes, 0);
+    world
+}
+
+fn run_round_trips(world: &mut World, index: usize, round_trip_count: usize) {
+    for _ in 0..round_trip_count {
+        let messages = world.take_cloud_messages(index);
+        world.step_device(index, messages);
+    }
+}
+
+fn count_items(world: &World) -> usize {
+    world.get_store(WATCH).list("item/").unwrap().items.len()
+}
+
+#[test]
+fn decision_overtakes_a_large_push() {
+    let mut world = start_large_push([0, 0, 0]);
+    world.get_store(WATCH).submit_action(build_booking("taxi", 10)).unwrap();
+    run_round_trips(&mut world, WATCH, 2);
+    assert_committed(&world.get_status(WATCH, "taxi"));
+    assert!(count_items(&world) < ITEM_COUNT / 4);
+    world.deliver_messages();
+    assert_eq!(count_items(&world), ITEM_COUNT);
+}
+
+#[test]
+fn recall_overtakes_a_large_push() {
+    let mut world = start_large_push([0, 0, 400]);
+    world.get_store(LAPTOP).submit_action(build_booking("flight", 900)).unwrap();
+    run_round_trips(&mut world, LAPTOP, 2);
+    assert_held(&world.get_status(LAPTOP, "flight"), Reason::EscrowRecall);
+    run_round_trips(&mut world, WATCH, 1);
+    run_round_trips(&mut world, LAPTOP, 2);
+    assert_committed(&world.get_status(LAPTOP, "flight"));
+    assert!(count_items(&world) < ITEM_COUNT / 4);
+    assert_eq!(world.get_share(WATCH), 100);
+    world.deliver_messages();
+    assert_eq!((count_items(&world), world.get_share(WATCH)), (ITEM_COUNT, 100));
+}
+
+#[test]
+fn early_grant_survives_a_restart_but_not_a_cloud_restore() {
+    let mut world = start_large_push([0, 0, 100]);
+    let backup = world.log.clone();
+    world.split_budget([0, 0, 300]);
+    run_round_trips(&mut world, WATCH, 1);
+    world.restart_device(WATCH);
+    assert_eq!((count_items(&world), world.get_share(WATCH)), (0, 300));
+    world.restore_cloud(backup);
+    world.sync(WATCH);
+    assert_eq!(world.get_share(WATCH), 100);
+}

@@ -12,6 +12,7 @@ mod formats;
 mod http;
 mod items;
 mod latency;
+mod life_cycle;
 mod mcp;
 mod service_api;
 mod support;

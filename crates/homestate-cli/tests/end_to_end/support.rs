@@ -139,6 +139,19 @@ impl Fixture {
     }
 }
 
+/// Copies the files under `source`, except lock files.
+pub fn copy_directory(source: &std::path::Path, destination: &std::path::Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let copy = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &copy);
+        } else if !entry.file_name().to_string_lossy().ends_with("lock") {
+            fs::copy(entry.path(), copy).unwrap();
+        }
+    }
+}
+
 pub fn sync_devices(devices: &[&Device]) {
     for device in devices {
         device.call(&["sync"]);

@@ -26,19 +26,6 @@ fn get_fixture_directory(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release)
 }
 
-/// Copies the files under `source`, except lock files.
-fn copy_directory(source: &Path, destination: &Path) {
-    fs::create_dir_all(destination).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        let copy = destination.join(entry.file_name());
-        if entry.path().is_dir() {
-            copy_directory(&entry.path(), &copy);
-        } else if !entry.file_name().to_string_lossy().ends_with("lock") {
-            fs::copy(entry.path(), copy).unwrap();
-        }
-    }
-}
-
 /// Starts a one-node cluster on free ports, with the credentials in `fixtures` and a copy of `data_directory`.
 fn start_node(fixtures: &Path, data_directory: Option<&Path>) -> Fixture {
     let mut options = ClusterOptions::for_loopback(1, None).unwrap();

@@ -174,6 +174,7 @@ impl Authority {
             let household = self.household.as_mut().expect("loaded above");
             let mut evaluator = Evaluator { overlay, household, connected_devices: Vec::new(), upload_bytes: 0 };
             evaluator.continue_recovery(&mut self.repair)?;
+            self.sessions.values_mut().for_each(Session::queue_keepalive);
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
             return Ok(Some(evaluator.overlay.finish().map_or(Round::Barrier, Round::Append)));
         }

@@ -82,6 +82,13 @@ impl Session {
         self.recovery.as_ref().map_or(Ok(false), |upload| upload.is_replaced(overlay))
     }
 
+    /// Keeps a waiting device from timing out. A rewound one would start its recovery again.
+    pub fn queue_keepalive(&mut self) {
+        if self.download.is_some() && self.outbox.is_empty() {
+            self.unconfirmed_replies.push(Message::Seen(VersionVector::default()));
+        }
+    }
+
     /// Records that the device holds the writes of `batch`.
     pub fn record_upload(&mut self, batch: &Batch) {
         self.unacknowledged.extend(batch.versions.iter_last_versions());

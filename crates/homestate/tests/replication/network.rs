@@ -38,6 +38,7 @@ pub struct Coverage {
     pub resumed_catch_up_count: u64,
     pub assignment_count: u64,
     pub fragment_count: u64,
+    pub keepalive_count: u64,
     pub rewind_count: u64,
     pub interrupted_recovery_count: u64,
     pub delivered_bytes: u64,
@@ -224,6 +225,7 @@ impl Coverage {
                 self.staged_chunk_count += u64::from(chunk.required_head.is_some());
                 self.assignment_count += chunk.assignments.len() as u64;
             }
+            Message::Seen(seen) => self.keepalive_count += u64::from(seen.is_empty()),
             Message::Fragment { .. } => self.fragment_count += 1,
             Message::CatchUpEnd(_) => self.peer_catch_up_count += u64::from(is_peer),
             Message::Hello(hello) => self.resumed_catch_up_count += u64::from(hello.staged.is_some()),

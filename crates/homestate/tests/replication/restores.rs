@@ -92,6 +92,7 @@ fn a_large_recovery_becomes_visible_at_once_and_is_appended_in_small_entries() {
     }
     assert_eq!(network.stores[PHONE].list("large/").unwrap().items.len(), LARGE_ITEM_COUNT);
     assert!(network.coverage.max_append_bytes < 2 << 20, "{:?}", network.coverage);
+    assert!(network.coverage.keepalive_count >= 14, "the sessions were silent: {:?}", network.coverage);
     // Once up and once down: the phone does not receive the private copy.
     assert!(network.coverage.delivered_bytes < 29_000_000, "{:?}", network.coverage);
     assert_eq!(count_upload_items(&mut network.log), 0);

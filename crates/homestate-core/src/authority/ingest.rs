@@ -46,7 +46,7 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
         if is_system_key(header.key) {
             system_keys.push(header.key.to_owned());
         } else if is_from_removed_device
-            || (header.operation == Operation::Put && header.read_position < rules.purge_horizon)
+            || (header.operation != Operation::Delete && header.read_position < rules.purge_horizon)
         {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
             candidates.push(Candidate { key, supersedes, operation: header.operation, is_from_removed_device });

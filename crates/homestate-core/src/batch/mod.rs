@@ -32,7 +32,8 @@ use crate::{DeviceId, Error, Position, Result, Version, item::LiveVersion};
 pub enum Operation {
     Put = 0,
     Delete = 1,
-    /// Supersedes versions and is never live itself. The authority purges tombstones with it.
+    /// Supersedes versions and is never live itself. The authority purges tombstones with it, and
+    /// an upload replaces a superseded put with it.
     Retire = 2,
 }
 

@@ -4,6 +4,7 @@
 //! in [`crate::authority`]. Both send their log through the same `LogSender`.
 
 mod chunk_builder;
+mod elision;
 pub(crate) mod fragments;
 mod log_receiver;
 mod log_sender;

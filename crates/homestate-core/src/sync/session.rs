@@ -308,7 +308,7 @@ impl Session {
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
             offered_staged: hello.staged,
-            uploader: Uploader::new(&hello.knowledge.unpositioned, hello.recovery.is_some(), self.round_trip_ms),
+            uploader: Uploader::new(self.kind, &hello),
             is_welcomed: false,
             is_backlog_end_sent: false,
         });

@@ -7,12 +7,17 @@
 
 use std::collections::VecDeque;
 
-use super::window::Window;
+use super::{
+    SessionKind,
+    elision::{Run, can_start_run},
+    window::Window,
+};
 use crate::{
     Result, Version,
+    batch::Batch,
     knowledge::VersionVector,
     log::Replica,
-    wire::{Message, Writes},
+    wire::{Hello, Message, Writes},
 };
 
 const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
@@ -35,6 +40,7 @@ struct SentBatch {
 #[derive(Debug)]
 pub(super) struct Uploader {
     pacing: Pacing,
+    elides_values: bool,
     /// Writes that the receiver has or has been sent.
     delivered: VersionVector,
     acknowledged: VersionVector,
@@ -48,15 +54,18 @@ pub(super) enum Upload {
 }
 
 impl Uploader {
-    pub fn new(backlog: &VersionVector, is_recovery: bool, round_trip_ms: u64) -> Self {
+    pub fn new(kind: SessionKind, hello: &Hello) -> Self {
+        let (backlog, is_recovery) = (&hello.knowledge.unpositioned, hello.recovery.is_some());
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
         let pacing = if !is_recovery && backlog.iter().count() > 1 {
-            Pacing::Adaptive(Window::new(round_trip_ms, MIN_WINDOW_BYTES))
+            Pacing::Adaptive(Window::new(hello.round_trip_ms.into(), MIN_WINDOW_BYTES))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
         };
         Self {
             pacing,
+            // A peer relays what it gets, perhaps only a part of a run. A recovery has only live writes.
+            elides_values: kind == SessionKind::Cloud && !is_recovery,
             delivered: VersionVector::default(),
             acknowledged: VersionVector::default(),
             in_flight: VecDeque::new(),
@@ -95,6 +104,26 @@ impl Uploader {
         }
     }
 
+    /// Only a batch of the full size grows into a longer run, since a smaller one reflects the window.
+    fn read_batch(&self, replica: &mut (impl Replica + ?Sized), max_raw_bytes: usize) -> Result<Option<Batch>> {
+        let batch = match replica.read_unpositioned(&self.delivered, max_raw_bytes)? {
+            Some(batch) if self.elides_values && can_start_run(&batch) => batch,
+            other => return Ok(other),
+        };
+        let mut excluded = self.delivered.clone();
+        excluded.extend(batch.versions.iter_last_versions());
+        let mut run = Run::new(batch);
+        while max_raw_bytes == MAX_BATCH_RAW_BYTES
+            && run.is_extensible()
+            && let Some(batch) = replica.read_unpositioned(&excluded, max_raw_bytes)?
+            && run.accepts_batch(&batch)
+        {
+            excluded.extend(batch.versions.iter_last_versions());
+            run.push_batch(batch);
+        }
+        run.finish().map(Some)
+    }
+
     pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized), now_ms: u64) -> Result<Upload> {
         let window_bytes = match &self.pacing {
             Pacing::Fixed { window_bytes } => *window_bytes,
@@ -105,7 +134,7 @@ impl Uploader {
         }
         // Values compress to about half, so a window holds about three batches.
         let batch_raw_bytes = (window_bytes / 3 * 2).min(MAX_BATCH_RAW_BYTES);
-        let Some(batch) = replica.read_unpositioned(&self.delivered, batch_raw_bytes)? else {
+        let Some(batch) = self.read_batch(replica, batch_raw_bytes)? else {
             return Ok(Upload::Exhausted);
         };
         let last_versions: VersionVector = batch.versions.iter_last_versions().collect();

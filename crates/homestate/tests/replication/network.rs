@@ -8,6 +8,7 @@ use homestate::{
     core::{
         EpochId,
         authority::{Authority, Round, is_recovery_running},
+        batch::Operation,
         membership,
         memory_log::MemoryLog,
         request::Request,
@@ -39,6 +40,7 @@ pub struct Coverage {
     pub assignment_count: u64,
     pub fragment_count: u64,
     pub keepalive_count: u64,
+    pub elided_value_count: usize,
     pub rewind_count: u64,
     pub interrupted_recovery_count: u64,
     pub delivered_bytes: u64,
@@ -226,6 +228,10 @@ impl Coverage {
                 self.assignment_count += chunk.assignments.len() as u64;
             }
             Message::Seen(seen) => self.keepalive_count += u64::from(seen.is_empty()),
+            Message::Writes(writes) => {
+                let entries = writes.batch.iter_entries();
+                self.elided_value_count += entries.filter(|entry| entry.header.operation == Operation::Retire).count();
+            }
             Message::Fragment { .. } => self.fragment_count += 1,
             Message::CatchUpEnd(_) => self.peer_catch_up_count += u64::from(is_peer),
             Message::Hello(hello) => self.resumed_catch_up_count += u64::from(hello.staged.is_some()),

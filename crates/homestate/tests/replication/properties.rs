@@ -26,6 +26,8 @@ struct Faults {
     purges: bool,
     restores_stores: bool,
     restores_cloud: bool,
+    /// Every value is large enough for fragments and elision.
+    has_bulk_values: bool,
 }
 
 /// What the test remembers about one replica.
@@ -227,7 +229,7 @@ impl History {
     /// Draws a write, and computes from the reference model what it must supersede.
     fn draw_write(&mut self, index: usize) -> (Write, Vec<Version>) {
         let value_bytes = if self.has_large_values && self.random.random_bool(0.3) { 150_000 } else { 8 };
-        let mut value = vec![0; value_bytes];
+        let mut value = vec![0; if self.faults.has_bulk_values { 9000 } else { value_bytes }];
         self.random.fill_bytes(&mut value);
         let value = self.random.random_bool(0.65).then(|| value.into());
         if let Some((token, versions)) = self.observers[index].reads.pop_if(|_| self.random.random_bool(0.4)) {
@@ -345,7 +347,7 @@ fn purging_only_flags_conservatively() {
 
 #[test]
 fn restored_and_copied_stores_match_the_reference() {
-    let results = run_seeds(Faults { restores_stores: true, purges: true, restores_cloud: false });
+    let results = run_seeds(Faults { restores_stores: true, purges: true, ..Faults::default() });
     assert!(results.iter().any(|(coverage, _)| coverage.staged_chunk_count > 0));
 }
 
@@ -358,6 +360,15 @@ fn a_restored_cloud_gets_back_what_it_lost() {
 
 #[test]
 fn all_faults_together_match_the_reference() {
-    let results = run_seeds(Faults { purges: true, restores_stores: true, restores_cloud: true });
+    let results =
+        run_seeds(Faults { purges: true, restores_stores: true, restores_cloud: true, has_bulk_values: false });
     assert!(results.iter().any(|(coverage, marker_count)| coverage.rewind_count > 0 && *marker_count > 0));
+}
+
+#[test]
+fn fragments_and_elided_values_match_the_reference() {
+    let results =
+        run_seeds(Faults { purges: true, restores_stores: true, restores_cloud: true, has_bulk_values: true });
+    assert!(results.iter().any(|(coverage, _)| coverage.fragment_count > 0));
+    assert!(results.iter().any(|(coverage, _)| coverage.elided_value_count > 0));
 }

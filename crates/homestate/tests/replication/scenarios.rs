@@ -154,6 +154,39 @@ fn a_fragmented_push_is_atomic_at_every_interruption() {
 }
 
 #[test]
+fn overwritten_values_are_not_uploaded_and_no_replica_sees_them_missing() {
+    let (mut network, mut random) = (Network::new(4), StdRng::seed_from_u64(1));
+    network.log.retained_tombstone_count = Some(0);
+    network.stores[LAPTOP].put("status", "old").unwrap();
+    network.sync_all();
+    // The laptop's edits of `status` are from below the purge horizon, and must still not be flagged.
+    network.stores[PHONE].delete("other").unwrap();
+    (0..2).for_each(|_| network.sync_cloud(PHONE));
+    for index in 0..200 {
+        let writes =
+            [Write::put("status", generate_value(&mut random, 10_000)), Write::put(format!("log/{index}"), "")];
+        network.stores[LAPTOP].save_transaction(&writes).unwrap();
+        if index == 50 {
+            network.try_sync(HUB, Some(LAPTOP)).unwrap();
+        }
+    }
+    network.coverage.delivered_bytes = 0;
+    network.sync_cloud(LAPTOP);
+    assert!(network.coverage.delivered_bytes < 30_000, "{:?}", network.coverage);
+
+    network.sync_cloud(HUB);
+    let connection = network.connect(3, Some(HUB));
+    while !network.connections[connection].is_synchronized {
+        (0..2).for_each(|side| _ = network.run_step(connection, side, 1).unwrap());
+        assert_eq!(network.stores[3].get("status").unwrap().item.iter_values().count(), 1);
+    }
+    network.sync_all();
+    let expected = network.stores[LAPTOP].list("").unwrap().items;
+    assert!(expected.len() == 201 && !network.stores[LAPTOP].get("status").unwrap().item.is_conflict());
+    assert!(network.stores.iter().all(|store| store.list("").unwrap().items == expected));
+}
+
+#[test]
 fn alternating_between_hub_and_cloud_skips_no_write() {
     let mut network = Network::new(3);
     for round in 0..12 {

@@ -160,9 +160,9 @@ pub struct EarlyLedger {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StagedCatchUp {
     pub through: Cursor,
-    /// A staged write was omitted only if a write at or before this position supersedes it, so
-    /// any sender whose log reaches it can finish the catch-up.
-    pub required_head: Position,
+    /// A staged write was omitted only if a write at or before this cursor supersedes it, so any
+    /// sender whose log contains it can finish the catch-up. A restored cloud's may not.
+    pub required_head: Cursor,
 }
 
 /// The log in `(after, through]`, as records and as positions of writes that the receiver holds.
@@ -172,7 +172,7 @@ pub struct LogChunk {
     pub through: Cursor,
     /// Present if superseded writes may be omitted, so that the chunk must be staged. See
     /// [`StagedCatchUp::required_head`].
-    pub required_head: Option<Position>,
+    pub required_head: Option<Cursor>,
     /// The epochs that start in the chunk.
     pub epochs: Vec<Epoch>,
     /// In position order. The first may start at or before `after`.

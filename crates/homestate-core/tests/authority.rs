@@ -264,7 +264,7 @@ fn catch_up_from_behind_the_horizon_is_staged() {
     cloud.log.compact().unwrap();
     let replies = cloud.connect(LAPTOP, knowledge);
     let [_, _, Message::Log(chunk), Message::CatchUpEnd(end)] = &replies[..] else { panic!("{replies:?}") };
-    assert_eq!(chunk.required_head, Some(end.head.position));
+    assert_eq!(chunk.required_head, Some(end.head));
     assert!(end.actors.iter().any(|entry| (entry.actor, entry.sequence) == (ActorId(PHONE), 2)));
 }
 

@@ -12,38 +12,72 @@ pub(super) fn build_divergence_error() -> Error {
     Error::Protocol("the two logs differ because the cloud was restored; sync each device with the cloud".to_owned())
 }
 
-pub(super) fn receive_chunk(replica: &mut (impl Replica + ?Sized), chunk: &LogChunk) -> Result<()> {
-    validate_chunk(chunk)?;
-    let head = replica.get_head()?;
-    if chunk.through.position <= head.position {
-        return Ok(());
-    }
-    let Some(required_head) = chunk.required_head else {
-        check_continuation(chunk, head)?;
-        return replica.apply_chunk(chunk);
-    };
-    let staged = replica.get_staged()?.unwrap_or(StagedCatchUp { through: head, required_head });
-    if chunk.through.position <= staged.through.position {
-        return Ok(());
-    }
-    check_continuation(chunk, staged.through)?;
-    let required_head = required_head.max(staged.required_head);
-    replica.stage_chunk(chunk, StagedCatchUp { through: chunk.through, required_head })
+#[derive(Debug, Default)]
+pub(super) struct LogReceiver {
+    /// Offered in `Hello`, and kept until the first staged chunk shows whether it was resumed.
+    offered_staged: Option<StagedCatchUp>,
+    /// A required head that is known to be in the sender's log.
+    verified_head: Option<Cursor>,
 }
 
-pub(super) fn receive_catch_up_end(replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
-    if end.head.position <= replica.get_head()?.position {
-        return Ok(());
+impl LogReceiver {
+    pub fn new(offered_staged: Option<StagedCatchUp>) -> Self {
+        Self { offered_staged, verified_head: offered_staged.map(|staged| staged.required_head) }
     }
-    match replica.get_staged()? {
-        Some(staged) if staged.through == end.head && staged.required_head <= end.head.position => {
-            replica.finish_catch_up(end, &decode_positions(&end.live_positions)?)
+
+    pub fn receive_chunk(&mut self, replica: &mut (impl Replica + ?Sized), chunk: &LogChunk) -> Result<()> {
+        validate_chunk(chunk)?;
+        let offered_staged = self.offered_staged.take_if(|_| chunk.required_head.is_some());
+        if offered_staged.is_some_and(|staged| staged.through != chunk.after) {
+            self.verified_head = None;
+            replica.discard_staged()?;
         }
-        _ => Err(Error::Protocol(format!(
-            "another sender took over the catch-up that ends at position {}",
-            end.head.position
-        ))),
+        let head = replica.get_head()?;
+        if chunk.through.position <= head.position {
+            return Ok(());
+        }
+        let Some(sender_head) = chunk.required_head else {
+            check_continuation(chunk, head)?;
+            return replica.apply_chunk(chunk);
+        };
+        let staged = replica.get_staged()?.unwrap_or(StagedCatchUp { through: head, required_head: sender_head });
+        if chunk.through.position <= staged.through.position {
+            return Ok(());
+        }
+        check_continuation(chunk, staged.through)?;
+        if !self.is_same_log(staged.required_head, sender_head) {
+            return Err(build_takeover_error(sender_head));
+        }
+        let required_head = std::cmp::max_by_key(staged.required_head, sender_head, |cursor| cursor.position);
+        if required_head == sender_head {
+            self.verified_head = Some(sender_head);
+        }
+        replica.stage_chunk(chunk, StagedCatchUp { through: chunk.through, required_head })
     }
+
+    pub fn receive_catch_up_end(&self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
+        if end.head.position <= replica.get_head()?.position {
+            return Ok(());
+        }
+        let is_complete = |StagedCatchUp { through, required_head }| {
+            through == end.head
+                && required_head.position <= end.head.position
+                && self.is_same_log(required_head, end.head)
+        };
+        if !replica.get_staged()?.is_some_and(is_complete) {
+            return Err(build_takeover_error(end.head));
+        }
+        replica.finish_catch_up(end, &decode_positions(&end.live_positions)?)
+    }
+
+    /// Reports whether one of the two cursors is known to be a prefix of the other.
+    fn is_same_log(&self, required_head: Cursor, sender_head: Cursor) -> bool {
+        required_head.epoch == sender_head.epoch || self.verified_head == Some(required_head)
+    }
+}
+
+fn build_takeover_error(head: Cursor) -> Error {
+    Error::Protocol(format!("another sender took over the catch-up that ends at position {}", head.position))
 }
 
 /// Checks that `chunk` covers the position after `cursor`, in the same log.

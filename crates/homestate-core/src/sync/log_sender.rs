@@ -35,7 +35,7 @@ impl LogSender {
         let sent_position = hello.knowledge.cursor.position;
         let mut sender = Self { sent_position, held: hello.knowledge.unpositioned.clone(), staging: None };
         if let Some(staged) = hello.staged
-            && staged.required_head <= log.get_head()?.position
+            && log.contains_cursor(staged.required_head)?
             && log.contains_cursor(staged.through)?
         {
             sender.start_staging();
@@ -99,7 +99,7 @@ impl LogSender {
         Ok(Some(Message::Log(LogChunk {
             after: epochs.get_cursor(after),
             through: epochs.get_cursor(through),
-            required_head: self.staging.is_some().then_some(head.position),
+            required_head: self.staging.is_some().then_some(head),
             epochs: epochs.get_range(after, through).to_vec(),
             records,
             assignments,

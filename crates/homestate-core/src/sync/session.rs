@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{
     LogSender, check_sequences,
     fragments::FragmentReceiver,
-    log_receiver::{build_divergence_error, receive_catch_up_end, receive_chunk},
+    log_receiver::{LogReceiver, build_divergence_error},
     packing::{is_link_slow, pack_message, unpack_message},
     uploader::{Upload, Uploader},
 };
@@ -18,7 +18,7 @@ use crate::{
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
     request::{Request, Response},
-    wire::{CloseReason, Hello, LogChunk, Message, StagedCatchUp, Welcome, Writes},
+    wire::{CloseReason, Hello, Message, Welcome, Writes},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,8 +73,6 @@ struct Queued {
 #[derive(Debug)]
 struct Exchange {
     backlog: VersionVector,
-    /// Offered in `Hello`, and kept until the first staged chunk shows whether it was resumed.
-    offered_staged: Option<StagedCatchUp>,
     uploader: Uploader,
     is_welcomed: bool,
     is_backlog_end_sent: bool,
@@ -86,6 +84,7 @@ pub struct Session {
     exchange: Option<Exchange>,
     /// Present once a peer has sent its `Hello`.
     log_sender: Option<LogSender>,
+    log_receiver: LogReceiver,
     /// In a peer session, the replica's head at the last call.
     checked_head: Cursor,
     control_messages: VecDeque<Message>,
@@ -110,6 +109,7 @@ impl Session {
             kind,
             exchange: None,
             log_sender: None,
+            log_receiver: LogReceiver::default(),
             checked_head: Cursor::default(),
             control_messages: VecDeque::new(),
             fragment_receiver: FragmentReceiver::default(),
@@ -254,9 +254,12 @@ impl Session {
                 self.events.push_back(Event::Welcomed { head });
             }
             Message::Diverged { head, epochs } if !is_peer => self.rewind(replica, head, &epochs)?,
-            Message::Log(chunk) => self.receive_log(replica, &chunk)?,
+            Message::Log(chunk) => {
+                self.log_receiver.receive_chunk(replica, &chunk)?;
+                self.advance_log_sender(chunk.through.position);
+            }
             Message::CatchUpEnd(end) => {
-                receive_catch_up_end(replica, &end)?;
+                self.log_receiver.receive_catch_up_end(replica, &end)?;
                 self.advance_log_sender(end.head.position);
             }
             Message::Writes(writes) if is_peer => self.receive_writes(replica, &writes)?,
@@ -305,9 +308,9 @@ impl Session {
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
             recovery: replica.get_recovery()?,
         };
+        self.log_receiver = LogReceiver::new(hello.staged);
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
-            offered_staged: hello.staged,
             uploader: Uploader::new(self.kind, &hello),
             is_welcomed: false,
             is_backlog_end_sent: false,
@@ -324,18 +327,6 @@ impl Session {
         self.control_messages.push_back(Message::Welcome(Welcome { head, seen }));
         self.log_sender = Some(LogSender::new(replica, hello)?);
         self.acknowledge(hello.knowledge.unpositioned.iter());
-        Ok(())
-    }
-
-    fn receive_log(&mut self, replica: &mut (impl Replica + ?Sized), chunk: &LogChunk) -> Result<()> {
-        if chunk.required_head.is_some() {
-            let offered_staged = self.exchange.as_mut().and_then(|exchange| exchange.offered_staged.take());
-            if offered_staged.is_some_and(|staged| staged.through != chunk.after) {
-                replica.discard_staged()?;
-            }
-        }
-        receive_chunk(replica, chunk)?;
-        self.advance_log_sender(chunk.through.position);
         Ok(())
     }
 

@@ -81,6 +81,30 @@ fn a_restored_cloud_gets_back_writes_and_deletes_that_devices_have_compacted() {
 }
 
 #[test]
+fn a_catch_up_that_omitted_a_write_for_a_lost_successor_is_not_resumed() {
+    let mut network = Network::new(2);
+    network.log.max_read_bytes = Some(1);
+    network.sync_all();
+    let put_from_laptop = |network: &mut Network, key: &str, value: &str| {
+        network.stores[LAPTOP].put(key, value).unwrap();
+        network.sync_cloud(LAPTOP);
+    };
+    ["overwritten", "a", "b", "c"].into_iter().for_each(|key| put_from_laptop(&mut network, key, "old"));
+    let (cloud_backup, laptop_backup) = (network.log.clone(), network.copy_store(LAPTOP));
+    put_from_laptop(&mut network, "overwritten", "lost");
+    network.log.compact().unwrap();
+    let connection = network.connect(PHONE, None);
+    while network.stores[PHONE].get_status().unwrap().staged_position.is_none() {
+        run_exchange(&mut network, connection);
+    }
+    network.restart_cloud(Some(cloud_backup));
+    network.replace_store(LAPTOP, laptop_backup);
+    ["d", "e"].into_iter().for_each(|key| put_from_laptop(&mut network, key, "new"));
+    network.sync_all();
+    assert_values_everywhere(&network, "overwritten", &["old"]);
+}
+
+#[test]
 fn a_large_recovery_becomes_visible_at_once_and_is_appended_in_small_entries() {
     let mut network = build_large_loss();
     let connections = [PHONE, LAPTOP].map(|index| network.connect(index, None));

@@ -141,6 +141,8 @@ impl Schedule {
             self.world.deliver_messages();
             self.world.advance_time(6_000);
         }
+        // A restored store ends a forgotten effect at the sync after its record arrives, which may be just now.
+        (0..2).for_each(|_| self.world.sync_all());
         self.record_effects();
         let statuses = self.world.get_store(0).list_actions().unwrap();
         self.world.devices.iter().for_each(|device| assert_eq!(device.store.list_actions().unwrap(), statuses));

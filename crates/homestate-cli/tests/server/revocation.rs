@@ -7,7 +7,8 @@
 //!
 //! One more process, the probe, has 100 such households and submits the gated actions. Servers, probe
 //! and workers have separate cores (`taskset`), so that the gate's latency includes no wait for the
-//! CPU time of other devices. It needs at least four cores.
+//! CPU time of other devices. As many actions come from clients that have no store, which time the
+//! servers alone. It needs at least four cores.
 
 use std::{
     path::Path,
@@ -28,25 +29,32 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
-    process::Command,
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader, Lines},
+    process::{ChildStdout, Command},
     task::{JoinSet, block_in_place},
 };
 
-use crate::{effects::join_device, fixture::Cluster, measurements::read_usage};
+use crate::{
+    effects::join_device,
+    fixture::{Client, Cluster},
+    measurements::read_usage,
+};
 
 const CLUSTER_VARIABLE: &str = "HOMESTATE_REVOCATION_CLUSTER";
 const PROBE_VARIABLE: &str = "HOMESTATE_REVOCATION_PROBE";
+/// Tells the lines of a worker from those of its test harness.
+const MESSAGE_PREFIX: &str = "worker: ";
 const HOUSEHOLDS_PER_WORKER: usize = 500;
 const PROBE_HOUSEHOLD_COUNT: usize = 100;
 const DEVICES_PER_HOUSEHOLD: usize = 5;
 const BUDGET: &str = "weekly";
 const SHARE: u64 = 2000;
 const SPEND_AMOUNT: u64 = 900;
-const GATED_ACTION_INTERVAL: Duration = Duration::from_millis(2);
+const GATED_ACTION_INTERVAL: Duration = Duration::from_millis(5);
+const SOCKET_CLIENT_COUNT: u32 = 50;
 /// Of each worker.
 const OFFLINE_SPEND_INTERVAL: Duration = Duration::from_millis(20);
-const PHASE_DURATION: Duration = Duration::from_secs(5);
+const PHASE_DURATION_S: f64 = 5.0;
 /// Each cycle has a quiet phase, a revocation and a re-split.
 const CYCLE_COUNT: usize = 3;
 
@@ -58,6 +66,13 @@ struct Samples {
     /// The start and the duration of each gated action.
     gate_latencies: Vec<[f64; 2]>,
     offline_commit_count: usize,
+}
+
+struct Phase {
+    start_s: f64,
+    /// Of all servers.
+    cpu_seconds: f64,
+    metadata_entry_count: u64,
 }
 
 fn read_time_s() -> f64 {
@@ -122,7 +137,7 @@ async fn run_worker(cluster: &Path, is_probe: bool) {
         device.watch_sync_state().wait_for(|state| state.phase == ConnectionPhase::Synced).await.unwrap();
     }
     let watchers: JoinSet<_> = connected.iter().map(|(_, device)| watch_share(Device::clone(device))).collect();
-    println!("\nready");
+    println!("\n{MESSAGE_PREFIX}ready");
 
     let (mut gate_actions, mut offline_actions) = (JoinSet::new(), JoinSet::new());
     let (mut ticks, input) =
@@ -156,14 +171,38 @@ async fn run_worker(cluster: &Path, is_probe: bool) {
         let spend_count = spenders.iter().filter(|spender| *spender / DEVICES_PER_HOUSEHOLD == index).count() as u64;
         assert_eq!((budget.spent, budget.exposure, budget.overdraft), (spend_count * SPEND_AMOUNT, 0, 0));
     }
-    println!("{}", json!(Samples { share_changes, gate_latencies, offline_commit_count: spenders.len() }));
+    println!(
+        "\n{MESSAGE_PREFIX}{}",
+        json!(Samples { share_changes, gate_latencies, offline_commit_count: spenders.len() })
+    );
 }
 
-fn print_distribution(name: &str, values_s: impl Iterator<Item = f64>) {
+/// Submits gated actions on one connection until `end_s`, and returns the start and duration of each.
+async fn run_socket_client(mut client: Client, index: u32, end_s: f64) -> Vec<[f64; 2]> {
+    let first_tick = tokio::time::Instant::now() + GATED_ACTION_INTERVAL * index;
+    let mut ticks = tokio::time::interval_at(first_tick, GATED_ACTION_INTERVAL * SOCKET_CLIENT_COUNT);
+    let mut latencies = Vec::new();
+    while read_time_s() < end_s {
+        let scheduled_at = ticks.tick().await;
+        let action = json!({ "request_id": latencies.len().to_string(), "kind": "book" });
+        assert_eq!(client.submit_action(action).await.unwrap().state, ActionState::Committed);
+        let latency_s = scheduled_at.elapsed().as_secs_f64();
+        latencies.push([read_time_s() - latency_s, latency_s]);
+    }
+    latencies
+}
+
+/// Returns the p50, the p99 and the maximum in milliseconds.
+fn format_distribution(values_s: impl Iterator<Item = f64>) -> String {
     let mut values_ms: Vec<f64> = values_s.map(|value| value * 1000.0).collect();
     values_ms.sort_by(f64::total_cmp);
     let [p50, p99, max] = [50, 99, 100].map(|percent| values_ms[(values_ms.len() - 1) * percent / 100]);
-    println!("{name}: {} samples, p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms", values_ms.len());
+    format!("{p50:.1}/{p99:.1}/{max:.1} ({})", values_ms.len())
+}
+
+async fn pin_process(pid: u32, cores: &str) {
+    let arguments = ["--all-tasks", "--pid", "--cpu-list", cores, &pid.to_string()];
+    assert!(Command::new("taskset").args(arguments).output().await.unwrap().status.success());
 }
 
 /// Divides the cores that this process may use among the servers, the probe and the workers.
@@ -178,6 +217,15 @@ fn divide_cores() -> [String; 3] {
     let (servers, devices) = cores.split_at(cores.len() * 3 / 8);
     let (probe, workers) = devices.split_at(cores.len().div_ceil(8));
     [servers, probe, workers].map(|cores| cores.join(","))
+}
+
+async fn read_message(lines: &mut Lines<BufReader<ChildStdout>>) -> String {
+    loop {
+        let line = lines.next_line().await.unwrap().expect("a worker has failed");
+        if let Some(message) = line.strip_prefix(MESSAGE_PREFIX) {
+            return message.to_owned();
+        }
+    }
 }
 
 async fn read_metadata_log_index(cluster: &Cluster) -> u64 {
@@ -203,9 +251,9 @@ async fn measure_revocation() {
     let [server_cores, probe_cores, worker_cores] = divide_cores();
     println!("cores: servers {server_cores}; probe {probe_cores}; workers {worker_cores}");
     for node in cluster.processes.list_processes().nodes {
-        let arguments = ["--all-tasks", "--pid", "--cpu-list", &server_cores, &node.pid.to_string()];
-        assert!(Command::new("taskset").args(arguments).output().await.unwrap().status.success());
+        pin_process(node.pid, &server_cores).await;
     }
+    pin_process(std::process::id(), &probe_cores).await;
     let spawn_worker = |index| {
         let mut command = Command::new("taskset");
         command.args(["--cpu-list", if index == 0 { &probe_cores } else { &worker_cores }]);
@@ -217,52 +265,63 @@ async fn measure_revocation() {
     let worker_count = std::env::var("HOMESTATE_WORKER_COUNT").map_or(8, |text| text.parse().unwrap());
     let mut workers: Vec<_> = (0..=worker_count).map(spawn_worker).collect();
     for (lines, _) in &mut workers {
-        while lines.next_line().await.unwrap().unwrap() != "ready" {}
+        read_message(lines).await;
     }
-    tokio::time::sleep(2 * PHASE_DURATION).await;
-    let mut phase_starts_s = Vec::new();
+    let mut clients = Vec::new();
+    for _ in 0..SOCKET_CLIENT_COUNT {
+        let household = cluster.create_household().await;
+        clients.push(cluster.connect(cluster.inspect_household(household).await.leader, household, 1).await);
+    }
+    let first_start_s = read_time_s() + 2.0 * PHASE_DURATION_S;
+    let get_start_s = |index: usize| first_start_s + index as f64 * PHASE_DURATION_S;
+    let run_client = |(client, index)| run_socket_client(client, index, get_start_s(3 * CYCLE_COUNT));
+    let clients: JoinSet<_> = clients.into_iter().zip(0..).map(run_client).collect();
+    let sleep_until = |time_s: f64| tokio::time::sleep(Duration::from_secs_f64((time_s - read_time_s()).max(0.0)));
+    sleep_until(first_start_s).await;
+    let mut phases = Vec::new();
     for command in [None, Some("cluster revoke-escrow"), Some("cluster resume-escrow")].repeat(CYCLE_COUNT) {
-        let (first_index, usage) = (read_metadata_log_index(&cluster).await, read_usage(&cluster));
-        let start_s = read_time_s();
-        phase_starts_s.push(start_s);
+        let (first_index, usage, start_s) =
+            (read_metadata_log_index(&cluster).await, read_usage(&cluster), read_time_s());
         if let Some(command) = command {
             assert_eq!(cluster.run_command(command).await.0, 0);
         }
-        tokio::time::sleep(Duration::from_secs_f64((start_s + PHASE_DURATION.as_secs_f64() - read_time_s()).max(0.0)))
-            .await;
-        let (cpu_seconds, last_index) =
-            (read_usage(&cluster).cpu_seconds - usage.cpu_seconds, read_metadata_log_index(&cluster).await);
-        let name = command.unwrap_or("quiet");
-        println!("{name}: {cpu_seconds:.2} s of server CPU, {} metadata entries", last_index - first_index);
+        sleep_until(get_start_s(phases.len() + 1)).await;
+        let cpu_seconds = read_usage(&cluster).cpu_seconds - usage.cpu_seconds;
+        phases.push(Phase {
+            start_s,
+            cpu_seconds,
+            metadata_entry_count: read_metadata_log_index(&cluster).await - first_index,
+        });
     }
+    let socket_latencies = clients.join_all().await.concat();
     workers.iter_mut().for_each(|(_, child)| drop(child.stdin.take()));
     let mut total = Samples::default();
     for (lines, child) in &mut workers {
-        let samples: Samples = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
+        let samples: Samples = serde_json::from_str(&read_message(lines).await).unwrap();
         total.share_changes.extend(samples.share_changes);
         total.gate_latencies.extend(samples.gate_latencies);
         total.offline_commit_count += samples.offline_commit_count;
         assert!(child.wait().await.unwrap().success());
     }
-    print_report(&total, &phase_starts_s);
+    print_report(&total, &socket_latencies, &phases);
 }
 
-fn print_report(samples: &Samples, phase_starts_s: &[f64]) {
-    let select_latencies = |start_s: f64, end_s: f64| {
-        let latencies = samples.gate_latencies.iter();
-        latencies.filter(move |[time_s, _]| (start_s..end_s).contains(time_s)).map(|[_, latency_s]| *latency_s)
-    };
-    for (cycle, starts_s) in phase_starts_s.chunks(3).enumerate() {
-        print_distribution("gate, quiet", select_latencies(starts_s[0], starts_s[1]));
-        for (index, name) in ["revocation", "re-split"].into_iter().enumerate() {
-            let (start_s, times_s) =
-                (starts_s[index + 1], samples.share_changes.iter().map(|times| times[2 * cycle + index]));
-            print_distribution(
-                &format!("gate, during the {name}"),
-                select_latencies(start_s, times_s.clone().fold(0.0, f64::max)),
-            );
-            print_distribution(&format!("    {name} reaches a device"), times_s.map(|time_s| time_s - start_s));
+fn print_report(samples: &Samples, socket_latencies: &[[f64; 2]], phases: &[Phase]) {
+    println!("p50/p99/max in ms (samples)");
+    println!("phase | reaches a device | gate at a device | gate at a socket | server CPU s | metadata entries");
+    for (index, Phase { start_s, cpu_seconds, metadata_entry_count }) in phases.iter().enumerate() {
+        let (mut end_s, mut propagation) = (start_s + PHASE_DURATION_S, "-".to_owned());
+        if index % 3 > 0 {
+            let times_s = samples.share_changes.iter().map(|times| times[index - index / 3 - 1]);
+            end_s = times_s.clone().fold(0.0, f64::max);
+            propagation = format_distribution(times_s.map(|time_s| time_s - start_s));
         }
+        let [at_device, at_socket] = [&samples.gate_latencies, socket_latencies].map(|latencies| {
+            let selected = latencies.iter().filter(|[time_s, _]| (*start_s..end_s).contains(time_s));
+            format_distribution(selected.map(|[_, latency_s]| *latency_s))
+        });
+        let name = ["quiet", "revocation", "re-split"][index % 3];
+        println!("{name} | {propagation} | {at_device} | {at_socket} | {cpu_seconds:.1} | {metadata_entry_count}");
     }
     println!("{} offline spends committed, and none beyond a share", samples.offline_commit_count);
 }

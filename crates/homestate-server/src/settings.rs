@@ -10,9 +10,9 @@ use crate::{Node, NodeResult};
 
 const DIRECTIVE_RECORD: &str = "directive";
 const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
-/// A changed directive reaches this many active households of a node in each [`PUSH_INTERVAL`].
-const PUSH_BATCH_SIZE: usize = 20;
-const PUSH_INTERVAL: Duration = Duration::from_millis(20);
+/// A changed directive reaches one active household per two worker threads in this time. With its
+/// devices' releases a household costs about 1.5 ms of CPU, so this uses about a third of the node.
+const PUSH_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Node {
     pub(crate) fn get_directive(&self) -> Option<Directive> {
@@ -46,9 +46,13 @@ impl Node {
 
     /// Makes every active household check the directive and the clock, at a bounded rate.
     pub(crate) async fn reevaluate_households(&self) {
-        for households in self.households.list_active().chunks(PUSH_BATCH_SIZE) {
+        let batch_size = tokio::runtime::Handle::current().metrics().num_workers().div_ceil(2);
+        let mut ticks = tokio::time::interval(PUSH_INTERVAL);
+        // A tick is late when the runtime is busy with requests, so the push slows and never catches up.
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        for households in self.households.list_active().chunks(batch_size) {
+            ticks.tick().await;
             households.iter().for_each(|household| self.households.request_evaluation(*household));
-            tokio::time::sleep(PUSH_INTERVAL).await;
         }
     }
 }

@@ -5,6 +5,11 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use homestate_sim::{fleet, simulate};
 
+/// Thousands of devices in one process miss the TLB and the caches at almost every allocation.
+/// mimalloc packs them into huge pages. It also replaces `malloc`, for SQLite.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs homestate under generated load and faults, and checks its promises.
 #[derive(Parser)]
 #[command(version)]

@@ -13,6 +13,7 @@ use homestate_core::{
     sync::{self, Session, SessionKind, Statistics},
     wire::{CloseReason, Message},
 };
+use tokio::sync::watch;
 
 use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession};
 
@@ -54,8 +55,12 @@ pub struct Step {
     pub events: Vec<Event>,
     /// The step stopped at its output limit. Run another once the messages are sent.
     pub has_more: bool,
-    /// The step has added one to [`Store::watch_commits`] for messages that need no further step.
-    pub has_committed: bool,
+    /// The value of [`Store::watch_commits`] through which commits need no further step.
+    pub handled_commit_count: u64,
+    /// If present, it replaces the driver's [`Store::watch_actions`], and omits the step's own changes.
+    pub action_changes: Option<watch::Receiver<()>>,
+    /// The step's messages changed the store, and its observers have not been notified yet.
+    has_committed: bool,
     /// The end of the store's visible or staged log.
     pub position: Position,
     /// Ends the session, after the messages and events.
@@ -202,6 +207,10 @@ impl Exchange {
         let mut result = self.apply_messages(store, incoming, &mut step);
         if result.is_ok() && !rest.is_empty() {
             result = self.apply_messages(store, rest, &mut step);
+        }
+        step.handled_commit_count = store.get_commit_count() + u64::from(step.has_committed);
+        if let Counterpart::Cloud(Some(actions)) = &mut self.counterpart {
+            step.action_changes = actions.unhandled_changes.take();
         }
         step.error = result
             .and_then(|()| {

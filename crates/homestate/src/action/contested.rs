@@ -3,15 +3,17 @@
 //! Such a write is under one of the action's reads, was not seen by the reader or the gate, and was
 //! made by another device before that device had seen the commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
     Knowledge, Position,
     contract::{ActionId, ActionRecord, MAX_WATCHED_ACTIONS, WATCH_DURATION_MS, get_record_position},
     item::{Item, LiveVersion},
-    token::{ReadSet, SelectorSet},
+    knowledge::VersionVector,
+    token::{ReadSet, Selector, is_under_prefix},
     view::ItemView,
 };
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::entry::LocalTime;
@@ -32,8 +34,49 @@ pub(super) struct Watches {
     watches: Vec<(i64, Watch)>,
     /// Every write through this position has been compared with every watch.
     checked_position: Position,
-    /// What the replica showed at the last comparison, unless a watch was added since.
-    checked_knowledge: Option<Knowledge>,
+    /// So has every write without a position that this covers.
+    checked_unpositioned: VersionVector,
+    selectors: WatchedSelectors,
+}
+
+/// How many reads of all watches name each key and each prefix.
+#[derive(Default)]
+struct WatchedSelectors {
+    key_counts: FxHashMap<Box<[u8]>, u32>,
+    prefix_counts: BTreeMap<String, u32>,
+}
+
+impl WatchedSelectors {
+    fn add_reads(&mut self, reads: &ReadSet) {
+        for read in reads.iter() {
+            match &read.selector {
+                Selector::Key { key, .. } => *self.key_counts.entry(key.as_bytes().into()).or_default() += 1,
+                Selector::Prefix(prefix) => *self.prefix_counts.entry(prefix.clone()).or_default() += 1,
+            }
+        }
+    }
+
+    fn remove_reads(&mut self, reads: &ReadSet) {
+        let release = |count: &mut u32| {
+            *count -= 1;
+            *count == 0
+        };
+        for read in reads.iter() {
+            match &read.selector {
+                Selector::Key { key, .. } if self.key_counts.get_mut(key.as_bytes()).is_some_and(release) => {
+                    self.key_counts.remove(key.as_bytes());
+                }
+                Selector::Prefix(prefix) if self.prefix_counts.get_mut(prefix).is_some_and(release) => {
+                    self.prefix_counts.remove(prefix);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn matches(&self, key: &[u8]) -> bool {
+        self.key_counts.contains_key(key) || self.prefix_counts.keys().any(|prefix| is_under_prefix(key, prefix))
+    }
 }
 
 impl Watches {
@@ -44,7 +87,9 @@ impl Watches {
             statement.query_and_then([], |row| Ok((row.get(0)?, postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?)))?;
         let watches: Vec<(i64, Watch)> = rows.collect::<Result<_>>()?;
         let checked_position = watches.iter().map(|(_, watch)| watch.position).min().unwrap_or(Position::MAX);
-        Ok(Self { watches, checked_position, checked_knowledge: None })
+        let mut selectors = WatchedSelectors::default();
+        watches.iter().for_each(|(_, watch)| selectors.add_reads(&watch.reads));
+        Ok(Self { watches, checked_position, checked_unpositioned: VersionVector::default(), selectors })
     }
 
     /// Starts watching the reads of a committed action, and stops watching the oldest actions.
@@ -67,25 +112,27 @@ impl Watches {
         let mut statement =
             transaction.get_connection().prepare_cached("INSERT INTO watched_actions VALUES (NULL, ?)")?;
         self.watches.push((statement.insert([postcard::to_stdvec(&watch)?])?, watch));
-        (self.checked_position, self.checked_knowledge) = (self.checked_position.min(position), None);
+        self.selectors.add_reads(reads);
+        (self.checked_position, self.checked_unpositioned) = (self.checked_position.min(position), Default::default());
         Ok(())
     }
 
     /// Returns the request ids of the newly contested actions, and stops watching them.
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
-        let knowledge = Some(transaction.get_knowledge()?);
-        if std::mem::replace(&mut self.checked_knowledge, knowledge) == self.checked_knowledge {
-            return Ok(Vec::new());
-        }
         let active = || self.watches.iter().map(|(_, watch)| watch).filter(|watch| !watch.is_expired(now));
-        let selectors = SelectorSet::for_reads(active().flat_map(|watch| watch.reads.iter()));
         let mut changed_keys = BTreeSet::new();
         if active().next().is_some() {
-            transaction.scan_changes(self.checked_position, &selectors, &mut |key, _| {
-                if !changed_keys.contains(key) {
-                    changed_keys.insert(key.to_owned());
-                }
-            })?;
+            let is_watched = |key: &[u8]| self.selectors.matches(key);
+            transaction.scan_unseen_writes(
+                self.checked_position,
+                &self.checked_unpositioned,
+                is_watched,
+                |key, _| {
+                    if !changed_keys.contains(key) {
+                        changed_keys.insert(key.to_owned());
+                    }
+                },
+            )?;
         }
         let mut contested = BTreeSet::new();
         for key in changed_keys {
@@ -96,8 +143,11 @@ impl Watches {
                 }
             }
         }
-        self.checked_position = transaction.get_knowledge()?.cursor.position;
-        self.remove_watches(transaction, |_, watch| contested.contains(&watch.request_id))?;
+        let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
+        (self.checked_position, self.checked_unpositioned) = (cursor.position, unpositioned);
+        if !contested.is_empty() {
+            self.remove_watches(transaction, |_, watch| contested.contains(&watch.request_id))?;
+        }
         Ok(contested.into_iter().collect())
     }
 
@@ -110,7 +160,9 @@ impl Watches {
             if filter(index, &self.watches[index].1) {
                 let mut statement =
                     transaction.get_connection().prepare_cached("DELETE FROM watched_actions WHERE id = ?")?;
-                statement.execute([self.watches.remove(index).0])?;
+                let (id, watch) = self.watches.remove(index);
+                self.selectors.remove_reads(&watch.reads);
+                statement.execute([id])?;
             }
         }
         Ok(())

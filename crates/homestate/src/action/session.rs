@@ -65,6 +65,8 @@ pub(crate) struct ActionSession {
     /// With the position from which the replica shows their return. A ticket that is still open
     /// there was brought back by a cloud restore.
     returned_tickets: BTreeMap<i64, Position>,
+    /// Notified of the changes after the last poll.
+    pub unhandled_changes: Option<watch::Receiver<()>>,
 }
 
 impl Store {
@@ -97,6 +99,7 @@ impl ActionSession {
             is_removed: false,
             settled_budget_count: 0,
             returned_tickets: BTreeMap::new(),
+            unhandled_changes: None,
         }
     }
 
@@ -152,6 +155,8 @@ impl ActionSession {
             self.waiting.retain(|request_id, _| find_entry(entries, request_id).is_some());
             if session.is_some() { self.collect_requests(step, entries) } else { Ok(Vec::new()) }
         })?;
+        // Under the lock, so that no later change by another thread counts as handled.
+        self.unhandled_changes = Some(store.watch_actions());
         let Some(session) = session else { return Ok(()) };
         agent.revision += requests.len() as u64;
         for (request, sent) in requests {

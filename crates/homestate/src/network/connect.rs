@@ -8,7 +8,6 @@ use tokio::time::{Duration, Instant, sleep};
 
 use super::{
     Context,
-    enrollment::build_credentials_error,
     link::Link,
     transport::{estimate_round_trip, run_handshake},
 };
@@ -38,12 +37,13 @@ pub(super) async fn connect_node(
     exchange: Exchange,
     priority: Priority,
 ) -> Result<Link, Failure> {
-    let connector = Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync);
-    let connector = connector.map_err(build_credentials_error)?.with_priority(priority);
+    // Loading the key costs a point multiplication, which an offline device's attempts should not pay.
+    let build_connector = || Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync);
     let (start, mut is_shed) = (Instant::now(), false);
     let handshake = async {
         let stream = context.options.dialer.dial(&address).await?;
         let dial_time = start.elapsed();
+        let connector = build_connector()?.with_priority(priority);
         let connected = connector.connect(stream).await.inspect_err(|_| is_shed = true)?;
         Ok((connected.stream, estimate_round_trip(dial_time, start.elapsed() - dial_time)))
     };

@@ -235,20 +235,22 @@ impl Link {
         let has_input = !incoming.is_empty();
         let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
         (self.inbox_bytes, self.is_step_due) = (0, false);
-        let initial_commit_count = *self.commits.borrow_and_update();
         self.action_changes.mark_unchanged();
         let mut work = pin!(self.context.spawn_blocking(move |context| {
             let step = exchange.run_step(&context.store, incoming, max_output_bytes);
             drop(step_lock);
             (exchange, step)
         }));
-        let (exchange, step) = poll_fn(|task_context| {
+        let (exchange, mut step) = poll_fn(|task_context| {
             self.poll_socket(task_context);
             work.as_mut().poll(task_context)
         })
         .await;
 
-        self.is_step_due |= *self.commits.borrow_and_update() != initial_commit_count + u64::from(step.has_committed);
+        self.is_step_due |= *self.commits.borrow_and_update() != step.handled_commit_count;
+        if let Some(action_changes) = step.action_changes.take() {
+            self.action_changes = action_changes;
+        }
         let initial_bytes = self.framed.queued_bytes();
         let queued = step.messages.iter().try_for_each(|message| self.framed.queue(message));
         if !exchange.has_unacknowledged_writes() {

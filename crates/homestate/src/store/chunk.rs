@@ -17,12 +17,14 @@ use super::{
     StoreTransaction, history,
     index::Placement,
     pending,
-    records::{self, MAX_RECORD_BYTES, RecordBuilder, TARGET_RECORD_BYTES},
+    records::{self, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RecordBuilder},
 };
 use crate::Result;
 
 /// What merging one small record into a larger one saves, besides compression.
 const RECORD_OVERHEAD_BYTES: usize = 96;
+/// A record of about this size is too small to compress, and merging saves no more for a larger one.
+const UNCOMPRESSED_RECORD_BYTES: usize = 2048;
 
 #[derive(Clone, Copy)]
 enum Part<'a> {
@@ -87,21 +89,30 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
             let overlapping;
             (overlapping, remaining) = remaining.split_at(count_overlapping(remaining));
             match overlapping {
-                [Part::Record(record)] if writer.is_storable_unchanged(record) => writer.store_record(record)?,
+                [Part::Record(record)] if writer.is_storable_unchanged(record, parts.len()) => {
+                    writer.store_record(record)?
+                }
                 _ => writer.store_merged(overlapping)?,
             }
         }
-        let unmerged_bytes = writer.builder.get_raw_bytes();
-        if (1..TARGET_RECORD_BYTES / 4).contains(&unmerged_bytes) {
-            writer.transaction.state.reclaimable_bytes += (RECORD_OVERHEAD_BYTES + unmerged_bytes / 2) as u64;
-        }
+        writer.count_small_record(writer.builder.get_raw_bytes());
         writer.builder.flush(writer.transaction.connection)?;
         Ok(writer.summary)
     }
 
-    fn is_storable_unchanged(&self, record: &Record) -> bool {
+    /// A small record is encoded again only if the chunk has other parts to merge it with.
+    fn is_storable_unchanged(&self, record: &Record, part_count: usize) -> bool {
+        let min_bytes = if part_count == 1 { 0 } else { MIN_RECORD_BYTES };
         record.positions.get_first() > self.start
-            && (TARGET_RECORD_BYTES / 4..=MAX_RECORD_BYTES).contains(&records::get_raw_bytes(record))
+            && (min_bytes..=MAX_RECORD_BYTES).contains(&records::get_raw_bytes(record))
+    }
+
+    /// Counts what a later merge of a record of `raw_bytes` would save.
+    fn count_small_record(&mut self, raw_bytes: usize) {
+        if (1..MIN_RECORD_BYTES).contains(&raw_bytes) {
+            self.transaction.state.reclaimable_bytes +=
+                (RECORD_OVERHEAD_BYTES + raw_bytes.min(UNCOMPRESSED_RECORD_BYTES) / 2) as u64;
+        }
     }
 
     fn store_record(&mut self, record: &Record) -> Result<()> {
@@ -110,6 +121,7 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
             let was_pending = self.delete_pending_copy(entry.header.version)?;
             self.index_write(position, &entry.header, value.len(), was_pending)
         })?;
+        self.count_small_record(records::get_raw_bytes(record));
         records::insert_record(self.transaction.connection, record, true)
     }
 

@@ -12,7 +12,7 @@ use roaring::RoaringTreemap;
 use super::{
     StoreTransaction, database,
     levels::MapEditor,
-    records::{self, RecordBuilder, RecordHeader, TARGET_RECORD_BYTES},
+    records::{self, MIN_RECORD_BYTES, RecordBuilder, RecordHeader},
 };
 use crate::{Error, Result};
 
@@ -42,7 +42,7 @@ impl CompactionPass {
         let raw_bytes = record.keys.get_encoded_bytes() + value_bytes;
         let live_count =
             self.live_positions.range_cardinality(record.positions.get_first()..=record.positions.get_last());
-        if raw_bytes < TARGET_RECORD_BYTES / 4 {
+        if raw_bytes < MIN_RECORD_BYTES {
             return true;
         }
         if live_count == record.keys.get_row_count() as u64 {

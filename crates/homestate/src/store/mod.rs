@@ -291,6 +291,10 @@ impl Store {
         result
     }
 
+    pub(crate) fn get_commit_count(&self) -> u64 {
+        *self.commit_count.borrow()
+    }
+
     pub(crate) fn notify_commit(&self) {
         self.commit_count.send_modify(|count| *count += 1);
     }
@@ -311,7 +315,7 @@ impl Store {
     /// resume in another process, so a short-lived process calls this or [`crate::Device::close`].
     pub fn finish_maintenance(&self) {
         let mut pass = self.compaction.lock();
-        let has_changed = *self.commit_count.borrow() > 0;
+        let has_changed = self.get_commit_count() > 0;
         while has_changed && self.advance_maintenance(&mut pass) {}
     }
 

@@ -19,8 +19,10 @@ use crate::{Error, Result};
 
 /// A received record with more raw bytes is split.
 pub(super) const MAX_RECORD_BYTES: usize = 384 << 10;
+/// Records with fewer raw bytes are merged.
+pub(super) const MIN_RECORD_BYTES: usize = 8 << 10;
 /// The raw size of the records that the store builds itself.
-pub(super) const TARGET_RECORD_BYTES: usize = 64 << 10;
+pub(super) const TARGET_RECORD_BYTES: usize = 32 << 10;
 
 /// A record without its values.
 #[derive(Debug, Serialize, Deserialize)]
@@ -96,6 +98,9 @@ pub(super) fn scan_headers(
     through: Position,
     mut visit: impl FnMut(RecordHeader, usize) -> ControlFlow<()>,
 ) -> Result<()> {
+    if after >= through {
+        return Ok(());
+    }
     let mut statement = connection.prepare_cached(
         "SELECT header, value_bytes FROM records WHERE last_position > ? AND last_position <= ? ORDER BY last_position",
     )?;

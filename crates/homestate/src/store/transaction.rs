@@ -182,6 +182,35 @@ impl<'a> StoreTransaction<'a> {
         })
     }
 
+    /// Calls `visit` with each put and delete whose key satisfies `is_match`, in the log after
+    /// position `after` and among the pending writes that `seen` does not cover.
+    pub(crate) fn scan_unseen_writes(
+        &self,
+        after: Position,
+        seen: &VersionVector,
+        is_match: impl Fn(&[u8]) -> bool,
+        mut visit: impl FnMut(&str, Version),
+    ) -> Result<()> {
+        let mut visit_header = |header: &WriteHeader<'_>| {
+            if header.operation != Operation::Retire {
+                visit(header.key, header.version);
+            }
+        };
+        records::scan_headers(self.connection, after, self.state.head.position, |record, _| {
+            let is_wholly_after = record.positions.get_first() > after;
+            batch::find_entries(&record.versions, &record.keys, &is_match)
+                .filter(|entry| is_wholly_after || record.positions.get_position(entry.index) > Some(after))
+                .for_each(|entry| visit_header(&entry.header));
+            ControlFlow::Continue(())
+        })?;
+        pending::scan_writes(self.connection, &self.state.unpositioned, seen, |header, _| {
+            if is_match(header.key.as_bytes()) {
+                visit_header(&header);
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
     pub(super) fn read_index_row(&mut self, key: &str) -> Result<index::IndexRow> {
         self.check_failure()?;
         if self.updates.may_contain(key) {
@@ -242,24 +271,7 @@ impl ItemView for StoreTransaction<'_> {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version),
     ) -> core::Result<()> {
-        let mut visit_header = |header: &WriteHeader<'_>| {
-            if header.operation != Operation::Retire {
-                visit(header.key, header.version);
-            }
-        };
-        records::scan_headers(self.connection, after, self.state.head.position, |record, _| {
-            let is_wholly_after = record.positions.get_first() > after;
-            batch::find_entries(&record.versions, &record.keys, |key| selectors.matches(key))
-                .filter(|entry| is_wholly_after || record.positions.get_position(entry.index) > Some(after))
-                .for_each(|entry| visit_header(&entry.header));
-            ControlFlow::Continue(())
-        })?;
-        Ok(pending::scan_writes(self.connection, &self.state.unpositioned, &VersionVector::default(), |header, _| {
-            if selectors.matches(header.key.as_bytes()) {
-                visit_header(&header);
-            }
-            Ok(ControlFlow::Continue(()))
-        })?)
+        Ok(self.scan_unseen_writes(after, &VersionVector::default(), |key| selectors.matches(key), visit)?)
     }
 }
 

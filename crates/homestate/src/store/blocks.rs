@@ -47,25 +47,69 @@ struct BlockCursor {
     end: usize,
 }
 
+/// The last entry that a seek has passed.
+struct Skipped {
+    /// Its end in the block.
+    end: usize,
+    /// The length of the prefix that its key shares with the target.
+    common_length: usize,
+}
+
+fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
+    std::iter::zip(left, right).take_while(|(left, right)| left == right).count()
+}
+
+fn build_block_error() -> Error {
+    Error::from_corruption("an index block is malformed")
+}
+
 impl BlockCursor {
     /// Moves to the next entry of `block`, and returns whether there is one.
     fn advance(&mut self, block: &[u8]) -> Result<bool> {
         if self.end == block.len() {
             return Ok(false);
         }
-        self.decode_entry(block).ok_or_else(|| Error::from_corruption("an index block is malformed"))?;
+        let (shared_length, suffix) =
+            self.decode_entry(block).filter(|(length, _)| *length <= self.key.len()).ok_or_else(build_block_error)?;
+        self.key.truncate(shared_length);
+        self.key.extend_from_slice(suffix);
         Ok(true)
     }
 
-    fn decode_entry(&mut self, block: &[u8]) -> Option<()> {
+    /// Moves from an entry below `target` to the first that is not, without building the keys between.
+    fn seek(&mut self, block: &[u8], target: &[u8]) -> Result<Skipped> {
+        let mut common_length = count_common_prefix(&self.key, target);
+        loop {
+            let end = self.end;
+            if end == block.len() {
+                return Ok(Skipped { end, common_length });
+            }
+            let (shared_length, suffix) = self.decode_entry(block).ok_or_else(build_block_error)?;
+            // This key repeats the byte that put its predecessor below the target.
+            if shared_length > common_length {
+                continue;
+            }
+            let (prefix, target_suffix) = target.split_at(shared_length);
+            let length = count_common_prefix(suffix, target_suffix);
+            if suffix.get(length) >= target_suffix.get(length) {
+                prefix.clone_into(&mut self.key);
+                self.key.extend_from_slice(suffix);
+                return Ok(Skipped { end, common_length });
+            }
+            common_length = shared_length + length;
+        }
+    }
+
+    /// Moves the offsets to the next entry, and returns the length of its shared prefix and the rest of its key.
+    #[inline]
+    fn decode_entry<'a>(&mut self, block: &'a [u8]) -> Option<(usize, &'a [u8])> {
         let mut input = &block[self.end..];
-        let shared_length = varint::read_length(&mut input).filter(|length| *length <= self.key.len())?;
+        let shared_length = varint::read_length(&mut input)?;
         let (suffix_length, value_length) = (varint::read_length(&mut input)?, varint::read_length(&mut input)?);
-        self.key.truncate(shared_length);
-        self.key.extend_from_slice(input.split_off(..suffix_length)?);
+        let suffix = input.split_off(..suffix_length)?;
         self.value_start = block.len() - input.len();
         self.end = self.value_start + input.get(..value_length)?.len();
-        Some(())
+        Some((shared_length, suffix))
     }
 
     fn get_value<'a>(&self, block: &'a [u8]) -> &'a [u8] {
@@ -81,7 +125,7 @@ struct BlockBuilder {
 
 impl BlockBuilder {
     fn push(&mut self, key: &[u8], value: &[u8]) {
-        let shared_length = std::iter::zip(key, &self.last_key).take_while(|(left, right)| left == right).count();
+        let shared_length = count_common_prefix(key, &self.last_key);
         let suffix = &key[shared_length..];
         for length in [shared_length, suffix.len(), value.len()] {
             varint::write_unsigned(&mut self.bytes, length as u64);
@@ -131,8 +175,8 @@ impl<'a> BlockReader<'a> {
         if !self.covers_key(key) {
             self.load_block(key)?;
         }
-        while self.get_key().is_some_and(|current_key| current_key < key) {
-            self.advance_in_block()?;
+        if self.get_key().is_some_and(|current_key| current_key < key) {
+            self.seek_in_block(key)?;
         }
         Ok((self.get_key() == Some(key)).then(|| self.get_value()))
     }
@@ -154,6 +198,12 @@ impl<'a> BlockReader<'a> {
     fn advance_in_block(&mut self) -> Result<()> {
         self.has_entry = self.cursor.advance(&self.block)?;
         Ok(())
+    }
+
+    fn seek_in_block(&mut self, target: &[u8]) -> Result<Skipped> {
+        let skipped = self.cursor.seek(&self.block, target)?;
+        self.has_entry = skipped.end < self.block.len();
+        Ok(skipped)
     }
 
     fn leave_finished_block(&mut self) -> Result<()> {
@@ -229,13 +279,10 @@ impl<'a> BlockEditor<'a> {
         let Self { input, output, .. } = self;
         let Some(first_key) = input.get_key().filter(|key| *key < end_key) else { return Ok(()) };
         output.push(first_key, input.get_value());
-        let (start, mut end) = (input.cursor.end, input.cursor.end);
-        loop {
-            input.advance_in_block()?;
-            let Some(key) = input.get_key().filter(|key| *key < end_key) else { break };
-            key.clone_into(&mut output.last_key);
-            end = input.cursor.end;
-        }
+        let start = input.cursor.end;
+        let Skipped { end, common_length } = input.seek_in_block(end_key)?;
+        // No later key shares more than this with the last one copied.
+        end_key[..common_length].clone_into(&mut output.last_key);
         output.bytes.extend_from_slice(&input.block[start..end]);
         Ok(())
     }

@@ -81,7 +81,12 @@ impl History {
 
     /// Returns the trace hash and the counts, or the checker's first finding.
     pub fn check(mut self) -> Result<(u64, Counts)> {
-        let events = self.writer.take_events();
+        let mut events = self.writer.take_events();
+        for event in &mut events {
+            if let Operation::Submit(action) = &mut event.operation {
+                self.outcomes.add_write_versions(action);
+            }
+        }
         self.trace.write(&postcard::to_stdvec(&events)?);
         let report = homestate_check::check_events("household", &events);
         if let Some(finding) = report.findings.first() {

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use homestate::{
     DeviceId,
     action::{Action, ActionState, ActionStatus, Executor, Outcome, Reason},
 };
-use homestate_check::history::ActionId;
+use homestate_check::history::{self, ActionId, Version};
 
-use crate::fleet::household::parse_action_id;
+use crate::fleet::household::{convert_version, parse_action_id};
 
 struct TrackedAction {
     device: DeviceId,
@@ -19,6 +19,8 @@ struct TrackedAction {
     had_link: bool,
     is_cancelled: bool,
     has_effect: bool,
+    /// From the final status.
+    write_versions: Vec<Version>,
 }
 
 #[derive(Default)]
@@ -39,6 +41,7 @@ impl OutcomeChecker {
             had_link: has_link,
             is_cancelled: false,
             has_effect: false,
+            write_versions: Vec::new(),
         };
         self.actions.insert(parse_action_id(&action.request_id), tracked);
     }
@@ -78,8 +81,9 @@ impl OutcomeChecker {
     }
 
     /// After the drain every effect has an outcome, and none contradicts what happened.
-    pub fn check_final_status(&self, status: &ActionStatus) -> Result<()> {
-        let action = &self.actions[&parse_action_id(&status.request_id)];
+    pub fn check_final_status(&mut self, status: &ActionStatus) -> Result<()> {
+        let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;
+        action.write_versions = status.write_versions.iter().copied().map(convert_version).collect();
         let is_valid = match status.outcome {
             // Only the removed device itself could end an effect that it committed.
             None if self.removed_device == Some(action.device) && status.decided_at_ms.is_none() => true,
@@ -90,5 +94,12 @@ impl OutcomeChecker {
         };
         ensure!(is_valid, "the final status is wrong for an action with has_effect {}: {status:?}", action.has_effect);
         Ok(())
+    }
+
+    /// Without them the checker identifies an action's write by its value, which the authority may copy.
+    pub fn add_write_versions(&self, action: &mut history::Action) {
+        for (write, version) in action.writes.iter_mut().zip(&self.actions[&action.id].write_versions) {
+            write.version = Some(*version);
+        }
     }
 }

@@ -76,3 +76,17 @@ Cargo cannot name another crate's `cdylib` as a dependency on stable. It keeps n
 and resolves each call through `/proc`, so tracking can start after setup in a running process. Log
 records name directory entries by parent inode, not by path, so that they stay valid when a staged
 directory is renamed.
+
+## Why a power loss discarded 0 bytes
+
+Fleet runs reported 0 discarded bytes, which could mean a correct store or a layer that does nothing. It was the first: the WAL and SQLite sync within the call that writes, so a cut rarely falls between the two. With syncs ignored (`crates/homestate-sim/tests/fixtures/power-loss.toml`, one run each):
+
+| Ignored syncs | Discarded bytes | Violations |
+|---|---|---|
+| None | 0 | 0 |
+| Servers | 2,031,616 | 129, of P3 among others |
+| Devices | 7,654,464 | 1,224, of P2 among others |
+
+Devices upload what a cloud has lost, so the final state alone would hide a missing sync on the servers. The workload keeps the only other device offline until after the cut, and its commits then miss rules that the cloud had confirmed.
+
+Reading the runner found two ways in which the layer could really do nothing, unnoticed: a worker skipped the preload if `LD_PRELOAD` held any other library, and the loader only warns if it cannot map one. The runner now checks the process's mappings.

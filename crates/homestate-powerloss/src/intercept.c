@@ -157,6 +157,9 @@ static enum tracking track_entry(int directory, const char *path, struct entry *
 static uint64_t get_log_length(struct tracker *tracker) { return lseek(tracker->log, 0, SEEK_END); }
 
 static void append_record(struct tracker *tracker, struct header header, const void *payload) {
+    // See `IGNORE_SYNCS_VARIABLE` in `lib.rs`.
+    const char *pattern = header.kind == SYNC || header.kind == SYNC_ALL ? getenv("HOMESTATE_POWERLOSS_IGNORE_SYNCS") : NULL;
+    if (pattern && strstr(tracker->undo_directory, pattern)) return;
     struct iovec parts[] = {{&header, sizeof header}, {(void *)payload, header.payload_bytes}};
     ssize_t length = syscall(SYS_writev, tracker->log, parts, 2);
     require(length == (ssize_t)(sizeof header + header.payload_bytes), "append to the undo log");

@@ -17,10 +17,16 @@
 mod log;
 mod undo;
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/intercept.so"));
+const LIBRARY_NAME: &str = "libhomestate_powerloss.so";
+
+/// Seeds a missing `fsync`, to test a test: if the writer's environment has this variable, no sync
+/// counts in a tracked directory whose path contains its value.
+pub const IGNORE_SYNCS_VARIABLE: &str = "HOMESTATE_POWERLOSS_IGNORE_SYNCS";
 
 /// A power loss could not be prepared or applied.
 #[derive(Debug, thiserror::Error)]
@@ -42,13 +48,29 @@ pub fn install_library(directory: &Path) -> Result<PathBuf, Error> {
     }
     run_io(directory, || {
         fs::create_dir_all(directory)?;
-        let path = directory.canonicalize()?.join("libhomestate_powerloss.so");
+        let path = directory.canonicalize()?.join(LIBRARY_NAME);
         // Running processes may have an earlier copy mapped, so it is replaced and not rewritten.
         let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
         fs::write(&temporary_path, LIBRARY)?;
         fs::rename(temporary_path, &path)?;
         Ok(path)
     })
+}
+
+/// Returns the value for `LD_PRELOAD` that adds `library` to those of this process's environment.
+pub fn build_preload_list(library: &Path) -> OsString {
+    let mut list = library.as_os_str().to_owned();
+    if let Some(inherited) = std::env::var_os("LD_PRELOAD") {
+        list.extend([":".into(), inherited]);
+    }
+    list
+}
+
+/// Reports whether process `pid` has the library. The loader only warns if it cannot preload it,
+/// and a power loss then discards nothing.
+pub fn is_library_loaded(pid: u32) -> Result<bool, Error> {
+    let path = PathBuf::from(format!("/proc/{pid}/maps"));
+    run_io(&path, || Ok(String::from_utf8_lossy(&fs::read(&path)?).contains(LIBRARY_NAME)))
 }
 
 /// What a power loss discarded.

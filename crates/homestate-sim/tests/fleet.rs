@@ -5,9 +5,11 @@ use std::{
     process::{Command, Output},
 };
 
+use homestate_powerloss::IGNORE_SYNCS_VARIABLE;
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_homestate-sim");
+const POWER_LOSS: &str = include_str!("fixtures/power-loss.toml");
 
 /// Cargo builds the server binary for a test of the whole workspace, but not for one of this package.
 fn build_server_program() {
@@ -24,17 +26,23 @@ fn build_server_program() {
     }
 }
 
-fn run_workload(workload: &str, directory: &Path, scale: &str) -> Output {
+fn build_command(workload: &str, directory: &Path, scale: &str) -> Command {
     let path = directory.join("workload.toml");
     std::fs::write(&path, workload).unwrap();
-    Command::new(PROGRAM)
-        .arg("run")
-        .arg(path)
-        .arg("--out")
-        .arg(directory)
-        .args(["--json", "--scale", scale])
-        .output()
-        .unwrap()
+    let mut command = Command::new(PROGRAM);
+    command.arg("run").arg(path).arg("--out").arg(directory).args(["--json", "--scale", scale]);
+    command
+}
+
+fn run_workload(workload: &str, directory: &Path, scale: &str) -> Output {
+    build_command(workload, directory, scale).output().unwrap()
+}
+
+fn run_for_report(workload: &str, environment: &[(&str, &str)]) -> Value {
+    build_server_program();
+    let directory = tempfile::tempdir().unwrap();
+    let output = build_command(workload, directory.path(), "1").envs(environment.iter().copied()).output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
 }
 
 #[test]
@@ -69,4 +77,32 @@ fn an_unknown_field_is_named_and_starts_nothing() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stderr).contains("cold_boot"));
     assert!(!directory.path().join("cluster").exists());
+}
+
+#[test]
+fn power_loss_of_every_machine_breaks_no_promise() {
+    let report = run_for_report(POWER_LOSS, &[]);
+    assert_eq!(report["passed"], true, "{report:#}");
+}
+
+#[test]
+fn power_loss_discards_unsynced_bytes_and_the_checker_finds_a_missing_sync() {
+    for (pattern, count_name) in [
+        ("/cluster/", "power_loss.server_discarded_bytes"),
+        ("/homestate-devices-", "power_loss.device_discarded_bytes"),
+    ] {
+        // Another preloaded library must not displace the one that discards.
+        let report = run_for_report(POWER_LOSS, &[(IGNORE_SYNCS_VARIABLE, pattern), ("LD_PRELOAD", "libc.so.6")]);
+        assert!(report["counts"][count_name].as_u64() > Some(0), "{report:#}");
+        assert!(report["pass"]["promise_violation_count"].as_u64() > Some(0), "{report:#}");
+    }
+}
+
+#[test]
+fn memory_limit_that_is_not_enforced_is_named_and_still_fails_a_larger_server() {
+    let workload = POWER_LOSS.replace("memory_gib_each = 1", "memory_gib_each = 0.001");
+    let report = run_for_report(&workload.replace("measured_duration_s = 12", "measured_duration_s = 1"), &[]);
+    assert!(report["unenforced_fields"].as_array().unwrap().contains(&"memory_gib_each".into()), "{report:#}");
+    assert!(report["errors"][0].as_str().unwrap().contains("above memory_gib_each"), "{report:#}");
+    assert_eq!(report["passed"], false);
 }

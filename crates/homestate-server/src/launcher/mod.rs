@@ -200,6 +200,10 @@ impl ClusterDirectory {
         &self.manifest.options.nodes
     }
 
+    pub fn get_replication_factor(&self) -> u8 {
+        self.manifest.bootstrap.replication_factor
+    }
+
     pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
         self.path.join("nodes").join(node.to_string())
     }

@@ -110,6 +110,9 @@ pub struct ProvisionArguments {
     /// Server I uses 10 ports from this port plus 10 I.
     #[arg(long, default_value_t = 7400, value_name = "PORT")]
     pub base_port: u16,
+    /// The workload's `replication_factor` [default: 3, or the number of hosts if that is lower].
+    #[arg(long, value_name = "N")]
+    pub replication_factor: Option<u8>,
     /// Each server's HOST or HOST=ZONE, in index order.
     #[arg(required = true)]
     pub hosts: Vec<String>,

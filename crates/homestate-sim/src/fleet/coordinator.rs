@@ -72,8 +72,11 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let cores = assign_cores(&workload, &os::list_allowed_cores()?);
     os::restrict_cores(&cores.devices)?;
     let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
-    let cluster_options =
-        ClusterOptions { enable_test_controls: true, ..ClusterOptions::for_loopback(workload.servers.count, None)? };
+    let cluster_options = ClusterOptions {
+        enable_test_controls: true,
+        replication_factor: Some(workload.servers.replication_factor.try_into().context("replication_factor")?),
+        ..ClusterOptions::for_loopback(workload.servers.count, None)?
+    };
     let server_options = ServerOptions {
         program: &program,
         output_directory,
@@ -91,6 +94,7 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
         let note =
             format!("servers and devices shared {} cores, so latency results are not comparable", cores.devices.len());
         servers.result.lock().notes.push(note);
+        servers.result.lock().unenforced_fields.push("cores_each".to_owned());
     }
 
     let mut workers = Vec::new();

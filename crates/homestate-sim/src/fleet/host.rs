@@ -24,7 +24,11 @@ pub fn provision_cluster(arguments: &ProvisionArguments) -> Result<()> {
         Ok(NodeAddresses::from_base_port((index + 1).try_into()?, zone.to_owned(), host, end_port - PORTS_PER_NODE))
     };
     let nodes = arguments.hosts.iter().enumerate().map(build_node).collect::<Result<_>>()?;
-    let options = ClusterOptions { enable_test_controls: true, ..ClusterOptions::for_hosts(nodes) };
+    let options = ClusterOptions {
+        enable_test_controls: true,
+        replication_factor: arguments.replication_factor,
+        ..ClusterOptions::for_hosts(nodes)
+    };
     ClusterDirectory::create(&arguments.cluster, options).map(drop)
 }
 

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 fn check_status(status: libc::c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
@@ -152,15 +152,28 @@ impl MemoryCgroup {
         let path = parent.join(name);
         fs::create_dir(&path).with_context(|| format!("cannot create the cgroup {}", path.display()))?;
         let cgroup = Self(path);
-        let limit_file = ["memory.max", "memory.limit_in_bytes"]
-            .map(|name| cgroup.0.join(name))
-            .into_iter()
-            .find(|path| path.exists());
-        let limit_file =
-            limit_file.with_context(|| format!("{} has no memory controller for its children", parent.display()))?;
-        fs::write(&limit_file, limit_bytes.to_string())
-            .with_context(|| format!("cannot write {}", limit_file.display()))?;
+        ensure!(cgroup.set_limit(limit_bytes)?, "{} has no memory controller for its children", parent.display());
         Ok(cgroup)
+    }
+
+    /// Returns whether the cgroup has the memory controller. The limit of either version excludes swap,
+    /// whose own file exists only if the kernel accounts for it.
+    fn set_limit(&self, limit_bytes: u64) -> Result<bool> {
+        let settings = [
+            ("memory.max", limit_bytes),
+            ("memory.swap.max", 0),
+            ("memory.limit_in_bytes", limit_bytes),
+            // Memory plus swap, which must not be below the previous limit.
+            ("memory.memsw.limit_in_bytes", limit_bytes),
+        ];
+        let mut has_controller = false;
+        for (path, value) in settings.map(|(name, value)| (self.0.join(name), value)) {
+            if path.exists() {
+                fs::write(&path, value.to_string()).with_context(|| format!("cannot write {}", path.display()))?;
+                has_controller = true;
+            }
+        }
+        Ok(has_controller)
     }
 
     fn open_process_list(&self) -> Result<fs::File> {
@@ -185,6 +198,20 @@ mod tests {
         let error = MemoryCgroup::create(parent.path(), "server", 1 << 30).err().unwrap();
         assert!(error.to_string().contains("no memory controller"));
         assert_eq!(fs::read_dir(parent.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn the_limit_covers_swap_in_either_cgroup_version() {
+        for (names, expected) in [
+            (["memory.max", "memory.swap.max"], ["4096", "0"]),
+            (["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"], ["4096", "4096"]),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let paths = names.map(|name| directory.path().join(name));
+            paths.iter().for_each(|path| fs::write(path, "max").unwrap());
+            assert!(MemoryCgroup(directory.path().to_owned()).set_limit(4096).unwrap());
+            assert_eq!(paths.map(|path| fs::read_to_string(path).unwrap()), expected);
+        }
     }
 
     #[tokio::test]

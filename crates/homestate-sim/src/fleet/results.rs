@@ -39,6 +39,8 @@ pub struct RunResult {
     /// Timeouts and failures. Any of them fails the run.
     pub errors: Vec<String>,
     pub unsupported: Vec<String>,
+    /// The workload's resource limits that did not bind the servers.
+    pub unenforced_fields: Vec<String>,
     /// Ways in which the machine differed from the workload's description.
     pub notes: Vec<String>,
 }
@@ -98,6 +100,7 @@ impl RunResult {
         merge_messages(&mut self.findings, other.findings);
         merge_messages(&mut self.errors, other.errors);
         merge_messages(&mut self.unsupported, other.unsupported);
+        merge_messages(&mut self.unenforced_fields, other.unenforced_fields);
         merge_messages(&mut self.notes, other.notes);
     }
 

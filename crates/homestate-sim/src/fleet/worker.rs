@@ -43,7 +43,7 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     ensure!(worker_index < worker_count, "--worker-index is {worker_index}, expected less than {worker_count}");
     let workload = arguments.common.load_workload()?;
     let output_directory = &arguments.common.output_directory;
-    if workload.has_fault(FaultKind::PowerLossDevice) && std::env::var_os("LD_PRELOAD").is_none() {
+    if workload.has_fault(FaultKind::PowerLossDevice) && !homestate_powerloss::is_library_loaded(std::process::id())? {
         return restart_with_power_loss_layer(arguments);
     }
     let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
@@ -90,9 +90,14 @@ fn build_runtime(thread_count: usize, is_background: bool) -> std::io::Result<to
 fn restart_with_power_loss_layer(arguments: &WorkerArguments) -> Result<()> {
     use std::os::unix::process::CommandExt;
     let library = homestate_powerloss::install_library(&arguments.common.output_directory)?;
+    let is_restarted = std::env::var("LD_PRELOAD").is_ok_and(|list| list.contains(&*library.to_string_lossy()));
+    ensure!(!is_restarted, "the worker cannot preload {}, so a power loss would discard nothing", library.display());
     let mut command = std::process::Command::new(std::env::current_exe()?);
-    Err(command.args(std::env::args_os().skip(1)).env("LD_PRELOAD", library).exec())
-        .context("cannot restart the worker")
+    Err(command
+        .args(std::env::args_os().skip(1))
+        .env("LD_PRELOAD", homestate_powerloss::build_preload_list(&library))
+        .exec())
+    .context("cannot restart the worker")
 }
 
 /// Runs `job` for each item in its own task, `concurrency` at a time.

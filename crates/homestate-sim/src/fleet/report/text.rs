@@ -47,8 +47,9 @@ impl Report {
     }
 
     /// Returns each kind of message with its label.
-    pub(super) fn list_messages(&self) -> [(&'static str, &[String]); 4] {
+    pub(super) fn list_messages(&self) -> [(&'static str, &[String]); 5] {
         [
+            ("NOT ENFORCED", &self.unenforced_fields),
             ("note", &self.notes),
             ("unsupported", &self.unsupported),
             ("finding", &self.findings),

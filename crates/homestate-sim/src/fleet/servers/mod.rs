@@ -26,7 +26,6 @@ use super::{
     workload::{FaultKind, Metric, Workload},
 };
 
-const REPLICATION_FACTOR: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(60);
 const STORAGE_SAMPLE_INTERVAL_S: f64 = 10.0;
@@ -69,6 +68,10 @@ pub struct Servers<'a> {
     pub result: Mutex<RunResult>,
 }
 
+fn get_memory_limit_bytes(workload: &Workload) -> u64 {
+    (workload.servers.memory_gib_each * f64::from(1 << 30)) as u64
+}
+
 impl<'a> Servers<'a> {
     /// Starts the processes with clocks that show the virtual time `clock_s`.
     pub fn start(
@@ -79,12 +82,15 @@ impl<'a> Servers<'a> {
     ) -> Result<Self> {
         let mut result = RunResult::default();
         if options.cgroup_parent.is_none() {
-            result.notes.push("memory_gib_each was not enforced: it needs --cgroup-parent".to_owned());
+            result.unenforced_fields.push("memory_gib_each".to_owned());
+            let note =
+                "memory_gib_each needs --cgroup-parent: the page cache was unlimited, and only peak RSS was checked";
+            result.notes.push(note.to_owned());
         }
-        if workload.servers.replication_factor != workload.servers.count.min(REPLICATION_FACTOR) {
-            let factor = workload.servers.replication_factor;
+        let (expected_factor, factor) = (workload.servers.replication_factor, cluster.get_replication_factor());
+        if expected_factor != usize::from(factor) {
             result.unsupported.push(format!(
-                "replication_factor = {factor}: shards have {REPLICATION_FACTOR} replicas; affects every criterion"
+                "replication_factor = {expected_factor}: the cluster was provisioned with {factor}; affects every criterion"
             ));
         }
         let has_power_loss = workload.has_fault(FaultKind::PowerLossServer);
@@ -92,7 +98,7 @@ impl<'a> Servers<'a> {
             has_power_loss.then(|| homestate_powerloss::install_library(options.output_directory)).transpose()?;
         let create_server = |(index, cores): (usize, Vec<usize>)| {
             let id = cluster.get_nodes().get(index).with_context(|| format!("the cluster has no server {index}"))?.id;
-            let limit_bytes = (workload.servers.memory_gib_each * f64::from(1 << 30)) as u64;
+            let limit_bytes = get_memory_limit_bytes(workload);
             let create_cgroup = |parent| {
                 MemoryCgroup::create(parent, &format!("homestate-{}-{index}", std::process::id()), limit_bytes)
             };
@@ -176,6 +182,7 @@ impl<'a> Servers<'a> {
                 // Startup may have read household files.
                 os::evict_directory(&server.data_directory)?;
             }
+            server.process.check_preload_library()?;
             server.power.track_writes(self.workload, &server.data_directory)?;
         }
         Ok(())
@@ -243,13 +250,16 @@ impl<'a> Servers<'a> {
         let mut result = self.result.lock();
         result.phase_durations_s.push(("5_deferred_work".to_owned(), timeline.get_time_s() - drained_s));
         for (index, (server, cpu_series)) in self.servers.iter().zip(cpu_series).enumerate() {
-            let cpu_s = read_cpu_s(index);
-            result.servers.push(ServerResult {
-                index: server.index,
-                cpu_s,
-                peak_resident_bytes: server.process.take_peak_resident_bytes(),
-                cpu_series,
-            });
+            let (cpu_s, peak_resident_bytes) = (read_cpu_s(index), server.process.take_peak_resident_bytes());
+            // With a cgroup the kernel enforces the limit, and RSS includes pages that other processes are charged for.
+            if !server.process.has_memory_limit() && peak_resident_bytes > get_memory_limit_bytes(self.workload) {
+                let limit_gib = self.workload.servers.memory_gib_each;
+                result.errors.push(format!(
+                    "server {} had {peak_resident_bytes} resident bytes, above memory_gib_each = {limit_gib}",
+                    server.index
+                ));
+            }
+            result.servers.push(ServerResult { index: server.index, cpu_s, peak_resident_bytes, cpu_series });
         }
         Ok(())
     }

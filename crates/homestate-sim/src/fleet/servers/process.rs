@@ -6,7 +6,8 @@ use std::{
     process::{ExitStatus, Stdio},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use homestate_powerloss::{build_preload_list, is_library_loaded};
 use parking_lot::Mutex;
 use tokio::process::{Child, Command};
 
@@ -68,9 +69,26 @@ impl ServerProcess {
         let log = fs::OpenOptions::new().create(true).append(true).open(&options.log_path)?;
         let mut command = Command::new(&options.arguments[0]);
         command.args(&options.arguments[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        command.envs(options.preload_library.iter().map(|path| ("LD_PRELOAD", path)));
+        command.envs(options.preload_library.iter().map(|path| ("LD_PRELOAD", build_preload_list(path))));
         os::confine_child(&mut command, &options.cores, options.cgroup.as_ref())?;
         state.child = Some(command.spawn().with_context(|| format!("cannot start {}", options.arguments[0]))?);
+        Ok(())
+    }
+
+    pub fn has_memory_limit(&self) -> bool {
+        self.options.cgroup.is_some()
+    }
+
+    /// Call it once the process answers requests.
+    pub fn check_preload_library(&self) -> Result<()> {
+        let Some((pid, path)) = self.state.lock().get_pid().zip(self.options.preload_library.as_ref()) else {
+            return Ok(());
+        };
+        ensure!(
+            is_library_loaded(pid)?,
+            "a server cannot preload {}, so a power loss would discard nothing",
+            path.display()
+        );
         Ok(())
     }
 

@@ -102,6 +102,7 @@ fn validate_settings(workload: &Workload) -> Result<()> {
         ("device_drift_ppm", clocks.device_drift_ppm),
         ("server_offset_ms", clocks.server_offset_ms),
     ])?;
+    ensure!(servers.memory_gib_each > 0.0, "memory_gib_each is 0, expected more than 0");
     ensure!(servers.cores_each > 0, "cores_each is 0, expected at least 1");
     ensure!(
         (1..=servers.count).contains(&servers.replication_factor),

@@ -59,8 +59,6 @@ pub struct Step {
     pub handled_commit_count: u64,
     /// If present, it replaces the driver's [`Store::watch_actions`], and omits the step's own changes.
     pub action_changes: Option<watch::Receiver<()>>,
-    /// The step's messages changed the store, and its observers have not been notified yet.
-    has_committed: bool,
     /// The end of the store's visible or staged log.
     pub position: Position,
     /// Ends the session, after the messages and events.
@@ -191,7 +189,7 @@ impl Exchange {
     /// Applies `incoming` durably, and returns what to send, up to about `max_output_bytes`.
     /// The caller runs [`Store::run_maintenance_step`] when it is idle.
     pub fn run_step(&mut self, store: &Store, mut incoming: Vec<Message>, max_output_bytes: usize) -> Step {
-        let mut step = Step::default();
+        let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
         self.started_at.get_or_insert(now);
         self.session.set_time_ms(now.uptime_ms);
@@ -206,9 +204,10 @@ impl Exchange {
         let rest = incoming.split_off(incoming.iter().rposition(is_response).map_or(incoming.len(), |index| index + 1));
         let mut result = self.apply_messages(store, incoming, &mut step);
         if result.is_ok() && !rest.is_empty() {
+            store.commits.publish_count();
             result = self.apply_messages(store, rest, &mut step);
         }
-        step.handled_commit_count = store.get_commit_count() + u64::from(step.has_committed);
+        step.handled_commit_count = store.commits.get_count();
         if let Counterpart::Cloud(Some(actions)) = &mut self.counterpart {
             step.action_changes = actions.unhandled_changes.take();
         }
@@ -219,23 +218,19 @@ impl Exchange {
             })
             .err();
         store.wait_for_guard();
-        // An observer that woke earlier would find the store busy with the rest of the step.
-        if step.has_committed {
-            store.notify_commit();
-        }
         step
     }
 
     /// Applies `incoming` in one transaction, and then lets the actions react.
     fn apply_messages(&mut self, store: &Store, incoming: Vec<Message>, step: &mut Step) -> Result<()> {
         let (has_input, mut events, mut result) = (!incoming.is_empty(), Vec::new(), Ok(()));
-        let committed = store.write_without_notification(|transaction| {
+        let committed = store.write_without_maintenance(|transaction| {
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, step, &mut events);
             Ok(transaction.get_received_position())
         });
-        (step.position, step.has_committed) = match committed {
-            Ok((position, has_changed)) => (position, has_changed || step.has_committed),
+        step.position = match committed {
+            Ok(position) => position,
             Err(error) => return result.and(Err(error)),
         };
         let result = events.into_iter().try_for_each(|event| self.handle_event(store, event, step)).and(result);

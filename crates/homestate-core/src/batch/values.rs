@@ -4,7 +4,10 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::{
+    bulk::{Compressor, Decompressor},
+    zstd_safe,
+};
 
 use super::build_error;
 use crate::{Result, limits::MAX_BATCH_VALUE_BYTES};
@@ -25,22 +28,42 @@ thread_local! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ValueColumn {
     raw_length: u32,
-    /// One zstd frame, or the values themselves if its length equals `raw_length`.
+    /// One or more zstd frames, or the values themselves if its length equals `raw_length`.
     #[serde(deserialize_with = "crate::shared_bytes::deserialize")]
     bytes: Bytes,
 }
 
 impl ValueColumn {
     pub(crate) fn compress(values: Vec<u8>) -> Self {
+        Self::compress_frames(values, &[])
+    }
+
+    /// Starts another frame at each of the increasing offsets `frame_starts`.
+    pub(super) fn compress_frames(values: Vec<u8>, frame_starts: &[usize]) -> Self {
         let raw_length = u32::try_from(values.len()).expect("a batch holds less than 4 GiB of values");
         let compress = || {
             let mut compressor = COMPRESSOR.take().or_else(|| Compressor::new(COMPRESSION_LEVEL).ok())?;
-            let compressed = compressor.compress(&values).ok();
+            let (mut compressed, mut start) = (Vec::new(), 0);
+            for &end in frame_starts.iter().chain([&values.len()]) {
+                let frame = compressor.compress(&values[std::mem::replace(&mut start, end)..end]).ok()?;
+                if compressed.is_empty() { compressed = frame } else { compressed.extend(frame) }
+            }
             COMPRESSOR.set(Some(compressor));
-            compressed.filter(|compressed| compressed.len() < values.len())
+            (compressed.len() < values.len()).then_some(compressed)
         };
         let compressed = (values.len() >= MIN_COMPRESSED_INPUT_BYTES).then(compress).flatten();
         Self { raw_length, bytes: compressed.unwrap_or(values).into_boxed_slice().into() }
+    }
+
+    /// Returns each frame as a column, or `None` if there are fewer than two or one cannot stand alone.
+    pub(super) fn split_frames(&self) -> Option<Vec<Self>> {
+        let (mut remaining, mut frames) = (self.is_compressed().then(|| self.bytes.clone())?, Vec::new());
+        while !remaining.is_empty() {
+            let raw_length = zstd_safe::get_frame_content_size(&remaining).ok()??.try_into().ok()?;
+            let length = zstd_safe::find_frame_compressed_size(&remaining).ok()?;
+            frames.push(Some(Self { raw_length, bytes: remaining.split_to(length) }).filter(Self::is_compressed)?);
+        }
+        (frames.len() > 1).then_some(frames)
     }
 
     /// Rebuilds a column from [`Self::get_raw_length`] and [`Self::get_stored_bytes`].

@@ -110,6 +110,17 @@ pub fn read_available_bytes(path: &Path) -> io::Result<u64> {
     }
 }
 
+/// Reports whether `path` is on a tmpfs, where no call waits for a disk.
+pub fn is_memory_backed(path: &Path) -> io::Result<bool> {
+    let directory = fs::File::open(path)?;
+    // SAFETY: all-zero is a valid statfs, and the descriptor is open.
+    unsafe {
+        let mut statistics: libc::statfs = std::mem::zeroed();
+        check_status(libc::fstatfs(directory.as_raw_fd(), &mut statistics))?;
+        Ok(statistics.f_type == libc::TMPFS_MAGIC)
+    }
+}
+
 /// Skips files that disappear during the traversal.
 fn visit_files(directory: &Path, visit: &mut impl FnMut(&fs::DirEntry)) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {

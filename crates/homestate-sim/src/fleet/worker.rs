@@ -27,7 +27,7 @@ use super::{
 
 /// The households that connect at once before the start.
 const CONNECT_CONCURRENCY: usize = 96;
-/// More would only make a thread that holds a lock wait longer for a core.
+/// For stores on a disk. In memory they never wait, and more threads would only take turns with cold caches.
 const BLOCKING_THREADS_PER_THREAD: usize = 8;
 
 struct Worker<'a> {
@@ -60,8 +60,10 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     });
     let thread_count = arguments.thread_count.unwrap_or(os::list_allowed_cores()?.len()).max(1);
     let plans = assign_households(plan_households(&context.workload), worker_index, worker_count);
-    let runtime =
-        build_runtime(thread_count, !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage))?;
+    let blocking_factor = if os::is_memory_backed(device_directory.path())? { 1 } else { BLOCKING_THREADS_PER_THREAD };
+    let is_background = !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage);
+    // One more blocking thread waits for the barriers.
+    let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
     let mut worker = Worker { arguments, context, households: Vec::new(), thread_count, result: RunResult::default() };
     let outcome = runtime.block_on(worker.run_phases(plans));
     worker.result.errors.extend(outcome.as_ref().err().map(|error| format!("worker {worker_index}: {error:#}")));
@@ -73,7 +75,11 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
 /// The runtime's threads generate the load and emulate the links; its blocking pool runs the
 /// devices' stores. A storm can saturate the cores with store work, which in a real fleet delays
 /// no other device. With `is_background`, that work yields to every other thread of the run.
-fn build_runtime(thread_count: usize, is_background: bool) -> std::io::Result<tokio::runtime::Runtime> {
+fn build_runtime(
+    thread_count: usize,
+    blocking_thread_count: usize,
+    is_background: bool,
+) -> std::io::Result<tokio::runtime::Runtime> {
     let started_count = AtomicUsize::new(0);
     let set_priority = move || {
         // The runtime starts its own threads before any of the blocking pool.
@@ -82,7 +88,7 @@ fn build_runtime(thread_count: usize, is_background: bool) -> std::io::Result<to
         }
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count).max_blocking_threads(BLOCKING_THREADS_PER_THREAD * thread_count);
+    builder.worker_threads(thread_count).max_blocking_threads(blocking_thread_count);
     builder.on_thread_start(set_priority).enable_all().build()
 }
 

@@ -14,7 +14,7 @@ use homestate_core::{
     membership,
 };
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{Notify, broadcast, watch};
 
 use super::{
     EffectHandler, RollbackGuard, StartedEffect,
@@ -34,6 +34,8 @@ pub(crate) struct ActionRuntime {
     pub(super) connection_token: Arc<()>,
     /// Notified when a session has something to send or an effect has started or ended.
     pub(super) changes: watch::Sender<()>,
+    /// Notified when there are new [`Agent::started_effects`].
+    pub(super) effect_starts: Notify,
     /// Spawns the task that runs started effects.
     pub(super) effect_runner: Once,
 }
@@ -95,7 +97,14 @@ impl ActionRuntime {
             subscribers: None,
         };
         let (guard, changes) = (options.guard.clone(), watch::Sender::new(()));
-        Self { agent: Mutex::new(agent), guard, connection_token: Arc::new(()), changes, effect_runner: Once::new() }
+        Self {
+            agent: Mutex::new(agent),
+            guard,
+            connection_token: Arc::new(()),
+            changes,
+            effect_starts: Notify::new(),
+            effect_runner: Once::new(),
+        }
     }
 
     pub(super) fn is_locked(&self) -> bool {
@@ -213,9 +222,10 @@ impl Agent {
             self.revision += 1;
             store.actions.changes.send_replace(());
         }
-        if let Some(handler) = &self.handler {
+        if let Some(handler) = self.handler.as_ref().filter(|_| !output.effects.is_empty()) {
             let started = output.effects.into_iter().map(|effect| StartedEffect { effect, handler: handler.clone() });
             self.started_effects.extend(started);
+            store.actions.effect_starts.notify_one();
         }
         for status in output.statuses {
             if self.subscribers.as_ref().is_some_and(|subscribers| subscribers.send(Arc::new(status)).is_err()) {

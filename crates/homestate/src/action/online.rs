@@ -186,7 +186,6 @@ async fn query_actions<T: Send + 'static>(
 }
 
 async fn run_started_effects(context: Arc<Context>) {
-    let mut changes = context.store.watch_actions();
     loop {
         let is_closing = context.shutdown.is_cancelled();
         for started in query_actions(&context, Store::take_started_effects).await {
@@ -195,7 +194,7 @@ async fn run_started_effects(context: Arc<Context>) {
         if is_closing {
             return;
         }
-        context.shutdown.run_until_cancelled(changes.changed()).await;
+        context.shutdown.run_until_cancelled(context.store.actions.effect_starts.notified()).await;
     }
 }
 

@@ -247,7 +247,7 @@ impl Link {
         })
         .await;
 
-        self.is_step_due |= *self.commits.borrow_and_update() != step.handled_commit_count;
+        self.is_step_due |= *self.commits.borrow_and_update() > step.handled_commit_count;
         if let Some(action_changes) = step.action_changes.take() {
             self.action_changes = action_changes;
         }

@@ -17,7 +17,7 @@ use super::{
     StoreTransaction, history,
     index::Placement,
     pending,
-    records::{self, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RecordBuilder},
+    records::{self, MIN_RECORD_BYTES, RecordBuilder},
 };
 use crate::Result;
 
@@ -103,8 +103,7 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
     /// A small record is encoded again only if the chunk has other parts to merge it with.
     fn is_storable_unchanged(&self, record: &Record, part_count: usize) -> bool {
         let min_bytes = if part_count == 1 { 0 } else { MIN_RECORD_BYTES };
-        record.positions.get_first() > self.start
-            && (min_bytes..=MAX_RECORD_BYTES).contains(&records::get_raw_bytes(record))
+        record.positions.get_first() > self.start && records::get_raw_bytes(record) >= min_bytes
     }
 
     /// Counts what a later merge of a record of `raw_bytes` would save.
@@ -122,7 +121,7 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
             self.index_write(position, &entry.header, value.len(), was_pending)
         })?;
         self.count_small_record(records::get_raw_bytes(record));
-        records::insert_record(self.transaction.connection, record, true)
+        records::insert_frames(self.transaction.connection, record)
     }
 
     fn store_merged(&mut self, parts: &[Part<'_>]) -> Result<()> {

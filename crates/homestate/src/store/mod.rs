@@ -13,6 +13,7 @@
 mod blocks;
 mod changes;
 mod chunk;
+mod commits;
 mod compaction;
 mod database;
 mod history;
@@ -51,7 +52,10 @@ pub use self::{
     status::{Status, VersionSummary},
     transaction::StoreTransaction,
 };
-use self::{compaction::CompactionPass, database::DirectoryLock, item_cache::ItemCache, state::State, writer::Writer};
+use self::{
+    commits::CommitCounter, compaction::CompactionPass, database::DirectoryLock, item_cache::ItemCache, state::State,
+    writer::Writer,
+};
 use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
 
 const PRINCIPAL_DOCUMENT: &str = "principal";
@@ -67,7 +71,7 @@ pub struct Store {
     compaction: Mutex<Option<CompactionPass>>,
     /// Readable without waiting for a lock.
     is_maintenance_due: AtomicBool,
-    commit_count: watch::Sender<u64>,
+    pub(crate) commits: CommitCounter,
     principal: Principal,
     clock: Arc<dyn Clock>,
     random: Arc<dyn RandomSource>,
@@ -185,7 +189,7 @@ impl Store {
             writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024 / 2))?),
             compaction: Mutex::new(None),
             is_maintenance_due: AtomicBool::new(true),
-            commit_count: watch::Sender::new(0),
+            commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
             principal,
             clock: options.clock.clone(),
@@ -216,7 +220,7 @@ impl Store {
 
     /// Returns a receiver that is notified after each commit that changed something.
     pub fn watch_commits(&self) -> watch::Receiver<u64> {
-        self.commit_count.subscribe()
+        self.commits.subscribe()
     }
 
     /// Changes [`Options::sync_to_disk`]. Enabling it syncs what was committed before.
@@ -272,31 +276,14 @@ impl Store {
         &self,
         write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
-        let (result, has_changed) = self.write_without_notification(write)?;
-        if has_changed {
-            self.notify_commit();
-        }
-        Ok(result)
-    }
-
-    /// As [`Self::write_without_maintenance`]. If it returns `true`, the caller calls [`Self::notify_commit`].
-    pub(crate) fn write_without_notification<T>(
-        &self,
-        write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
-    ) -> Result<(T, bool)> {
         let mut writer = self.writer.lock();
-        let result = writer.write(self, write);
+        let (result, has_changed) = writer.write(self, write)?;
         self.is_maintenance_due.fetch_or(writer.is_maintenance_due(), Ordering::Relaxed);
         MutexGuard::unlock_fair(writer);
-        result
-    }
-
-    pub(crate) fn get_commit_count(&self) -> u64 {
-        *self.commit_count.borrow()
-    }
-
-    pub(crate) fn notify_commit(&self) {
-        self.commit_count.send_modify(|count| *count += 1);
+        if has_changed {
+            self.commits.record_commit();
+        }
+        Ok(result)
     }
 
     /// Reports whether [`Self::run_maintenance_step`] may have work to do. It never blocks.
@@ -315,7 +302,7 @@ impl Store {
     /// resume in another process, so a short-lived process calls this or [`crate::Device::close`].
     pub fn finish_maintenance(&self) {
         let mut pass = self.compaction.lock();
-        let has_changed = self.get_commit_count() > 0;
+        let has_changed = self.commits.get_count() > 0;
         while has_changed && self.advance_maintenance(&mut pass) {}
     }
 

@@ -1,7 +1,7 @@
 //! The positioned log: one row per record, with its values still compressed.
 //!
-//! Rows cover disjoint ranges of positions. A received record is stored as it is unless it is so
-//! large that reading one value from it would be slow. A large transaction spans several rows.
+//! Rows cover disjoint ranges of positions. A received record gets one row per zstd frame, so
+//! that reading one value is fast. A large transaction spans several rows.
 
 use std::ops::ControlFlow;
 
@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::database::get_blob;
 use crate::{Error, Result};
 
-/// A received record with more raw bytes is split.
-pub(super) const MAX_RECORD_BYTES: usize = 384 << 10;
+/// A received record of one frame with more raw bytes is encoded again.
+const MAX_RECORD_BYTES: usize = 384 << 10;
 /// Records with fewer raw bytes are merged.
 pub(super) const MIN_RECORD_BYTES: usize = 8 << 10;
 /// The raw size of the records that the store builds itself.
@@ -59,7 +59,29 @@ pub(super) fn get_raw_bytes(record: &Record) -> usize {
     record.batch.keys.get_encoded_bytes() + record.batch.values.get_raw_length() as usize
 }
 
-pub(super) fn insert_record(connection: &Connection, record: &Record, ends_transaction: bool) -> Result<()> {
+/// Stores a valid record, as several rows if it is large.
+pub(super) fn insert_frames(connection: &Connection, record: &Record) -> Result<()> {
+    let parts = record.batch.split_at_frames();
+    let Some(parts) = parts else { return insert_bounded(connection, record.clone(), true) };
+    let mut positions = record.positions.iter();
+    parts.into_iter().try_for_each(|(batch, ends_transaction)| {
+        let positions: Vec<Position> = positions.by_ref().take(batch.get_write_count()).collect();
+        let positions = Positions::from_sorted(&positions).expect("a part has a write, and each write a position");
+        insert_bounded(connection, Record { positions, batch }, ends_transaction)
+    })
+}
+
+fn insert_bounded(connection: &Connection, record: Record, ends_transaction: bool) -> Result<()> {
+    if get_raw_bytes(&record) <= MAX_RECORD_BYTES {
+        return insert_record(connection, &record, ends_transaction);
+    }
+    let mut builder = RecordBuilder::default();
+    StoredRecord { record, ends_transaction }
+        .visit_writes(|position, header, value| builder.store_write(connection, position, header, value))?;
+    builder.flush(connection)
+}
+
+fn insert_record(connection: &Connection, record: &Record, ends_transaction: bool) -> Result<()> {
     let Record { positions, batch: Batch { versions, keys, values } } = record;
     let header = postcard::to_stdvec(&(positions, versions, keys))?;
     let mut statement = connection.prepare_cached("INSERT INTO records VALUES (?, ?, ?, ?, ?)")?;

@@ -8,7 +8,7 @@ use tokio::{
     sync::watch,
 };
 
-use super::{Direction, Link, LinkState, PACKET_BYTES, STREAM_BUFFER_BYTES};
+use super::{Direction, Link, LinkState, PACKET_BYTES, STREAM_BUFFER_BYTES, records::RecordTracker};
 use crate::fleet::timer::sleep_until;
 
 /// Packets that take less than this to serialize are delivered together, to bound the timer load.
@@ -50,7 +50,7 @@ async fn forward_bytes(
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     let mut segments = VecDeque::<(Instant, Bytes)>::new();
-    let mut buffer = BytesMut::new();
+    let (mut buffer, mut records) = (BytesMut::new(), RecordTracker::default());
     let (mut queued_bytes, mut read_bytes, mut is_open) = (0, IDLE_READ_BYTES, true);
     while is_open || !segments.is_empty() {
         let profile = link.channel.lock().profile;
@@ -80,9 +80,15 @@ async fn forward_bytes(
             read_bytes = if buffer.len() == buffer.capacity() { STREAM_BUFFER_BYTES } else { IDLE_READ_BYTES };
             let segment_bytes = profile.count_bytes_in(direction, SEGMENT_DURATION_S, [PACKET_BYTES, STREAM_BUFFER_BYTES]);
             let now = Instant::now();
+            let mut length = 0;
             while !buffer.is_empty() {
-                let segment = buffer.split_to(segment_bytes.min(buffer.len())).freeze();
-                segments.push_back((link.schedule_segment(direction, segment.len(), now), segment));
+                let part = &buffer[length..buffer.len().min(length + segment_bytes)];
+                let arrival = link.schedule_segment(direction, part.len(), now);
+                length += part.len();
+                // A device would only buffer the middle of a record. A server is to pay for every segment.
+                if direction == Direction::Upload || records.advance(part) || length == buffer.len() {
+                    segments.push_back((arrival, buffer.split_to(std::mem::take(&mut length)).freeze()));
+                }
             }
         }
         }

@@ -5,6 +5,7 @@
 //! its bandwidth. A lost packet stalls its direction for one round trip.
 
 mod forward;
+mod records;
 
 use std::{
     io,

@@ -72,6 +72,21 @@ async fn configure_webhooks(cluster: &mut Cluster, targets: &[(&str, &str, Optio
     cluster.processes.wait_until_healthy().await.unwrap();
 }
 
+/// Returns when every node has the setting.
+async fn set_outbox_paused(cluster: &Cluster, is_paused: bool) {
+    assert_eq!(
+        cluster.run_command(if is_paused { "cluster pause-outbox" } else { "cluster resume-outbox" }).await.0,
+        0
+    );
+    let sample = format!("outbox_paused {}", u8::from(is_paused));
+    for node in 1..=3 {
+        wait_until(&sample, async || {
+            cluster.send_http_get(node, "/metrics", None).await.1.lines().any(|line| line.ends_with(&sample))
+        })
+        .await;
+    }
+}
+
 /// Yields the connections whose TLS handshake succeeds.
 struct TlsListener(TcpListener, TlsAcceptor);
 
@@ -175,16 +190,10 @@ async fn webhook_is_sent_at_most_once_across_a_leader_crash_and_a_pause() {
     cluster.processes.start_node(leader).unwrap();
     cluster.processes.wait_until_healthy().await.unwrap();
 
-    assert_eq!(cluster.run_command("cluster pause-outbox").await.0, 0);
-    for node in 1..=3 {
-        wait_until("the pause", async || {
-            cluster.send_http_get(node, "/metrics", None).await.1.contains("outbox_paused 1")
-        })
-        .await;
-    }
+    set_outbox_paused(&cluster, true).await;
     submit_action("paused").await;
     assert!(requests.is_empty());
-    assert_eq!(cluster.run_command("cluster resume-outbox").await.0, 0);
+    set_outbox_paused(&cluster, false).await;
     assert_eq!(requests.recv().await.unwrap(), "paused");
     wait_for_outcome("paused", Outcome::Succeeded).await;
     assert!(requests.is_empty());
@@ -208,4 +217,19 @@ async fn handler_that_panics_leaves_the_outcome_unknown_and_the_device_working()
     assert!(!device.get("trip/17").unwrap().item.is_absent());
     device.run_effects().await;
     assert_eq!(device.get_action_status("held").unwrap().outcome, Some(Outcome::Succeeded));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_leader_without_a_webhook_target_ends_a_pending_effect() {
+    let (mut cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let household = cluster.create_household().await;
+    let device = join_device(&cluster.admin, household, directory.path()).await;
+    set_outbox_paused(&cluster, true).await;
+    let action = Action { executor: Executor::Cloud, ..Action::new("trip", "book") };
+    assert_eq!(device.run_action(action, TIME_LIMIT).await.unwrap().state, ActionState::Committed);
+    set_outbox_paused(&cluster, false).await;
+    cluster.processes.kill_node(cluster.find_leader_and_follower(household).await.0).unwrap();
+    device.start_background_sync();
+    wait_until("the outcome", async || device.get_action_status("trip").unwrap().outcome == Some(Outcome::NotRun))
+        .await;
 }

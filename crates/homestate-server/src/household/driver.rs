@@ -110,6 +110,7 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
+        crate::outbox::observe_activation(&self.node, self.household);
         let Err(error) = poll_fn(|context| self.poll_steps(context)).await else { return };
         if !matches!(error, NodeError::Unavailable(_)) {
             tracing::error!(household = %self.household, %error, "closing the household's sessions");

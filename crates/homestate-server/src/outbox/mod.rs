@@ -25,7 +25,7 @@ use homestate_core::{
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
-pub(crate) use self::node::{observe_append, sweep_shards};
+pub(crate) use self::node::{observe_activation, observe_append, sweep_shards};
 use self::webhook::Target;
 pub use self::webhook::WebhookConfig;
 

@@ -58,6 +58,22 @@ pub(crate) fn observe_append(node: &Arc<Node>, household: HouseholdId, append: &
     }
 }
 
+fn dispatch_stored_effects(node: &Arc<Node>, household: HouseholdId) {
+    match node.with_log(household, |log| contract::get_outbox(log)) {
+        Ok(outbox) if outbox.is_empty() => {}
+        Ok(_) => dispatch_effects(node, household),
+        Err(error) => tracing::warn!(%household, %error, "cannot read the outbox"),
+    }
+}
+
+/// Called when a household becomes active. A node with no target has nothing to send and does not
+/// sweep, so this is where it ends the effects that an earlier leader left.
+pub(crate) fn observe_activation(node: &Arc<Node>, household: HouseholdId) {
+    if !node.outbox.has_targets() {
+        dispatch_stored_effects(node, household);
+    }
+}
+
 /// Finds the effects that an earlier leader left, or that were committed during a pause.
 pub(crate) async fn sweep_shards(node: Arc<Node>) {
     let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
@@ -74,11 +90,7 @@ pub(crate) async fn sweep_shards(node: Arc<Node>) {
         };
         swept_terms.insert(shard, term);
         for household in node.storage.list_households(shard) {
-            match node.with_log(household, |log| contract::get_outbox(log)) {
-                Ok(outbox) if outbox.is_empty() => {}
-                Ok(_) => dispatch_effects(&node, household),
-                Err(error) => tracing::warn!(%household, %error, "cannot read the outbox"),
-            }
+            dispatch_stored_effects(&node, household);
             tokio::time::sleep(SWEEP_INTERVAL).await;
         }
     }

@@ -125,6 +125,27 @@ fn a_read_does_not_wait_for_a_write_transaction_or_see_it() {
 }
 
 #[test]
+fn what_a_failed_or_panicking_transaction_read_of_its_own_writes_is_forgotten() {
+    let (store, _directory) = create_store();
+    store.put("seat", "aisle").unwrap();
+    let expected = store.get("seat").unwrap();
+    for panics in [false, true] {
+        let write = std::panic::AssertUnwindSafe(|| {
+            store.write(|transaction| {
+                transaction.save_transaction(&[Write::put("seat", "window")])?;
+                transaction.get("seat")?;
+                assert!(!panics, "the application panics");
+                transaction.get("")
+            })
+        });
+        assert!(!matches!(std::panic::catch_unwind(write), Ok(Ok(_))));
+        assert_eq!(store.get("seat").unwrap(), expected);
+    }
+    assert_eq!(store.put("seat", "middle").unwrap().sequence, 2);
+    assert_ne!(store.get("seat").unwrap(), expected);
+}
+
+#[test]
 fn a_full_disk_fails_writes_and_leaves_reads_working() {
     let (store, _directory) = create_store();
     let limit_pages = |page_count: u32| {

@@ -74,6 +74,7 @@ fn measure_live_writes(store: &Store, generator: &mut LogGenerator, timings: &mu
         timings.measure("live: empty step", || apply_chunks(store, &[]).and_then(|()| Ok(store.read(|_| Ok(()))?)))?;
         let key = format_key(generator.draw_key_index(0.0));
         assert!(!timings.measure("live: get", || store.get(&key))?.item.is_absent(), "{key} is absent");
+        timings.measure("live: get again", || store.get(&key))?;
     }
     Ok(())
 }

@@ -22,7 +22,7 @@ const MAX_RECORD_BYTES: usize = 384 << 10;
 /// Records with fewer raw bytes are merged.
 pub(super) const MIN_RECORD_BYTES: usize = 8 << 10;
 /// The raw size of the records that the store builds itself.
-pub(super) const TARGET_RECORD_BYTES: usize = 32 << 10;
+pub(super) const TARGET_RECORD_BYTES: usize = 64 << 10;
 
 /// A record without its values.
 #[derive(Debug, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ impl Writer {
         let (state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
         let mut transaction = StoreTransaction::new(store, &self.connection, &mut self.item_cache, state, None);
         let result = read(&mut transaction);
-        if result.is_ok() && self.connection.total_changes() == initial_change_count {
+        if self.connection.total_changes() == initial_change_count {
             self.state = Some(transaction.state);
         }
         result

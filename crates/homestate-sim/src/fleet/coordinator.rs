@@ -163,6 +163,8 @@ fn start_workers(
             format!("--worker-count={worker_count}"),
             format!("--thread-count={thread_count}"),
         ]);
+        // Memory that the allocator returned would soon be faulted in again, a huge page at a time.
+        command.env("MIMALLOC_PURGE_DELAY", "-1");
         command.args(assignment.is_shared.then_some("--equal-priority"));
         os::confine_child(command.stdin(Stdio::piped()).stdout(Stdio::piped()), cores, None)?;
         let mut child = command.spawn().context("cannot start a worker")?;

@@ -5,6 +5,8 @@
 //! above the previous block's `upper_bound`, through its own. An entry is three lengths (of the
 //! prefix shared with the previous key, the rest of the key, and the value) and those bytes.
 
+use std::collections::BTreeMap;
+
 use homestate_core::batch::varint;
 use rusqlite::Connection;
 
@@ -21,6 +23,7 @@ pub(super) struct BlockTable {
     select: &'static str,
     insert: &'static str,
     update: &'static str,
+    replace: &'static str,
     delete: &'static str,
 }
 
@@ -30,6 +33,7 @@ macro_rules! build_table {
             select: concat!("SELECT entries, upper_bound, rowid FROM ", $name, " WHERE upper_bound >= ? ORDER BY 2"),
             insert: concat!("INSERT OR FAIL INTO ", $name, " VALUES (?, ?)"),
             update: concat!("UPDATE OR FAIL ", $name, " SET entries = ? WHERE rowid = ?"),
+            replace: concat!("UPDATE OR FAIL ", $name, " SET upper_bound = ?, entries = ? WHERE rowid = ?"),
             delete: concat!("DELETE FROM ", $name, " WHERE rowid = ?"),
         }
     };
@@ -238,11 +242,25 @@ pub(super) struct BlockEditor<'a> {
     input: BlockReader<'a>,
     output: BlockBuilder,
     value: Vec<u8>,
+    /// Present if every block is rewritten. The rows that have been read and can be reused, by their bounds.
+    spent_rows: Option<BTreeMap<Vec<u8>, i64>>,
 }
 
 impl<'a> BlockEditor<'a> {
     pub fn new(connection: &'a Connection, table: &'static BlockTable) -> Self {
-        Self { input: BlockReader::new(connection, table), output: BlockBuilder::default(), value: Vec::new() }
+        Self {
+            input: BlockReader::new(connection, table),
+            output: BlockBuilder::default(),
+            value: Vec::new(),
+            spent_rows: None,
+        }
+    }
+
+    /// Returns an editor that also rewrites the whole table into full blocks.
+    pub fn new_packing(connection: &'a Connection, table: &'static BlockTable) -> Result<Self> {
+        let mut editor = Self { spent_rows: Some(BTreeMap::new()), ..Self::new(connection, table) };
+        editor.input.load_block(&[])?;
+        Ok(editor)
     }
 
     /// Calls `change` with the value of `key` and an empty buffer for its new value. Leaving the
@@ -252,6 +270,9 @@ impl<'a> BlockEditor<'a> {
         key: &[u8],
         change: impl FnOnce(Option<&[u8]>, &mut Vec<u8>) -> Result<()>,
     ) -> Result<()> {
+        while self.spent_rows.is_some() && !self.input.covers_key(key) {
+            self.pack_block()?;
+        }
         if !self.input.covers_key(key) {
             self.store_block()?;
             self.output.clear();
@@ -271,7 +292,24 @@ impl<'a> BlockEditor<'a> {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        self.store_block()
+        while self.spent_rows.is_some() && self.input.upper_bound != MAX_BOUND {
+            self.pack_block()?;
+        }
+        self.store_block()?;
+        for (_, row_id) in self.spent_rows.into_iter().flatten() {
+            self.input.connection.prepare_cached(self.input.table.delete)?.execute([row_id])?;
+        }
+        Ok(())
+    }
+
+    /// Moves the rest of the input block to the output, stores the full blocks of that, and loads the next.
+    fn pack_block(&mut self) -> Result<()> {
+        self.copy_entries_before(MAX_BOUND)?;
+        let next_key = [&self.input.upper_bound[..], &[0]].concat();
+        let spent_row = self.input.row_id.map(|row_id| (self.input.upper_bound.clone(), row_id));
+        self.spent_rows.get_or_insert_default().extend(spent_row);
+        self.split_output(MAX_BLOCK_BYTES)?;
+        self.input.load_block(&next_key)
     }
 
     /// Only the first of these entries can have a new predecessor, so the others are copied as they are.
@@ -293,7 +331,8 @@ impl<'a> BlockEditor<'a> {
             self.output.bytes.extend_from_slice(&self.input.block[self.input.cursor.end..]);
         }
         if self.output.bytes.len() > MAX_BLOCK_BYTES {
-            self.split_output()?;
+            let byte_count = self.output.bytes.len();
+            self.split_output(byte_count / byte_count.div_ceil(MAX_BLOCK_BYTES * 15 / 16))?;
         }
         let (BlockReader { connection, table, upper_bound, row_id, .. }, block) = (&self.input, &self.output.bytes);
         match (row_id, block.is_empty()) {
@@ -305,18 +344,33 @@ impl<'a> BlockEditor<'a> {
         Ok(())
     }
 
-    /// Divides the output into equal parts, and inserts all but the last as new blocks.
-    fn split_output(&mut self) -> Result<()> {
+    /// Stores the output in blocks of about `part_bytes`, but for the last part.
+    fn split_output(&mut self, part_bytes: usize) -> Result<()> {
         let (block, mut cursor) = (std::mem::take(&mut self.output).bytes, BlockCursor::default());
-        let part_bytes = block.len() / block.len().div_ceil(MAX_BLOCK_BYTES * 15 / 16);
-        let mut insert = self.input.connection.prepare_cached(self.input.table.insert)?;
-        while cursor.advance(&block)? {
-            if self.output.bytes.len() >= part_bytes {
-                insert.execute((&self.output.last_key, &self.output.bytes))?;
-                self.output.clear();
+        loop {
+            let start = cursor.end;
+            if !cursor.advance(&block)? {
+                return Ok(());
+            }
+            let byte_count = self.output.bytes.len();
+            if byte_count >= part_bytes || (byte_count > 0 && byte_count + cursor.end - start > MAX_BLOCK_BYTES) {
+                self.store_part()?;
             }
             self.output.push(&cursor.key, cursor.get_value(&block));
         }
+    }
+
+    /// Stores the output as a block that ends at its last key.
+    fn store_part(&mut self) -> Result<()> {
+        let (BlockReader { connection, table, .. }, BlockBuilder { bytes, last_key }) = (&self.input, &self.output);
+        // Bounds are unique, so a row that has this one must be the one reused.
+        let spent_row =
+            self.spent_rows.as_mut().and_then(|rows| rows.remove_entry(last_key).or_else(|| rows.pop_first()));
+        match spent_row {
+            Some((_, row_id)) => connection.prepare_cached(table.replace)?.execute((last_key, bytes, row_id))?,
+            None => connection.prepare_cached(table.insert)?.execute((last_key, bytes))?,
+        };
+        self.output.clear();
         Ok(())
     }
 }

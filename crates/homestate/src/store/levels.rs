@@ -2,7 +2,7 @@
 //!
 //! A batch of random keys touches nearly every block of a level, and each touched page is written
 //! to the WAL and again at the checkpoint. So a batch goes to the small recent level, unless that
-//! would outgrow a share of the base. Then one pass merges both into the base.
+//! would outgrow a share of the base. Then one pass merges both into the base, and fills its blocks.
 
 use std::ops::ControlFlow;
 
@@ -90,7 +90,11 @@ impl<'a> MapEditor<'a> {
             (true, 0) => (&BASE_TABLE, BlockReader::new(connection, &RECENT_TABLE)),
             (true, _) => (&BASE_TABLE, BlockReader::open_at(connection, &RECENT_TABLE, &[])?),
         };
-        let editor = BlockEditor::new(connection, edited_table);
+        let editor = if is_merging && base_count >= MIN_BASE_BLOCK_COUNT {
+            BlockEditor::new_packing(connection, edited_table)?
+        } else {
+            BlockEditor::new(connection, edited_table)
+        };
         Ok(Self { connection, editor, other_level, is_merging, has_recent_blocks: recent_count > 0 })
     }
 

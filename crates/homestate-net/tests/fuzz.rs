@@ -14,16 +14,21 @@ use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, HouseholdId, Knowledge, Principal, Role, Version,
     authority::{Authority, Round},
     batch::{Batch, BatchBuilder, Operation, ValueColumn, WriteHeader},
+    contract::{self, Action},
     log::LogSource,
     membership,
     memory_log::MemoryLog,
     request::Request,
     token::ReadToken,
     view::ItemView,
-    wire::{CloseReason, Hello, Message, Writes},
+    wire::{CloseReason, Hello, Message, RecoveryActor, Writes, encode_positions},
 };
 use homestate_net::{CertificateAuthority, Invite, InviteSecret, decode_frame};
-use proptest::{collection::vec, prelude::*, sample::Index};
+use proptest::{
+    collection::vec,
+    prelude::*,
+    sample::{Index, select},
+};
 
 /// Each concurrent test may hold one batch's decompressed values.
 const MAX_HEAP_BYTES: usize = 96 << 20;
@@ -98,6 +103,37 @@ fn build_session(batch: Batch) -> Vec<Message> {
     vec![Message::Hello(hello), Message::Writes(Writes { cursor: Cursor::default(), batch }), Message::BacklogEnd]
 }
 
+/// A rewound device uploads the batch, and then submits an action with a read, a write and a payload.
+fn build_recovery_session() -> Vec<Message> {
+    let mut messages = build_session(build_batch());
+    let (mut log, _) = run_session(messages.clone());
+    let Message::Hello(hello) = &mut messages[0] else { unreachable!() };
+    let (actor, device, live_sequences) = (ActorId(5), DeviceId(1), encode_positions(&(5..=6).collect()));
+    hello.recovery = Some(vec![RecoveryActor { actor, device, sequence: 6, positioned_sequence: 4, live_sequences }]);
+    let token = ReadToken::for_item(&log.get_item("a").unwrap(), hello.knowledge.clone());
+    let action = serde_json::json!({
+        "request_id": "trip", "kind": "book", "reads": [token], "writes": [{"key": "a", "value": "booked"}],
+        "idempotency_key": "trip", "expires_in_s": 60, "executor": "cloud", "payload": {"flight": 1},
+    });
+    let submission = serde_json::from_value::<Action>(action).unwrap().prepare(&mut log, device).unwrap();
+    let request = Request::Contract(contract::Request::Submit { submission, attempt: Default::default() });
+    messages.push(Message::Request { id: 1, request });
+    messages
+}
+
+/// Mutates one frame. A failure closes the session, and never stops the authority.
+fn check_mutated_session(mut messages: Vec<Message>, index: usize, edits: &[Edit]) -> Result<(), TestCaseError> {
+    let frame = Bytes::from(apply_edits(postcard::to_stdvec(&messages[index])?, edits));
+    if let Ok(message) = decode_frame(&frame) {
+        messages[index] = message;
+        let (mut log, _) = run_session(messages);
+        for record in log.read_records(0, usize::MAX)? {
+            prop_assert_eq!(record.batch.validate(), Ok(()));
+        }
+    }
+    Ok(())
+}
+
 /// Runs `messages` as a device's session with a new household, and returns the log and the replies.
 fn run_session(messages: Vec<Message>) -> (MemoryLog, Vec<Message>) {
     let (mut authority, mut log) = (Authority::new(EpochId(7)), MemoryLog::default());
@@ -127,15 +163,12 @@ proptest! {
 
     #[test]
     fn mutated_frame_never_leaves_an_unreadable_log(index in 0..2usize, edits in generate_edits()) {
-        let mut messages = build_session(build_batch());
-        let frame = Bytes::from(apply_edits(postcard::to_stdvec(&messages[index])?, &edits));
-        if let Ok(message) = decode_frame(&frame) {
-            messages[index] = message;
-            let (mut log, _) = run_session(messages);
-            for record in log.read_records(0, usize::MAX)? {
-                prop_assert_eq!(record.batch.validate(), Ok(()));
-            }
-        }
+        check_mutated_session(build_session(build_batch()), index, &edits)?;
+    }
+
+    #[test]
+    fn mutated_recovery_or_action_never_leaves_an_unreadable_log(index in select(&[0, 1, 3][..]), edits in generate_edits()) {
+        check_mutated_session(build_recovery_session(), index, &edits)?;
     }
 
     #[test]
@@ -173,4 +206,10 @@ fn decompression_bomb_closes_the_session_and_the_valid_upload_does_not() {
         assert!(matches!(replies.last(), Some(Message::Close(CloseReason::Failed(_)))), "{replies:?}");
         assert!(log.get_item("a").unwrap().is_absent());
     }
+}
+
+#[test]
+fn unmutated_recovery_session_commits_its_action() {
+    let (mut log, replies) = run_session(build_recovery_session());
+    assert!(log.get_item("a").unwrap().iter_values().eq([b"booked".as_slice()]), "{replies:?}");
 }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod backup;
+mod corruption;
 mod devices;
 mod effects;
 mod escrow;

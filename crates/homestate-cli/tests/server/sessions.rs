@@ -172,6 +172,20 @@ async fn renew(address: &str, credentials: &Credentials) -> enrollment::Response
 }
 
 #[tokio::test]
+async fn invite_enrolls_no_device_in_another_household() {
+    let cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let (household, other) = (cluster.create_household().await, cluster.create_household().await);
+    let mut invite: Invite =
+        cluster.admin.create_invite(household, "gisela", Role::Owner).await.unwrap().parse().unwrap();
+    let (address, key) = (&cluster.get_node(1).device_address, DeviceKey::generate().unwrap());
+    invite.household = other;
+    assert!(matches!(enroll(address, &invite, &key).await, Err(Refusal::Rejected(_))));
+    assert!(cluster.inspect_household(other).await.devices.is_empty());
+    invite.household = household;
+    enroll(address, &invite, &key).await.unwrap();
+}
+
+#[tokio::test]
 async fn invite_works_once_and_an_expired_certificate_renews_until_the_device_is_removed() {
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;

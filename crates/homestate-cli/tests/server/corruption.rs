@@ -1,0 +1,69 @@
+//! A node whose files are damaged rebuilds its replicas from its peers.
+
+use std::{fs, path::Path};
+
+use crate::fixture::{Cluster, wait_until};
+
+const DAMAGED_NODE: u64 = 3;
+const VALUE: &[u8] = b"a value that is too short to be compressed";
+
+/// Inverts a byte of each stored copy of [`VALUE`] under `directory`, and returns their number.
+fn damage_values(directory: &Path) -> usize {
+    let mut copy_count = 0;
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            copy_count += damage_values(&path);
+            continue;
+        }
+        let mut bytes = fs::read(&path).unwrap();
+        let offsets: Vec<_> = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(VALUE)).collect();
+        offsets.iter().for_each(|&offset| bytes[offset] = !bytes[offset]);
+        fs::write(path, bytes).unwrap();
+        copy_count += offsets.len();
+    }
+    copy_count
+}
+
+async fn check_rebuild(damaged_directory: &str) {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let household = cluster.create_household().await;
+    let mut client = cluster.connect(1, household, 1).await;
+    for (key, value) in [("a", VALUE), ("b", b"second"), ("c", b"third")] {
+        client.put(key, value).await.unwrap();
+        wait_until("the node has the write", async || {
+            cluster.list_keys(DAMAGED_NODE, household).await.is_some_and(|keys| keys.iter().any(|known| known == key))
+        })
+        .await;
+    }
+    // A clean stop writes the household's file.
+    cluster.processes.signal_node(DAMAGED_NODE, libc::SIGTERM).unwrap();
+    wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty()).await;
+    let data_directory = cluster.processes.get_directory().get_data_directory(DAMAGED_NODE);
+    assert!(damage_values(&data_directory.join(damaged_directory)) > 0);
+
+    cluster.processes.start_node(DAMAGED_NODE).unwrap();
+    let admin = cluster.processes.build_admin_client().unwrap();
+    let expected = admin.get_replica_digest(1, household).await.unwrap().unwrap();
+    wait_until("the replica is rebuilt", async || {
+        let digest = admin.get_replica_digest(DAMAGED_NODE, household).await.ok().flatten();
+        digest
+            .inspect(|digest| assert!(digest.items.len() < 3 || digest.items == expected.items))
+            .is_some_and(|digest| digest.items == expected.items)
+    })
+    .await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    // The quorum now needs the rebuilt replica.
+    cluster.processes.kill_node(2).unwrap();
+    wait_until("a write commits", async || cluster.connect(1, household, 1).await.put("d", "fourth").await.is_ok())
+        .await;
+}
+
+#[tokio::test]
+async fn damaged_household_file_is_never_served_and_is_rebuilt() {
+    check_rebuild("storage").await;
+}
+
+#[tokio::test]
+async fn node_whose_wal_is_damaged_catches_up_and_votes_again() {
+    check_rebuild("wal").await;
+}

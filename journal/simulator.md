@@ -50,9 +50,33 @@ After the fixes, all 215 seeds pass and are in `crates/homestate-sim/tests/fixtu
 ## Review of these changes
 
 A model that wrote none of them read the changes to the checker, the simulator and the reference model. It found three
-weaknesses, none fixed yet:
+weaknesses:
 
 - For a retired store the checker uses the device's clock at submission. So it accepts a stale commit even if the
-  restored backup holds the overwrite. It should use the clock at the backup's time.
+  restored backup holds the overwrite. It should use the clock at the backup's time. It now does, from a `DeviceBackup` event.
 - `lost_deletes` in the reference model exempts more deletes than its comment says.
 - `take_backup` in the actions' test harness opens its copy, so its random schedules never restore a started effect.
+
+## Restores, removal, expiry, cancellation and the outbox
+
+A cloud restore does not rebuild the Raft cluster. Entries carry a generation, and a restore gives every node the backup as its initial log and ignores older generations. The webhook dispatcher is a model, because the server's runs on Tokio; the outbox that it drives is the production one. Expiry, outcomes and the ledger are checked in the simulator, since a history records no wall time or outcome.
+
+About 1 seed in 100 failed at first. The scenario changed between runs, so a seed no longer reproduces its failure.
+
+| First seed | Finding | Cause | Fix and test |
+|---|---|---|---|
+| 141 | A held action was never decided | **Store.** A request that was sent again after a rewind kept its cursor from the lost log, so the end of the hold did not count as a change. | `action_that_was_sent_before_a_rewind_is_decided_when_the_hold_ends` |
+| 2274 | An action's write existed twice | **Store.** A submitter that had the reply but not the log wrote the values again, and another device uploaded the originals. | The hold has a second phase. `writes_of_a_lost_commit_apply_once_whether_or_not_another_device_has_them` |
+| 405 | An action's status was "not found" | **Store.** A reply carried a record that another instance of the store had written, and the entry was deleted before that record arrived. | `refusal_by_another_instance_of_the_store_is_known_before_its_record_arrives` |
+| 525, 1669 | A cancelled action was decided again, and committed | **Store.** The cancellation was only in the store that a backup replaced. | The guard lists cancellations. |
+| 650 | An effect stayed pending forever | **Store.** The guard shows no restore that precedes every effect start. | Every sync looks for forgotten effects. |
+| 325, 4584 | Writes with a gap; a superseded version returned | **Store.** A peer session that was open during a rewind sent the rewound writes. The second finding disappeared with the same change, and was not traced. | The session ends. |
+| 5080 | A put was not flagged | **Store.** Only the lost log had purged the concurrent delete, a known limit. | See `docs/sync.md`. |
+| 1146 | A rewound device never finished | **Store**, in the new atomic recovery. The authority sent nothing while it ran, so the device timed out and started it again. | A keepalive. |
+| 2590 | An action was refused although its webhook was sent | A restore lost every copy of the commit. | Not fixed. It is a documented limit, and such a restore is skipped (`cloud.restore_skipped`). |
+| 4804, 5871 | A needless refusal | **Checker.** The gate cannot scan from a lost cursor, and the copy beside a removed device's delete makes an absent item present. | Both are accepted. |
+| 20623 | A superseded write was shown | **Checker.** It took that copy for the write of an action, whose version it was not told. | The history has the versions. |
+
+Options for the write that existed twice: the submitter could upload the values for the authority to apply at the end of the hold, but they would be attributed to whichever device ended it. Writing them after the hold would let the gate decide without them. The second phase costs one more sync of the submitter, and only if no device has the writes.
+
+For the lost webhook, a device could mark each action whose request was unanswered at the restore, and the gate could then commit it as `unknown`. That would not prevent the refusal, and the cloud service has no replica to keep such a mark, so it was not built.

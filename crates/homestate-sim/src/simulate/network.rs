@@ -1,6 +1,6 @@
 //! Device connections, to the cloud and to peers: ordered streams of encoded messages, with random delays.
 
-use std::{collections::VecDeque, hash::Hasher as _};
+use std::{collections::VecDeque, hash::Hasher as _, time::Duration};
 
 use anyhow::{Context as _, Result};
 use homestate::{DeviceId, Exchange, exchange::Event};
@@ -35,6 +35,13 @@ impl Stream {
     fn send_message(&mut self, message: &Message, context: &mut StepContext<'_>) -> Result<()> {
         let frame = postcard::to_stdvec(message)?;
         context.history.trace.write(&frame);
+        match message {
+            Message::Packed(_) => context.history.count_event("message.packed"),
+            Message::Staged(_) => context.history.count_event("message.staged"),
+            Message::Fragment { .. } => context.history.count_event("message.fragment"),
+            Message::EarlyLedgers(_) => context.history.count_event("message.early_ledgers"),
+            _ => {}
+        }
         let previous_ms = self.frames.back().map_or(0, |(arrival_ms, _)| *arrival_ms);
         let arrival_ms = context.now_ms + context.random.random_range(0..=context.max_delay_ms);
         self.frames.push_back((arrival_ms.max(previous_ms), frame));
@@ -83,10 +90,11 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    fn new(device: usize, remote_id: DeviceId, now_ms: u64) -> Self {
+    fn new(device: usize, remote_id: DeviceId, round_trip: Duration, now_ms: u64) -> Self {
+        let exchange = if remote_id == DeviceId::CLOUD { Exchange::for_cloud() } else { Exchange::for_peer(remote_id) };
         Self {
             device,
-            exchange: if remote_id == DeviceId::CLOUD { Exchange::for_cloud() } else { Exchange::for_peer(remote_id) },
+            exchange: exchange.with_round_trip(round_trip),
             remote_id,
             incoming: Stream::default(),
             revision: None,
@@ -164,14 +172,16 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn to_cloud(device: usize, session: CloudSession, now_ms: u64) -> Self {
+    /// `round_trip` is what the device believes. It selects the messages for a slow link.
+    pub fn to_cloud(device: usize, session: CloudSession, round_trip: Duration, now_ms: u64) -> Self {
         let remote = Remote::Cloud { session, incoming: Stream::default() };
-        Self { local: Endpoint::new(device, DeviceId::CLOUD, now_ms), remote, has_requested_sync: false }
+        Self { local: Endpoint::new(device, DeviceId::CLOUD, round_trip, now_ms), remote, has_requested_sync: false }
     }
 
     pub fn to_peer(device: usize, peer: usize, devices: &[SimulatedDevice], now_ms: u64) -> Self {
-        let create_endpoint =
-            |own: usize, other: usize| Endpoint::new(own, devices[other].store.get_principal().device, now_ms);
+        let create_endpoint = |own: usize, other: usize| {
+            Endpoint::new(own, devices[other].store.get_principal().device, Duration::ZERO, now_ms)
+        };
         Self {
             local: create_endpoint(device, peer),
             remote: Remote::Peer(Box::new(create_endpoint(peer, device))),

@@ -1,6 +1,6 @@
 //! One seed: setup, load with faults, a drain that must make progress, and the check.
 
-use std::hash::Hasher as _;
+use std::{hash::Hasher as _, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use homestate::{
@@ -91,7 +91,7 @@ impl Scenario {
             history.record(Operation::TombstoneRetention { count: count as u64 });
         }
         Self {
-            workload: Workload::new(choose(&mut random, &[1, 3, 10])),
+            workload: Workload::new(choose(&mut random, &[1, 3, 10]), choose(&mut random, &[0.0, 0.0, 0.0, 0.2])),
             max_delay_ms: choose(&mut random, &[0, 20, 150]),
             data_loss: choose(
                 &mut random,
@@ -178,7 +178,9 @@ impl Scenario {
             let needs_connection = self.devices[index].has_cloud_link && !self.connections.iter().any(is_own);
             if needs_connection && (!self.has_faults || self.random.random_bool(0.3)) {
                 let session = self.cloud.open_session(self.devices[index].store.get_principal().clone());
-                self.connections.extend(session.map(|session| Connection::to_cloud(index, session, now_ms)));
+                let round_trip = Duration::from_millis(choose(&mut self.random, &[0, 120]));
+                self.connections
+                    .extend(session.map(|session| Connection::to_cloud(index, session, round_trip, now_ms)));
             }
         }
         let (max_delay_ms, random, history) = (self.max_delay_ms, &mut self.random, &mut self.history);

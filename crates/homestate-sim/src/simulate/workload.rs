@@ -21,11 +21,14 @@ pub const BUDGET: &str = "weekly";
 pub const POLICY: &str = r#"{"kinds": {"buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#;
 const PREFIXES: [&str; 2] = ["rule/", "note/"];
 const REMEMBERED_READ_COUNT: usize = 4;
+/// A slow link receives such a value in several fragments.
+const LARGE_VALUE_BYTES: usize = 20_000;
 /// Beyond the end of every run.
 const ACTION_EXPIRY_S: u64 = 30 * 86_400;
 
 pub struct Workload {
     key_count: u32,
+    large_value_share: f64,
     /// Makes values and action ids unique.
     last_id: u64,
 }
@@ -39,8 +42,8 @@ pub struct Client<'a> {
 }
 
 impl Workload {
-    pub fn new(key_count: u32) -> Self {
-        Self { key_count, last_id: 0 }
+    pub fn new(key_count: u32, large_value_share: f64) -> Self {
+        Self { key_count, large_value_share, last_id: 0 }
     }
 }
 
@@ -64,6 +67,14 @@ impl Client<'_> {
     fn generate_id(&mut self) -> u64 {
         self.workload.last_id += 1;
         self.workload.last_id
+    }
+
+    fn generate_value(&mut self) -> Bytes {
+        let mut value =
+            vec![0; if self.random.random_bool(self.workload.large_value_share) { LARGE_VALUE_BYTES } else { 0 }];
+        self.random.fill(&mut value[..]);
+        value.extend(self.generate_id().to_string().as_bytes());
+        value.into()
     }
 
     fn choose_key(&mut self) -> String {
@@ -110,7 +121,7 @@ impl Client<'_> {
         for _ in 0..*[1, 1, 2, 4].choose(self.random).expect("not empty") {
             let (key, read) = self.choose_target()?;
             if writes.iter().all(|write| write.key != key) {
-                let value = self.random.random_bool(0.75).then(|| Bytes::from(self.generate_id().to_string()));
+                let value = self.random.random_bool(0.75).then(|| self.generate_value());
                 let (hash, replaces) = (value.as_ref().map(hash_value), read.as_ref().map(|read| read.id));
                 descriptions.push(history::Write { key: key.clone(), value: hash, version: None, replaces });
                 writes.push(Write { key, value, replaces: read.map(|read| read.token) });
@@ -164,7 +175,7 @@ impl Client<'_> {
         }
         if consistency == Gated && self.random.random_bool(0.6) {
             let key = read_key.filter(|_| self.random.random_bool(0.7)).unwrap_or_else(|| self.choose_key());
-            let value = Bytes::from(self.generate_id().to_string());
+            let value = self.generate_value();
             let hash = Some(hash_value(&value));
             description.writes.push(history::Write { key: key.clone(), value: hash, version: None, replaces: None });
             action.writes.push(ActionWrite { key, value: Some(value) });

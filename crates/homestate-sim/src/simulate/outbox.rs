@@ -18,12 +18,22 @@ use crate::fleet::household::parse_action_id;
 pub const IDEMPOTENT_KIND: &str = "notify";
 pub const KIND_WITHOUT_TARGET: &str = "print";
 const RETRY_WINDOW_MS: u64 = 1_500;
+const MAX_WEBHOOK_DURATION_MS: u64 = 500;
+
+enum Phase {
+    AwaitingAuthority(OperatorRequest),
+    /// The webhook was sent, and the authority does not know its outcome.
+    AwaitingTarget {
+        response_ms: u64,
+        next_request: contract::Request,
+    },
+}
 
 struct Dispatcher {
     action: ActionId,
     /// Repeated while an idempotent target's answer is unknown.
     start_request: contract::Request,
-    request: OperatorRequest,
+    phase: Phase,
 }
 
 #[derive(Default)]
@@ -67,7 +77,7 @@ impl Dispatchers {
                     _ => contract::Request::StartEffect { id, dispatcher: random.random(), retry_window_ms },
                 };
                 let request = OperatorRequest::send(Request::Contract(start_request.clone()), cloud);
-                self.running.push(Dispatcher { action, start_request, request });
+                self.running.push(Dispatcher { action, start_request, phase: Phase::AwaitingAuthority(request) });
             }
         }
         for mut dispatcher in std::mem::take(&mut self.running) {
@@ -75,15 +85,26 @@ impl Dispatchers {
                 history.count_event("outbox.dispatcher_crash");
                 continue;
             }
-            match dispatcher.request.poll_response(cloud)? {
+            let response = match &mut dispatcher.phase {
+                Phase::AwaitingAuthority(request) => request.poll_response(cloud)?,
+                Phase::AwaitingTarget { response_ms, next_request } => {
+                    if cloud.world.now_ms >= *response_ms {
+                        let request = OperatorRequest::send(Request::Contract(next_request.clone()), cloud);
+                        dispatcher.phase = Phase::AwaitingAuthority(request);
+                    }
+                    None
+                }
+            };
+            match response {
                 None => {}
                 Some(Response::Contract(contract::Response::Dispatch(Some(dispatch)))) => {
                     let (id, outcome) = (dispatcher.action.clone(), self.send_webhook(&dispatch, random, history)?);
-                    let request = match outcome {
+                    let next_request = match outcome {
                         Outcome::Unknown if dispatch.effect.kind == IDEMPOTENT_KIND => dispatcher.start_request.clone(),
                         _ => contract::Request::FinishEffect { id, result: outcome.into() },
                     };
-                    dispatcher.request = OperatorRequest::send(Request::Contract(request), cloud);
+                    let response_ms = cloud.world.now_ms + random.random_range(0..MAX_WEBHOOK_DURATION_MS);
+                    dispatcher.phase = Phase::AwaitingTarget { response_ms, next_request };
                 }
                 Some(Response::Contract(contract::Response::Dispatch(None) | contract::Response::Done { .. })) => {
                     continue;

@@ -77,6 +77,16 @@ About 1 seed in 100 failed at first. The scenario changed between runs, so a see
 | 4804, 5871 | A needless refusal | **Checker.** The gate cannot scan from a lost cursor, and the copy beside a removed device's delete makes an absent item present. | Both are accepted. |
 | 20623 | A superseded write was shown | **Checker.** It took that copy for the write of an action, whose version it was not told. | The history has the versions. |
 
+To test the new checks, three bugs were seeded in the store, with seeds 0 to 199:
+
+| Seeded bug | Failing seeds |
+|---|---|
+| The gate ignores expiry | 19 |
+| The gate ignores the restore hold | 6 |
+| Half of the dispatchers ignore another's start record | 0 at first, then 5 |
+
+The last was missed because the model sent a webhook and its outcome in one step, so no dispatcher could crash between them.
+
 Options for the write that existed twice: the submitter could upload the values for the authority to apply at the end of the hold, but they would be attributed to whichever device ended it. Writing them after the hold would let the gate decide without them. The second phase costs one more sync of the submitter, and only if no device has the writes.
 
 For the lost webhook, a device could mark each action whose request was unanswered at the restore, and the gate could then commit it as `unknown`. That would not prevent the refusal, and the cloud service has no replica to keep such a mark, so it was not built.

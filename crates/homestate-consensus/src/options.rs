@@ -19,8 +19,8 @@ pub struct Options {
     pub repair_delay_ms: u64,
     /// The time that a node must be reachable before leadership returns to it.
     pub leader_return_delay_ms: u64,
-    /// The time between two shards' returns to one node. Each return makes all of a shard's clients
-    /// reconnect. 0 returns all shards at once.
+    /// The time between two shards' returns to one node. Each return restarts all of a shard's
+    /// sessions. 0 returns all shards at once.
     pub leader_return_interval_ms: u64,
     /// The uncommitted bulk bytes that may precede an interactive entry. One larger entry is admitted alone.
     pub max_bulk_bytes: usize,

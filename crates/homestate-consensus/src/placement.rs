@@ -95,3 +95,27 @@ impl Placement {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_node_succeeds_to_more_than_half_of_another_nodes_shards() {
+        let build_node = |id: NodeId| NodeInfo {
+            id,
+            zone: (id % 3).to_string(),
+            weight: 1,
+            peer_address: String::new(),
+            address: String::new(),
+            http_address: String::new(),
+        };
+        let (map, mut placement) =
+            (ClusterMap::new((1..=6).map(build_node).collect::<Vec<_>>(), 48, 3).unwrap(), Placement::default());
+        let mut shard_counts = BTreeMap::<_, u32>::new();
+        for shard in 0..map.shard_count {
+            *shard_counts.entry(placement.get_targets(&map, shard)[..2].to_vec()).or_default() += 1;
+        }
+        assert!(shard_counts.values().all(|count| *count <= 4), "{shard_counts:?}");
+    }
+}

@@ -38,6 +38,18 @@ async fn empty_disk_is_rebuilt_from_snapshots() {
 }
 
 #[tokio::test]
+async fn snapshot_that_no_connection_can_carry_whole_is_resumed() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(5_000_000).await;
+    cluster.wait_until_converged().await;
+    cluster.stop_node(2).await;
+    cluster.erase_disk(2);
+    cluster.limit_connections(2, 4_500_000);
+    cluster.start_node(2);
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
 async fn added_node_takes_over_from_a_drained_node() {
     let mut cluster = Cluster::start(3);
     cluster.append_to_all_shards(1_000).await;

@@ -28,6 +28,8 @@ use crate::{
 
 /// Negotiated in the TLS handshake. Any change to a message or a batch changes it.
 pub const PROTOCOL_VERSION: u16 = 1;
+/// A node that keeps a session waiting sends [`Message::build_keepalive`] this often.
+pub const KEEPALIVE_INTERVAL_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -95,6 +97,15 @@ pub enum Message {
 }
 
 impl Message {
+    /// Says that the node is busy with the session. It changes no state.
+    pub fn build_keepalive() -> Self {
+        Self::Seen(VersionVector::default())
+    }
+
+    pub fn is_keepalive(&self) -> bool {
+        matches!(self, Self::Seen(seen) if seen.is_empty())
+    }
+
     /// Returns the size of the batches in this message, for scheduling and admission control.
     pub fn get_bulk_bytes(&self) -> usize {
         match self {

@@ -150,9 +150,12 @@ impl Admission {
         }
         // An upload is already in memory, and running it is what frees its bytes.
         let adds_bytes = |class| matches!(class, Class::SmallCatchUp | Class::Download);
+        // Even a reversed grant serves a foreground handshake first.
+        let has_foreground_handshake = !state.waiters[Class::HandshakeStart as usize].is_empty();
         let has_room = state.byte_count < self.config.max_bulk_bytes;
         classes
             .into_iter()
+            .filter(|class| *class != Class::BackgroundHandshake || !has_foreground_handshake)
             .find(|class| !state.waiters[*class as usize].is_empty() && (has_room || !adds_bytes(*class)))
     }
 
@@ -211,6 +214,12 @@ mod tests {
     fn permits_follow_class_priority_without_starving_downloads() {
         let classes = [Download, Upload, SmallCatchUp, SmallCatchUp, HandshakeStart, HandshakeEnd];
         assert_eq!(list_grants(&build_admission(100), &classes), [5, 4, 0, 2, 3, 1]);
+    }
+
+    #[test]
+    fn background_handshakes_wait_for_foreground_ones() {
+        let classes = [BackgroundHandshake, HandshakeStart, HandshakeStart, HandshakeStart];
+        assert_eq!(list_grants(&build_admission(100), &classes), [1, 2, 3, 0]);
     }
 
     #[test]

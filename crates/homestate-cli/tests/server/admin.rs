@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use homestate_core::{HouseholdId, Role, wire::CloseReason};
 use homestate_server::{
-    admin::{AdminError, CreateHousehold, HouseholdCreated, InitialBudget, Method},
+    admin::{AdminError, CreateHousehold, HouseholdCreated, HouseholdReport, InitialBudget, Method},
     credentials::ClusterSecrets,
     test_controls::TestControls,
 };
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{Cluster, wait_until};
 
@@ -143,4 +144,28 @@ fn openapi_document_resolves_every_reference() {
     for reference in references {
         assert!(document.pointer(reference).is_some(), "{reference}");
     }
+}
+
+#[tokio::test]
+async fn a_request_that_a_leader_change_interrupts_is_repeated() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let path = format!("/v1/admin/households/{household}");
+    let inspect = || cluster.admin.call_node::<HouseholdReport>(follower, Method::GET, &path, &());
+    // Opens the pooled connection on which the next request waits for the paused leader.
+    inspect().await.unwrap();
+    cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();
+    assert_ne!(inspect().await.unwrap().leader, leader);
+}
+
+#[tokio::test]
+async fn a_refusal_before_the_body_is_read_announces_that_the_connection_closes() {
+    let cluster = Cluster::start().await;
+    let mut stream = tokio::net::TcpStream::connect(&cluster.get_node(1).http_address).await.unwrap();
+    let request = format!("POST {HOUSEHOLDS_PATH} HTTP/1.1\r\nHost: node\r\nContent-Length: 100\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 401") && response.contains("\r\nconnection: close\r\n"), "{response}");
 }

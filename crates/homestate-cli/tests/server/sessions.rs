@@ -108,6 +108,7 @@ async fn invalid_input_closes_only_its_own_session() {
         client.framed.queue_frame(&[0xff; 40]).unwrap();
         client.framed.flush().await.unwrap();
         assert!(matches!(client.wait_for_close().await, Some(CloseReason::Failed(Error::Malformed(_)))));
+        assert_eq!(client.receive().await, Err(None));
     }
     let unknown = HouseholdId { suffix: household.suffix ^ 1, ..household };
     assert_eq!(cluster.connect(follower, unknown, 1).await.wait_for_close().await, Some(CloseReason::UnknownHousehold));
@@ -150,6 +151,27 @@ async fn device_that_stops_reading_delays_no_other_and_overload_refuses_only_new
     let status = writer.submit_action(json!({ "request_id": "1", "kind": "book" })).await.unwrap();
     assert_eq!(status.state, ActionState::Committed);
     stalled.wait_for_key(&format!("bulk/{}", VALUE_COUNT - 1)).await;
+}
+
+#[tokio::test]
+async fn session_that_waits_for_admission_gets_keepalives() {
+    let cluster = Cluster::start_with(|options| options.admission.max_bulk_bytes = 100_000).await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let mut clients = Vec::new();
+    for device in 1..=3 {
+        clients.push(cluster.connect(leader, household, device).await);
+        clients.last_mut().unwrap().put(&format!("first/{device}"), "value").await.unwrap();
+    }
+    let [writer, _stalled, waiting] = &mut clients[..] else { unreachable!() };
+    // The stalled session's output exceeds the byte limit, so no download gets a permit.
+    for index in 0..48 {
+        writer.put(&format!("bulk/{index}"), Vec::from_iter(rand::random_iter().take(500_000))).await.unwrap();
+    }
+    for index in 0..100 {
+        writer.put(&format!("small/{index}"), "value").await.unwrap();
+    }
+    while !waiting.receive().await.unwrap().is_keepalive() {}
 }
 
 async fn send_enrollment(address: &str, connector: Connector, request: enrollment::Request) -> enrollment::Response {

@@ -91,7 +91,7 @@ pub(super) struct Context {
     /// The bytes applied since the last checkpoint request, and the time of the last apply.
     pub applied_bytes: u64,
     pub last_apply_ms: u64,
-    /// Leadership transfers are spread out, because each one closes the shard's sessions.
+    /// Leadership transfers are spread out, because each one restarts the shard's sessions.
     pub next_transfer_ms: u64,
     pub started_ms: u64,
     pub has_membership_change: bool,

@@ -14,6 +14,7 @@ use homestate_consensus::{
 };
 use homestate_net::CertificateAuthority;
 use tempfile::TempDir;
+use tokio::io::AsyncReadExt;
 
 pub const SHARD_COUNT: u32 = 6;
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -103,6 +104,29 @@ impl Cluster {
     pub fn erase_disk(&mut self, node: NodeId) {
         let machine = self.machines.get_mut(&node).unwrap();
         (machine.directory, machine.state_machine) = (TempDir::new().unwrap(), Default::default());
+    }
+
+    /// Puts a proxy in front of the stopped `node`, which cuts each connection after `limit_bytes`.
+    pub fn limit_connections(&mut self, node: NodeId, limit_bytes: u64) {
+        let private = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = private.local_addr().unwrap();
+        let public = std::mem::replace(&mut self.machines.get_mut(&node).unwrap().listener, private);
+        public.set_nonblocking(true).unwrap();
+        let public = tokio::net::TcpListener::from_std(public).unwrap();
+        tokio::spawn(async move {
+            loop {
+                let (mut peer, _) = public.accept().await.unwrap();
+                let mut target = tokio::net::TcpStream::connect(address).await.unwrap();
+                tokio::spawn(async move {
+                    let ((peer_reader, mut peer_writer), (mut reader, mut writer)) = (peer.split(), target.split());
+                    let mut limited_reader = peer_reader.take(limit_bytes);
+                    tokio::select! {
+                        _ = tokio::io::copy(&mut limited_reader, &mut writer) => {}
+                        _ = tokio::io::copy(&mut reader, &mut peer_writer) => {}
+                    }
+                });
+            }
+        });
     }
 
     pub fn get_handle(&self, node: NodeId) -> &Consensus {

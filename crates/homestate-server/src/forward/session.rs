@@ -62,8 +62,8 @@ pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, stream:
 /// Ends a session that has lost its leader, and routes the device's next one.
 pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) {
     tokio::spawn(async move {
-        // The relaying node restarts a session whose stream ends.
-        let Some(identity) = connection.direct_identity.clone() else { return connection.close(None).await };
+        // Dropping a relayed stream resets it, and the relaying node then restarts the session.
+        let Some(identity) = connection.direct_identity.clone() else { return };
         if let Ok(Ok(())) = timeout(RESTART_TIMEOUT, exchange_restarts(&mut connection.framed)).await {
             node.metrics.restarted_sessions.inc();
             route_session(node, identity, connection).await;
@@ -104,44 +104,45 @@ async fn relay_session(
     node.metrics.proxied_sessions.inc();
     let _count = GaugeGuard::new(&node.metrics.proxied_connections);
     let relay = poll_fn(|context| match poll_relay(context, &mut upstream.framed, &mut device.framed) {
-        Poll::Ready(end) => Poll::Ready(end == FailedEnd::Target),
+        Poll::Ready(end) => Poll::Ready(end == RelayEnd::SourceFailed),
         Poll::Pending => {
-            poll_relay(context, &mut device.framed, &mut upstream.framed).map(|end| end == FailedEnd::Source)
+            poll_relay(context, &mut device.framed, &mut upstream.framed).map(|end| end == RelayEnd::TargetFailed)
         }
     });
-    let has_device_failed = tokio::select! {
+    let is_leader_lost = tokio::select! {
         biased;
-        has_device_failed = relay => has_device_failed,
-        () = wait_for_leader_change(&node, shard, leader) => false,
+        has_upstream_failed = relay => has_upstream_failed,
+        () = wait_for_leader_change(&node, shard, leader) => true,
     };
-    if has_device_failed {
+    if is_leader_lost {
+        restart_session(node.clone(), device);
+    } else {
         tokio::spawn(device.close(None));
         tokio::spawn(upstream.close(None));
-    } else {
-        // If the leader has closed the session, the device reads the reason first and disconnects.
-        restart_session(node.clone(), device);
     }
 }
 
 #[derive(PartialEq)]
-enum FailedEnd {
-    Source,
-    Target,
+enum RelayEnd {
+    SourceClosed,
+    SourceFailed,
+    TargetFailed,
 }
 
 /// Resolves when either side has closed or failed.
-fn poll_relay(context: &mut Context<'_>, source: &mut SessionFrames, target: &mut SessionFrames) -> Poll<FailedEnd> {
+fn poll_relay(context: &mut Context<'_>, source: &mut SessionFrames, target: &mut SessionFrames) -> Poll<RelayEnd> {
     loop {
         let mut is_drained = false;
         while !is_drained && target.queued_bytes() < MAX_RELAY_BATCH_BYTES {
             match source.poll_receive_frame(context) {
                 Poll::Ready(Ok(frame)) if target.queue_frame(&frame).is_ok() => {}
-                Poll::Ready(_) => return Poll::Ready(FailedEnd::Source),
+                Poll::Ready(Err(homestate_net::Error::Closed)) => return Poll::Ready(RelayEnd::SourceClosed),
+                Poll::Ready(_) => return Poll::Ready(RelayEnd::SourceFailed),
                 Poll::Pending => is_drained = true,
             }
         }
         if ready!(target.poll_flush(context)).is_err() {
-            return Poll::Ready(FailedEnd::Target);
+            return Poll::Ready(RelayEnd::TargetFailed);
         }
         if is_drained {
             return Poll::Pending;

@@ -26,6 +26,7 @@ use tokio::{
 
 use super::{
     Command,
+    keepalive::Keepalives,
     session::{Ending, MAX_LIVE_BYTES, Session},
 };
 use crate::{
@@ -73,7 +74,7 @@ pub(super) struct Driver {
     head: Position,
     head_sender: Option<watch::Sender<Position>>,
     round: Option<PendingRound>,
-    permit_request: Option<BoxFuture<'static, Option<Permit>>>,
+    permit_request: Option<(BoxFuture<'static, Option<Permit>>, Keepalives)>,
     /// The fleet-wide directive may not have been applied to the household yet.
     is_directive_pending: bool,
     /// Armed only for the authority's deadline.
@@ -212,7 +213,9 @@ impl Driver {
     }
 
     fn read_messages(&mut self, context: &mut Context<'_>) {
-        self.sessions.iter_mut().for_each(|session| session.read_messages(context, &self.node, &mut self.authority));
+        self.sessions
+            .iter_mut()
+            .for_each(|session| session.read_messages(context, &self.node, &mut self.authority, false));
     }
 
     /// Finishes the round in flight if it has committed, and queues its replies.
@@ -310,9 +313,13 @@ impl Driver {
                     self.sessions[index].ending = Some(Ending::Close(self.node.refuse_for_overload()));
                 }
             }
-            self.permit_request = Some(self.node.admission.acquire_permit(best_class?).boxed());
+            self.permit_request = Some((self.node.admission.acquire_permit(best_class?).boxed(), Keepalives::new()));
         }
-        let Poll::Ready(permit) = self.permit_request.as_mut()?.poll_unpin(context) else { return None };
+        let (request, keepalives) = self.permit_request.as_mut()?;
+        let Poll::Ready(permit) = request.poll_unpin(context) else {
+            keepalives.poll_sessions(context, &self.node, &mut self.sessions);
+            return None;
+        };
         self.permit_request = None;
         permit
     }
@@ -328,7 +335,7 @@ impl Driver {
         let session = self.sessions.last_mut().expect("the index is valid");
         if class == Class::Upload {
             session.admit_upload(&mut self.authority);
-            session.read_messages(context, &self.node, &mut self.authority);
+            session.read_messages(context, &self.node, &mut self.authority, true);
         } else {
             self.node.with_log(self.household, |log| queue_log(&self.node, &mut self.authority, log, session))?;
             session.flush_output(context, &self.node);

@@ -5,6 +5,7 @@
 //! wake-ups, one when it arrives and one when it has committed, and an idle connection takes none.
 
 mod driver;
+mod keepalive;
 mod session;
 
 use std::{collections::BTreeMap, sync::Arc};

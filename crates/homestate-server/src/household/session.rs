@@ -7,6 +7,7 @@ use homestate_core::{
     authority::{Authority, SessionId},
     wire::{CloseReason, Message},
 };
+use tokio::time::Instant;
 
 use crate::{
     Node,
@@ -16,6 +17,9 @@ use crate::{
 
 /// A larger frame needs a permit.
 pub(super) const MAX_LIVE_BYTES: usize = 16 << 10;
+/// Past this much input, a backlog's small frames need a permit too, because in a storm they and the
+/// held actions among them are much of the work. An online device that fails over sends less.
+const MAX_LIVE_BACKLOG_BYTES: usize = 4 << 10;
 /// Bounds the small frames of one session that wait for a round.
 const MAX_INBOX_BYTES: usize = 32 << 10;
 /// What a frame costs beyond its length, so that tiny frames are bounded by count.
@@ -41,6 +45,9 @@ pub(super) struct Session {
     pub is_log_pending: bool,
     /// The session has had a permit or has caught up, so overload delays it and never closes it.
     pub is_admitted: bool,
+    pub keepalive_time: Option<Instant>,
+    /// The input so far, until the backlog is confirmed.
+    backlog_bytes: Option<usize>,
     /// A large frame that waits for a permit. Nothing further is read meanwhile.
     held_upload: Option<Box<(Message, Charge)>>,
     /// The large frame in the authority's inbox.
@@ -58,6 +65,8 @@ impl Session {
             ending: None,
             is_log_pending: false,
             is_admitted: false,
+            keepalive_time: None,
+            backlog_bytes: Some(0),
             held_upload: None,
             queued_upload: None,
             inbox_bytes: 0,
@@ -66,7 +75,13 @@ impl Session {
     }
 
     /// Passes frames to the authority until the socket is empty or a bound is reached.
-    pub fn read_messages(&mut self, context: &mut Context<'_>, node: &Node, authority: &mut Authority) {
+    pub fn read_messages(
+        &mut self,
+        context: &mut Context<'_>,
+        node: &Node,
+        authority: &mut Authority,
+        has_permit: bool,
+    ) {
         while self.ending.is_none()
             && self.held_upload.is_none()
             && self.inbox_bytes < MAX_INBOX_BYTES
@@ -79,7 +94,8 @@ impl Session {
                     Err(error) => return self.fail(error),
                 };
             node.metrics.received_bytes.inc_by(byte_count as u64);
-            if byte_count > MAX_LIVE_BYTES {
+            self.backlog_bytes = self.backlog_bytes.map(|backlog_bytes| backlog_bytes.saturating_add(byte_count));
+            if byte_count > MAX_LIVE_BYTES || (!has_permit && self.backlog_bytes > Some(MAX_LIVE_BACKLOG_BYTES)) {
                 self.held_upload = Some(Box::new((message, node.admission.charge_bytes(byte_count))));
             } else {
                 self.inbox_bytes += byte_count + FRAME_OVERHEAD_BYTES;
@@ -90,6 +106,10 @@ impl Session {
 
     pub fn has_upload(&self) -> bool {
         self.ending.is_none() && self.held_upload.is_some() && self.queued_upload.is_none()
+    }
+
+    pub fn may_wait_for_permit(&self) -> bool {
+        self.held_upload.is_some() || (self.is_log_pending && self.connection.framed.is_flushed())
     }
 
     /// Passes the held frame to the authority.
@@ -127,6 +147,7 @@ impl Session {
         match message {
             _ if self.ending.is_some() => return,
             Message::Close(reason) => return self.ending = Some(Ending::Close(reason)),
+            Message::BacklogConfirmed { .. } => self.backlog_bytes = None,
             Message::Response { ref result, .. } => {
                 node.metrics.count_response(result);
                 if node.is_reply_dropped() {

@@ -258,3 +258,47 @@ impl Driver<'_> {
         self.backoff.reset();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use futures::future::BoxFuture;
+    use homestate_net::{CertificateAuthority, DeviceIdentity};
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::{
+        BoxedStream, Device, DeviceId, Dialer, HouseholdId, Options, Principal, Role,
+        action::{Action, MemoryGuard},
+    };
+
+    struct RefusingDialer(mpsc::UnboundedSender<Instant>);
+
+    impl Dialer for RefusingDialer {
+        fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
+            let _ = self.0.send(Instant::now());
+            Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_action_ends_the_backoff() {
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let identity = DeviceIdentity { household: HouseholdId { shard: 0, suffix: 1 }, principal };
+        let credentials =
+            CertificateAuthority::generate().unwrap().issue_device_credentials(&identity, 1 << 34).unwrap();
+        let ((sender, mut dial_times), directory) = (mpsc::unbounded_channel(), tempfile::tempdir().unwrap());
+        let (dialer, guard) = (Arc::new(RefusingDialer(sender)), Arc::new(MemoryGuard::default()));
+        let options = Options { dialer, guard, ..Options::default() };
+        let device = Device::create(directory.path(), credentials, vec!["node:1".to_owned()], options).unwrap();
+        device.start_background_sync();
+        for _ in 0..30 {
+            dial_times.recv().await;
+        }
+        let submission_time = Instant::now();
+        device.submit_action(Action::new("trip", "book")).unwrap();
+        // The clock is simulated. The backoff alone would take at least 7.5 s.
+        assert!(dial_times.recv().await.unwrap() - submission_time < Duration::from_secs(1));
+    }
+}

@@ -63,7 +63,8 @@ pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority)
         if let Some(address) = addresses.next().filter(|_| failure.shed_count < OVERLOAD_SHED_COUNT) {
             attempts.push(connect_node(context.clone(), address, Exchange::for_cloud(), priority).boxed());
         }
-        let hedge_delay = (base_delay + 3 * context.routing.lock().round_trip) * attempts.len() as u32;
+        // One silent node is likely a failure, and several are likely an overload.
+        let hedge_delay = (base_delay + 3 * context.routing.lock().round_trip) * attempts.len().pow(2) as u32;
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(link)) => return Ok(link),

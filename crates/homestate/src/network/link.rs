@@ -159,6 +159,9 @@ impl Link {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
             match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
                 Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
+                Ok((message, _)) if self.is_cloud && message.is_keepalive() => {
+                    self.liveness.record_keepalive(Instant::now());
+                }
                 Ok((message, frame_bytes)) => {
                     self.inbox.push(message);
                     self.inbox_bytes += frame_bytes + size_of::<Message>();

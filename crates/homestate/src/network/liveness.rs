@@ -5,6 +5,7 @@
 //! one does not; only then does a second connection start. Each false alarm doubles the delays, so
 //! that an overloaded cluster or a slow link does not cause a storm of handshakes.
 
+use homestate_core::wire::KEEPALIVE_INTERVAL_MS;
 use homestate_net::Priority;
 use tokio::time::{Duration, Instant};
 
@@ -14,9 +15,9 @@ const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A link is assumed to carry at least TCP's initial window in each round trip.
 const BYTES_PER_ROUND_TRIP: f64 = 16_384.0;
-/// A busy node admits a larger upload only in its turn, and reads nothing behind it meanwhile.
+/// A larger upload may queue behind others for replication, and a ping waits behind it.
 const BULK_BYTES: usize = 16 << 10;
-const BULK_ADMISSION_DELAY: Duration = Duration::from_secs(2);
+const BULK_DELAY: Duration = Duration::from_secs(2);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
 const MAX_DELAY_FACTOR: u32 = 64;
 /// The delays halve after this long, and not at once, because a node that was slow for one request is for the next.
@@ -42,6 +43,8 @@ pub(super) struct Liveness {
     silent_since: Instant,
     /// When the bytes sent so far should have arrived.
     upload_end: Instant,
+    /// The node has said that it is busy, and sends its next keepalive well before this.
+    busy_until: Instant,
     /// The alarms since `silent_since`.
     alarm_count: u32,
 }
@@ -58,6 +61,7 @@ impl Liveness {
             is_awaiting_reply: true,
             silent_since: now,
             upload_end: now,
+            busy_until: now,
             alarm_count: 0,
         }
     }
@@ -72,6 +76,10 @@ impl Liveness {
             self.double_delays(self.delay_factor, now);
         }
         (self.silent_since, self.alarm_count) = (now, 0);
+    }
+
+    pub fn record_keepalive(&mut self, now: Instant) {
+        self.busy_until = now + Duration::from_millis(KEEPALIVE_INTERVAL_MS * 3 / 2);
     }
 
     /// A full socket has accepted more bytes, so the other side is reading.
@@ -105,7 +113,7 @@ impl Liveness {
         }
         self.is_awaiting_reply = is_awaiting_reply;
         if sent_bytes > BULK_BYTES {
-            self.upload_end = self.upload_end.max(now + BULK_ADMISSION_DELAY);
+            self.upload_end = self.upload_end.max(now + BULK_DELAY);
         }
         if sent_bytes as f64 > BYTES_PER_ROUND_TRIP / 4.0 {
             self.upload_end =
@@ -118,11 +126,11 @@ impl Liveness {
         if !self.is_awaiting_reply {
             return (self.silent_since + self.keepalive_interval, Alarm::Probe);
         }
-        let start = self.silent_since.max(self.upload_end);
+        let start = self.silent_since.max(self.upload_end).max(self.busy_until);
         let base_delay = if self.priority == Priority::Background { BACKGROUND_DELAY } else { BASE_DELAY };
         let interval = (base_delay + self.round_trip + self.round_trip / 4) * self.delay_factor;
-        // The alarms are 1, 2, 4, 7, 11... intervals after the start.
-        let delay = interval * (1 + self.alarm_count * (self.alarm_count + 1) / 2);
+        // The alarms are 1, 1 2/3, 3, 5, 7 2/3... intervals after the start.
+        let delay = interval + interval * (self.alarm_count * (self.alarm_count + 1)) / 3;
         let timeout = SILENCE_TIMEOUT.max(interval * 4);
         match self.alarm_count {
             _ if delay >= timeout => (start + timeout, Alarm::Abandon),
@@ -150,7 +158,7 @@ mod tests {
         let mut liveness = Liveness::new(Duration::from_millis(40), keepalive_interval, start);
         assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(150), Alarm::Probe));
         liveness.acknowledge_alarm(start);
-        assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(300), Alarm::Hedge));
+        assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(250), Alarm::Hedge));
         (0..20).for_each(|_| liveness.acknowledge_alarm(start));
         assert_eq!(liveness.get_alarm(), (start + SILENCE_TIMEOUT, Alarm::Abandon));
 

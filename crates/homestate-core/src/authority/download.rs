@@ -19,8 +19,8 @@ use crate::{
 pub(super) struct Download {
     pub log_sender: LogSender,
     round_trip_ms: u64,
-    /// On a slow link, present once the session has been sent the whole log. The catch-up before that
-    /// has no window, which would cost it round trips.
+    /// On a slow link, present once the session has caught up. The catch-up itself has no window,
+    /// which would cost it round trips.
     fragment_sender: Option<Box<FragmentSender>>,
 }
 
@@ -33,15 +33,14 @@ impl Download {
         if !is_link_slow(self.round_trip_ms) {
             return self.log_sender.poll_message(log);
         }
-        let mut poll_log = || Ok(self.log_sender.poll_message(log)?.map(pack_message));
-        if let Some(fragment_sender) = &mut self.fragment_sender {
-            return fragment_sender.poll_message(now_ms, poll_log);
-        }
-        let message = poll_log()?;
-        if message.is_none() {
+        if self.fragment_sender.is_none() && self.log_sender.is_caught_up() {
             self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms)));
         }
-        Ok(message)
+        let mut poll_log = || Ok(self.log_sender.poll_message(log)?.map(pack_message));
+        match &mut self.fragment_sender {
+            Some(fragment_sender) => fragment_sender.poll_message(now_ms, poll_log),
+            None => poll_log(),
+        }
     }
 
     pub fn acknowledge_fragments(&mut self, fragment_count: u32, now_ms: i64) {

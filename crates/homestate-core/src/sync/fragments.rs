@@ -8,14 +8,14 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::window::Window;
+use super::window::{Window, WindowOptions};
 use crate::{Error, Result, limits::MAX_MESSAGE_BYTES, wire::Message};
 
 /// A message with fewer bulk bytes is sent whole, and not acknowledged.
 pub(crate) const MIN_FRAGMENTED_BYTES: usize = 4 << 10;
 /// Bounds the memory of a sender. A larger message is sent whole, under admission control.
 const MAX_FRAGMENTED_BYTES: usize = 1 << 20;
-const MIN_WINDOW_BYTES: usize = 32 << 10;
+const WINDOW_OPTIONS: WindowOptions = WindowOptions { initial_bytes: 32 << 10, min_bytes: 32 << 10, processing_ms: 20 };
 const FRAGMENTS_PER_WINDOW: usize = 4;
 
 #[derive(Debug)]
@@ -34,7 +34,7 @@ pub(crate) struct FragmentSender {
 
 impl FragmentSender {
     pub fn new(round_trip_ms: u64) -> Self {
-        Self { window: Window::new(round_trip_ms, MIN_WINDOW_BYTES), unsent: Bytes::new(), in_flight: VecDeque::new() }
+        Self { window: Window::new(round_trip_ms, WINDOW_OPTIONS), unsent: Bytes::new(), in_flight: VecDeque::new() }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -27,13 +27,20 @@ pub struct LogSender {
     /// Writes that the receiver is known to hold, whether or not it has their positions.
     held: VersionVector,
     staging: Option<Box<Staging>>,
+    /// The head when the session began. A chunk ends there, so later writes do not delay the catch-up.
+    initial_head: Position,
 }
 
 impl LogSender {
     /// Starts at the cursor of `hello`, or resumes its staged catch-up if `log` can finish it.
     pub fn new(log: &mut (impl LogSource + ?Sized), hello: &Hello) -> Result<Self> {
         let sent_position = hello.knowledge.cursor.position;
-        let mut sender = Self { sent_position, held: hello.knowledge.unpositioned.clone(), staging: None };
+        let mut sender = Self {
+            sent_position,
+            held: hello.knowledge.unpositioned.clone(),
+            staging: None,
+            initial_head: log.get_head()?.position,
+        };
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
             && log.contains_cursor(staged.through)?
@@ -46,6 +53,11 @@ impl LogSender {
 
     pub fn get_sent_position(&self) -> Position {
         self.sent_position
+    }
+
+    /// Reports whether the receiver has been sent what makes the log at the session's start visible.
+    pub fn is_caught_up(&self) -> bool {
+        self.sent_position >= self.initial_head && self.staging.is_none()
     }
 
     pub fn add_held(&mut self, versions: impl IntoIterator<Item = Version>) {
@@ -89,7 +101,10 @@ impl LogSender {
         if after < log.get_compaction_horizon()? {
             self.start_staging();
         }
-        let stored_records = log.read_records(after, MAX_CHUNK_BYTES)?;
+        let mut stored_records = log.read_records(after, MAX_CHUNK_BYTES)?;
+        if let Some(index) = stored_records.iter().position(|record| record.positions.get_last() == self.initial_head) {
+            stored_records.truncate(index + 1);
+        }
         let through = stored_records.last().map_or(head.position, |record| record.positions.get_last());
         let live_filter = self.staging.as_ref().and_then(|staging| staging.live_filter.as_ref());
         let (records, assignments) =

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use super::{
     SessionKind,
     elision::{Run, can_start_run},
-    window::Window,
+    window::{Window, WindowOptions},
 };
 use crate::{
     Result, Version,
@@ -21,7 +21,6 @@ use crate::{
 };
 
 const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
-const MIN_WINDOW_BYTES: usize = 8 << 10;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
@@ -53,12 +52,19 @@ pub(super) enum Upload {
     Exhausted,
 }
 
+/// A link with a short round trip is taken to have a high bandwidth: the window starts at 32 KiB for
+/// 125 ms, and at 160 KiB for 25 ms.
+fn create_window(round_trip_ms: u32) -> Window {
+    let initial_bytes = ((4000 << 10) / round_trip_ms.max(1) as usize).clamp(32 << 10, 256 << 10);
+    Window::new(round_trip_ms.into(), WindowOptions { initial_bytes, min_bytes: 8 << 10, processing_ms: 40 })
+}
+
 impl Uploader {
     pub fn new(kind: SessionKind, hello: &Hello) -> Self {
         let (backlog, is_recovery) = (&hello.knowledge.unpositioned, hello.recovery.is_some());
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
         let pacing = if !is_recovery && backlog.iter().count() > 1 {
-            Pacing::Adaptive(Window::new(hello.round_trip_ms.into(), MIN_WINDOW_BYTES))
+            Pacing::Adaptive(create_window(hello.round_trip_ms))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
         };

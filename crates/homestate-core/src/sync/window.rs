@@ -3,21 +3,26 @@
 //! The window stays near the link's bandwidth-delay product, so that little is queued on the link.
 //! It doubles while acknowledgements come without queueing delay, and shrinks when they are late.
 
-const INITIAL_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 1 << 20;
-/// The time to commit a batch, beyond the link's round trip.
-const COMMIT_ALLOWANCE_MS: u64 = 20;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WindowOptions {
+    pub initial_bytes: usize,
+    pub min_bytes: usize,
+    /// The receiver's time to acknowledge, beyond the link's round trip.
+    pub processing_ms: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct Window {
     byte_count: usize,
-    min_bytes: usize,
     round_trip_ms: u64,
+    options: WindowOptions,
 }
 
 impl Window {
-    pub fn new(round_trip_ms: u64, min_bytes: usize) -> Self {
-        Self { byte_count: INITIAL_BYTES, min_bytes, round_trip_ms }
+    pub fn new(round_trip_ms: u64, options: WindowOptions) -> Self {
+        Self { byte_count: options.initial_bytes, round_trip_ms, options }
     }
 
     pub fn get_bytes(&self) -> usize {
@@ -26,7 +31,7 @@ impl Window {
 
     /// Records that a batch of `byte_count` bytes was acknowledged `latency_ms` after it was sent.
     pub fn record_acknowledgement(&mut self, byte_count: usize, latency_ms: u64) {
-        let target_latency_ms = self.round_trip_ms * 3 / 2 + COMMIT_ALLOWANCE_MS;
+        let target_latency_ms = self.round_trip_ms * 3 / 2 + self.options.processing_ms;
         let adjusted_bytes = if latency_ms <= target_latency_ms {
             self.byte_count + byte_count
         } else if latency_ms > target_latency_ms * 3 / 2 {
@@ -34,7 +39,7 @@ impl Window {
         } else {
             self.byte_count
         };
-        self.byte_count = adjusted_bytes.clamp(self.min_bytes, MAX_BYTES);
+        self.byte_count = adjusted_bytes.clamp(self.options.min_bytes, MAX_BYTES);
     }
 
     /// Reports whether an acknowledgement came before its batch can have arrived.
@@ -43,7 +48,7 @@ impl Window {
     }
 
     pub fn collapse(&mut self) {
-        self.byte_count = self.min_bytes;
+        self.byte_count = self.options.min_bytes;
     }
 }
 
@@ -53,13 +58,13 @@ mod tests {
 
     #[test]
     fn window_follows_the_latency_of_acknowledgements() {
+        let options = WindowOptions { initial_bytes: 30_000, min_bytes: 8000, processing_ms: 20 };
         let adjust = |latency_ms| {
-            let mut window = Window::new(100, 8 << 10);
+            let mut window = Window::new(100, options);
             window.record_acknowledgement(10_000, latency_ms);
             window.get_bytes()
         };
-        let expected = [INITIAL_BYTES + 10_000, INITIAL_BYTES, INITIAL_BYTES - 5_000];
-        assert_eq!([120, 200, 400].map(adjust), expected);
-        assert_eq!([50, 120].map(|latency_ms| Window::new(100, 0).is_premature(latency_ms)), [true, false]);
+        assert_eq!([120, 200, 400].map(adjust), [40_000, 30_000, 25_000]);
+        assert_eq!([50, 120].map(|latency_ms| Window::new(100, options).is_premature(latency_ms)), [true, false]);
     }
 }

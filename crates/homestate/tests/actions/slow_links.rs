@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use homestate::action::Reason;
+use homestate::{action::Reason, core::wire::Message};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::world::*;
@@ -14,15 +14,19 @@ fn start_large_push(shares: [u64; 3]) -> World {
     let mut world = World::create_with_shares(shares);
     world.round_trip = Duration::from_millis(120);
     world.connect(WATCH);
+    upload_from_laptop(&mut world);
+    world
+}
+
+fn upload_from_laptop(world: &mut World) {
     let (mut random, mut value) = (StdRng::seed_from_u64(1), vec![0; 10_000]);
     for index in 0..ITEM_COUNT {
         random.fill_bytes(&mut value);
         world.get_store(LAPTOP).put(&format!("item/{index}"), &value).unwrap();
     }
     world.open_link(LAPTOP);
-    run_round_trips(&mut world, LAPTOP, 20);
+    run_round_trips(world, LAPTOP, 20);
     assert_eq!(world.get_store(LAPTOP).get_status().unwrap().unsynced_writes, 0);
-    world
 }
 
 fn run_round_trips(world: &mut World, index: usize, round_trip_count: usize) {
@@ -73,4 +77,22 @@ fn early_grant_survives_a_restart_but_not_a_cloud_restore() {
     world.restore_cloud(backup);
     world.sync(WATCH);
     assert_eq!(world.get_share(WATCH), 100);
+}
+
+#[test]
+fn upload_that_arrives_during_a_reconnect_does_not_delay_its_catch_up() {
+    let mut world = World::create_with_shares([0, 0, 0]);
+    world.put_from_cloud("item/missed", "value");
+    world.round_trip = Duration::from_millis(120);
+    world.get_store(WATCH).put("steps", "9000").unwrap();
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    // This evaluates the watch's `Hello`.
+    world.get_budget();
+    upload_from_laptop(&mut world);
+    run_round_trips(&mut world, WATCH, 1);
+    let messages = world.take_cloud_messages(WATCH);
+    assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < 50_000);
+    world.step_device(WATCH, messages);
+    assert_eq!(count_items(&world), 1);
 }

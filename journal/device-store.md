@@ -11,7 +11,7 @@ The targets were 200,000 applied writes a second, files at most 1.5 times the li
 
 These sizes are arithmetic, not measurements, and only the second design was built. It costs reads: a `get`
 decompresses one record, so records above 384 KiB are split, compaction rewrites to 64 KiB, and a listing reads each
-record once per page. The policy, which every write reads, has a small cache.
+record once per page.
 
 - Pending writes are rows of their own, overlaid in the index. A positioned write that only a pending write supersedes
   is marked shadowed, so the log stays self-contained for peers.
@@ -48,9 +48,94 @@ on 500 items take 16 to 18 ms, not 14. Those figures include an unrelated lockin
   values in free pages.
 - What remains is mostly the kernel: two `pwrite` calls per WAL frame, extending a truncated WAL, and the checkpoint's
   copy. A VFS that joins WAL writes, or records in files outside SQLite, is the next step. On 500 items the maintenance
-  after 5,000 writes takes 15 to 16 ms, and was not improved. A get decompresses its whole record.
+  after 5,000 writes takes 15 to 16 ms, and was not improved. A get decompressed its whole record.
 - The device's metadata is twice the server's. It keeps a second copy of each key in the index, and its key columns are
   uncompressed. The server's series in `docs/images/year-metadata.svg` was read back from `server-metadata.svg`, not rerun.
+
+## The devices' CPU in a storm
+
+A full storm cost its devices 580 to 800 CPU seconds, and saturated their 20 cores at the peak.
+
+"Short storm" is `storm.toml` at scale 0.05, with time compressed 3.3 times (30 s, rates scaled to match) and two workers
+on four cores. The machine was shared, at a load average of 45 to 160, and the same build took 15 to 35 s from run to run.
+So each pair below ran at the same time on different cores, once, and a difference under 10% means little. Starved
+devices look cheaper, because they apply more messages per step.
+
+### Roofline
+
+Counted in the short storm, per returning device and with the live traffic of its household: 18 steps, 19 commits, 180
+WAL pages, 930 index updates (550 of them positions for writes that it held) and 240 uploaded writes. Online, one step
+is one commit of 3.7 pages.
+
+| Work | Amount | Least CPU, ms |
+|---|---|---|
+| TLS handshake | 1 | 0.4 |
+| Decode and index | 930 writes at 1 µs | 0.9 |
+| Compress | 790 writes at 1.2 µs | 0.9 |
+| WAL and checkpoint | 180 pages at 8 µs | 1.4 |
+| Steps, with two thread wakeups each | 18 at 50 µs | 0.9 |
+| Total | | 4.5 |
+
+The rates are estimates from warm microbenchmarks. The measured cost is about 21 ms, the fleet runner
+included. An online step takes 0.6 ms in the storm and 30 µs in a loop on one store: the likely cause is that each
+step finds its device's memory out of every cache, and the VM has no performance counters to confirm it. The profile is
+flat. At the end, storing chunks is about 18%, and commits with checkpoints, the actions' steps, the connection tasks and wakeups about 10% each.
+
+### Changes
+
+| Change | Device CPU, s, without and with it |
+|---|---|
+| A: an idle transaction stays open; item cache; recent actors in the state row; no step for a link's own commit; maintenance only when due; timer wakeups at least 0.2 ms apart | 35.4, 31.8 (the second under `perf`) |
+| Huge pages for glibc's allocator (not kept) | 30.9, 27.3 |
+| jemalloc with huge pages, preloaded (not kept) | 20.9, 21.5 |
+| mimalloc with huge pages, preloaded | 20.9, 17.9 |
+| A, mimalloc, the index of watched reads, no step for a link's own action changes, small records stored unchanged | 32.3, 25.9 (the second under `perf`) |
+| mimalloc never returns memory | 24.6, 23.0; and 15.7, 14.5 |
+| 6 blocking threads per worker on tmpfs, not 48 | 23.7, 20.9 |
+| Also 2 runtime threads, not 6 (not kept) | 20.9, 20.7 |
+| All kept changes | 26.2, 16.6; 20.9, 15.5; 22.1, 14.5; 24.9, 19.5 |
+
+The parts of A, the deferred commit notifications, the effect runner's own wakeup, the seek within a block and the
+delivery at TLS record ends were not timed alone. Each removed an entry of 1 to 3% from the profile or a share of the
+wakeups. In one pair at a load of 160 the gain nearly vanished (15.0, 13.9). More than half of the whole gain is the
+runner's (allocator and threads), and no real device has it.
+
+- Wrong guess: that SQLite's commits dominate. They were 7% with their checkpoints; wakeups were 14% and `malloc` 8%.
+  So a commit log outside SQLite was not built.
+- Not built: not syncing downloaded data. The runner's stores are on tmpfs, so it would gain nothing there, and a device
+  could show or acknowledge a write that a power loss then takes back.
+- Not built: deleting assigned pending rows only when the table can be emptied (2 to 3% by the profile).
+- A part of the reconnect tail is not CPU at all. The same four watches had 300 to 420 ms of excess in every run, because
+  a sibling's later upload went ahead of the end of their own exchange.
+
+### Reads
+
+A get read and decompressed its whole record, up to 384 KiB, and most of that time was the `pread` of overflow pages.
+
+| Change | Result | Kept |
+|---|---|---|
+| A cache of read items, invalidated by each index update | 1 µs for a hit | yes |
+| A zstd frame per 64 KiB, stored as its own row | Read p99 in `catch-up` from 0.7-3.1 ms to 0.2-0.8 ms, in three alternating runs. Applying 4,000 writes costs 17 to 29% more, together with the next row | yes |
+| The store's own records 32 KiB, not 64 | Metadata after a year 47%, not 43%; the maintenance after a reconnect 35% slower on 500 items | no |
+
+Compression ratios at level 1, by frame size:
+
+| KiB | 8 | 16 | 32 | 64 | 256 |
+|---|---|---|---|---|---|
+| Values like the workloads' | 2.80 | 2.93 | 3.01 | 3.05 | 3.08 |
+| English prose | 2.12 | 2.23 | 2.25 | 2.31 | 2.46 |
+
+Smaller frames would make a first read cheaper still, but 5% more bytes is over 100 ms for a busy household's watch.
+
+### Catch-up and metadata
+
+- Packing the base's blocks at each merge took the metadata after a year from 43% to 35%. It did not change the rate of a
+  catch-up measurably.
+- Steps of 2 MiB of input, not 1: bootstrap CPU from 745 to 655 ms and 60,000 writes from 493 to 393 ms, for 4 to 6 MiB
+  more memory. Not kept, because memory also misses its target.
+- The index is 37% of a catch-up's CPU, and commits and checkpoints another 34%. Reaching 200,000 writes a second within
+  16 MB needs a transaction that keeps reading from the socket, so that one pass over the index covers 16,000 writes
+  without holding their messages. It would help only on links above about 100 Mbit/s, and was not built.
 
 ## Silent nodes
 

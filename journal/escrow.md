@@ -72,6 +72,32 @@ It must find three seeded bugs. Breadth-first search found reclaiming by timeout
 each, but did not reach a missing restore hold within two minutes. Random walks found the three after 63, 1,281 and
 222,957 states, so the test uses those.
 
+## Actions that a restore or a copy forgets
+
+The guard used to list the last 500 local commits, so an older unsynchronized one ran again after a restore. A copy with
+no guard ran local actions at once, and repeated even those that the cloud had.
+
+A sync delivers every commit that reached the cloud. It cannot name the others, so something outside the store must.
+
+| Option | Result |
+|---|---|
+| Count the commits, and hold local actions if the guard is ahead by more than it lists | Rejected. No sync fills the gap, so the hold is either permanent or ends without proof |
+| List every commit forever | Rejected. Each guard write grows without bound |
+| **List every commit that the cloud may lack** | Chosen. At most as many commits are unconfirmed as writes have no position, so the list is cut to that length with no further state. An entry shrank from 32 to 12 bytes. At 10,000 entries the device holds local actions and forgets none |
+| Keep lost commits in a local table after a restore | Rejected. A second restore loses the table. They become items in the log, which the gate reads too |
+| A copy waits until the original has synchronized | Rejected. The original is usually a lost phone |
+| **A copy waits for its own first sync** | Chosen. Its new guard starts one step ahead, so it is a restored store with no further code. On the same machine it also takes the original's list |
+
+What remains is a copy that cannot read the original's guard. To it, an original that ran an action and never
+synchronized looks the same as one that did not.
+
+The guard also lists offline cancellations: the simulator restored a backup that still held the action, which then committed.
+
+Random schedules had opened each backup, which ended its pending effects, so none restored a started effect. With
+unopened backups they found no repeated effect. They also allowed a restored store's effect to have no outcome, which
+hid two cases: a record that arrives after the first sync, and a restore that the guard cannot see because no effect had
+started. Each sync now checks the action records that changed since the last, in place of one scan after a detected restore.
+
 ## Disk syncs
 
 Under `strace`, an offline spend syncs the store's WAL and the guard before its effect. The guard overwrites one of
@@ -93,11 +119,34 @@ One run of `measure_revocation`: six nodes, 20,000 devices with stores in `/dev/
 
 9,003 offline spends committed, none beyond a share, and every ledger matched. The 2 s aim was missed by 9 ms for the
 re-split, and **the aim of a gate p99 within twice its quiet value was missed by far**. The gated actions ran in the same
-processes as the releasing devices, so the run cannot tell a slow server from a saturated load generator. A second run
-with the probes in their own process failed for a reason that was not diagnosed, and that variant was not kept.
+processes as the releasing devices, so the run could not tell a slow server from a saturated load generator.
 
-A node pushes to at most 1,000 active households a second. With 2 million households on 300 nodes, all active, that is
-about 7 s by arithmetic, not by measurement.
+The benchmark now gives servers, timed devices and other devices their own cores, and also times clients that have no
+store. An earlier attempt at this had failed because the test harness prints a line after 60 s, which was parsed as a result.
+
+The fan-out was 20 households every 20 ms. It is now one household per two worker threads every 2 ms, and a late tick is
+not made up. A revocation costs a household about 3.8 rounds (the recall, then the releases) and 0.6 to 1.6 ms of server
+CPU over three replicas, so the old rate could take most of a two-thread node.
+
+Every run shared the machine with compilers. Ranges are over three cycles, and times are in ms:
+
+| Devices | Fan-out per node | Load average | Revocation, maximum | Re-split, maximum | Gate p99, quiet | Gate p99, revocation | The same with no store |
+|---|---|---|---|---|---|---|---|
+| 20,500 | 20 per 20 ms (one cycle) | 48 | 2,272 | 2,067 | 10 | 234 | not measured |
+| 20,500 | 1 per 2 ms (one cycle) | 49 | 4,181 | 1,517 | 7 | 619 | not measured |
+| 20,500 | 1 per 2 ms | 86 to 100 | 4,622 to 7,410 | 2,426 to 2,926 | 13 to 22 | 606 to 663 | 13 to 20, then 112 to 367 |
+| 3,000 | 1 per 2 ms | 31 | 336 to 526 | 269 to 356 | 6 to 10 | 11 to 55 | 5 to 8, then 7 to 21 |
+
+**Both aims are missed at full size, and these runs do not show that the new rate is better.** In a run of 10,500 devices
+that was sampled every 0.4 s, the timed devices' four cores had no idle time during a revocation, although that process
+got only one of them: other programs moved there when the workers became busy. The servers used under 4.5 of their 9
+cores, and their mean round rose from 2 ms to 6 to 19 ms. The small run has the same rate per node and far less delay,
+which points to the machine. Only a run on an idle one can settle it.
+
+No run overspent. Each command added one entry to the metadata group's log, with 3,000, 10,500 or 20,500 devices.
+
+By arithmetic, 10 million devices are 2 million households and still one entry. With all of them active, 300 nodes of 16
+threads each push to 6,700 in 1.7 s, and 100 such nodes need 5 s.
 
 ## Prior art
 
@@ -106,5 +155,18 @@ about 7 s by arithmetic, not by measurement.
   rights, and a transfer matrix of grow-only counters. Added: an authority, since periods, refunds and lowered limits
   change the total, and a guard, since a restored replica's counter does not only grow. Left: borrowing from a peer
   automatically when a share runs low.
-- A search for O'Neil's escrow method, the demarcation protocol and Mobisnap returned none of them, so the design was not
-  checked against those papers.
+- [O'Neil's escrow method](http://www09.sigmod.org/sigmod/dblp/db/journals/tods/ONeil86.html), the abstract only. It
+  makes a reservation on an aggregate durable before the commit, so that a long-lived or disconnected transaction
+  blocks no other. The same here: the declared amount is debited before the effect and credited afterwards. Left: its
+  extension beyond increments. A rule has no quantity to reserve, so it is validated at the gate.
+- [The demarcation protocol](https://www.cs.princeton.edu/research/techreps/TR-320-91) (Barbará and Garcia-Molina), the
+  abstract only. Sites update within local limits, which change while the global constraint holds at all times. The
+  same here: shares are the limits, and a release precedes the grant that it pays for. Left: constraints other than one
+  sum per budget.
+- [Mobisnap](https://www.usenix.org/legacy/events/mobisys03/tech/full_papers/preguica/preguica_html/index.html)
+  (Preguiça et al.), the abstract and the first paragraph. A client that holds enough reservations knows its
+  transaction's result offline, and otherwise the server decides. The `escrow` class and its fallback to the gate have
+  that shape. Left: leases, because a device's clock cannot be trusted and an external effect cannot be voided when a
+  lease ends; and running the transaction's program again at the server.
+
+These three were read after the design was built, and changed nothing in it. Their proofs and details were not read.

@@ -18,6 +18,9 @@ the leader's CPU.
 | A gated action whose reads are already stale offline | Held, with `changed_keys` as a warning | Refusing at once. An absent key can become absent again, so the refusal could be unjustified |
 | A policy or grant violation on a connected device | Sent to the gate | Refusing locally rejects what a newer policy allows |
 | A decision and the log that follows it in one read | Two store transactions, the decision first | One transaction saves a disk sync, but the decision waits for the download to be applied |
+| An action with no `spend`, of a kind with a `budget` or `max_amount` | Refused as `missing_spend`. A free action declares 0 | Treating it as free lets a language model pass the limits by leaving a field out. Charging `max_amount` invents a number |
+| A retried write of the cloud service | A `request_id`, with a permanent receipt | Dropping a write whose value and token match a live version. Two workers that each increment the same counter send the same bytes, and would lose an update unflagged |
+| `contested` for the cloud service | The authority compares each round's write headers with a ring of 128 items | Computing it when the status is read misses superseded writes and replicates nothing. One item for all watches is rewritten by each commit |
 | Expiry across a reboot | The difference of two wall clock readings, bounded by the last reading of the authority's clock | The device's absolute time may be wrong by years |
 
 These were argued, not measured against each other.
@@ -54,8 +57,25 @@ The 57 scripted scenarios and the model passed on their first run. Random schedu
 6. Not a failure of a seed, but seen while reading one: merged ledgers took the larger `charged`, which keeps a refunded
    amount. It is now computed from the records.
 
-After the fixes 6,000 seeds pass. One case remains: if the record of such a forgotten effect reaches the restored store
-only after that first sync, it stays charged with no outcome until someone reports one.
+After the fixes 6,000 seeds pass. Later changes to restores are in [the escrow journal](escrow.md).
+
+## Committed actions with no effect
+
+In a fault run 8 of 58,605 committed actions had no effect. The history records no outcomes, so the cause is inferred:
+gate waits there exceeded a permit's 10 s, and a renewal whose recheck fails is `not_run`. These are all the paths from
+a commit to no effect:
+
+| Path | Outcome | Test |
+|---|---|---|
+| The permit is late or lost, and the recheck fails | `not_run` | `lost_or_late_permit_is_renewed_after_a_recheck_that_ignores_own_writes` |
+| Cancelled after the commit | `not_run` | `cancellation_that_loses_against_the_commit_prevents_the_effect` |
+| The process ends before the start record, or after it | `not_run`, `unknown` | `no_other_process_gets_the_permit`, `crash_during_an_effect_is_unknown_and_never_runs_again` |
+| The store or the cloud is restored | `unknown` | `forgotten_effect_ends_as_unknown_whenever_its_record_arrives`, `pending_device_effect_becomes_unknown_after_a_cloud_restore` |
+| The leader crashes around a webhook | `unknown` | `crash_at_any_step_sends_at_most_once` |
+| The leader changes in a cluster with no webhook target | `not_run` | `new_leader_without_a_webhook_target_ends_a_pending_effect` |
+
+The store restore and the last path could end with no outcome, and were fixed. An effect stays pending while its process
+lives and is offline or has no handler, and while its device is away and not removed.
 
 ## Prior art
 

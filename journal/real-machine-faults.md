@@ -108,7 +108,7 @@ Other observations:
 
 - Propagation to online devices reached 114 s, and a reconnect 74 s.
 - 8 of the 58,605 committed actions have no recorded effect (2 in run 3). The checker permits this,
-  because an effect runs at most once. The cause was not investigated.
+  because an effect runs at most once. [The gate's journal](gate.md) lists the paths that lead there.
 - During a leadership return, one node logged three errors "storage failure: the log ends at ...". This is
   `Authority::finish_round` detecting the next leader's entry and closing the sessions, as designed.
   The disk had not failed, so the level and the text mislead an operator.

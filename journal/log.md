@@ -41,6 +41,10 @@ Sender B still holds both and lists w1, and the receiver, which never got w2, ke
 the exact live set. With it, a catch-up may resume from any sender whose log reaches the first sender's head, which is
 less strict than the design's same-sender rule, and a sender may omit superseded writes that it has not compacted yet.
 
+The first sender's head was a position at first. A restored cloud can grow past that position with other writes, and
+then finished a catch-up that had omitted a write for a successor which it had lost. One seed of 6,000 found it. It is
+now a cursor.
+
 ### Purge and markers are ordinary writes
 
 A purge is a `Retire` write per tombstone, so replicas need no rule of their own for it. A marker goes before the put

@@ -81,4 +81,5 @@ A few laptops waited 5 s for their held decisions.
 - Logging showed a recall that timed out because one connected holder did not release. The likely cause, not confirmed:
   the laptop's upload, 2.4 times its required bytes because superseded values are sent too, queues on the watch's
   3 Mbit/s link ahead of the recall. Propagation and escrow updates have the same tail. Sending the other devices only
-  the live part of a large upload, or sending recalls outside the log, was not tried.
+  the live part of a large upload, or sending recalls outside the log, was not tried then. `slow-links.md`
+  continues from here.

@@ -24,6 +24,9 @@ pub struct Options {
     pub leader_return_interval_ms: u64,
     /// The uncommitted bulk bytes that may precede an interactive entry. One larger entry is admitted alone.
     pub max_bulk_bytes: usize,
+    /// How long a node that applies thousands of entries a second collects its inputs, so that they share WAL syncs
+    /// and packets. A commit then takes up to three such delays longer. 0 turns it off.
+    pub max_batch_delay_us: u64,
     /// The proposal bytes of one shard that may be queued or uncommitted.
     pub max_queued_bytes: usize,
     /// The payload limit of one append message or snapshot chunk.
@@ -46,6 +49,8 @@ impl Options {
             "tick_interval_ms must be positive, and peer_timeout_ms at least 3 times as long"
         } else if !(1..=MAX_ENTRY_BYTES / 4).contains(&self.max_message_bytes) {
             "max_message_bytes must be from 1 byte to 8 MiB"
+        } else if self.max_batch_delay_us / 1_000 > self.tick_interval_ms {
+            "max_batch_delay_us must not exceed tick_interval_ms"
         } else if self.max_snapshot_count == 0 || self.snapshot_bytes_per_second < 1_000 {
             "max_snapshot_count must be positive, and snapshot_bytes_per_second at least 1000"
         } else {
@@ -64,6 +69,7 @@ impl Default for Options {
             leader_return_delay_ms: 1_000,
             leader_return_interval_ms: 1_000,
             max_bulk_bytes: 256 << 10,
+            max_batch_delay_us: 2_000,
             max_queued_bytes: 256 << 20,
             max_message_bytes: 256 << 10,
             checkpoint_bytes: 256 << 20,

@@ -5,16 +5,16 @@ use std::{
     net::TcpListener,
     sync::Arc,
     thread,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
-    time::{Instant, MissedTickBehavior},
+    time::MissedTickBehavior,
 };
 
-use super::{Config, shared::Shared, transport::Transport, wal::Wal, workers::Workers};
+use super::{Config, batching::BatchTimer, shared::Shared, transport::Transport, wal::Wal, workers::Workers};
 use crate::{
     Error, NodeId, Result, StateMachine,
     node::{Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
@@ -38,6 +38,7 @@ struct EventLoop {
     shared: Arc<Shared>,
     state_machine: Arc<dyn StateMachine>,
     transport: Transport,
+    batch_timer: BatchTimer,
     /// Before `workers`, so that a worker which is retrying sees the channel close.
     events: mpsc::UnboundedReceiver<Event>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply>>>,
@@ -69,6 +70,7 @@ pub(super) fn start(
     let shared = Arc::new(Shared::new(&config, stored.map.clone().unwrap_or(initial_map.clone())));
     let transport = Transport::new(shared.clone(), &config.credentials)?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
+    let batch_timer = BatchTimer::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
         node: config.node,
         seed: rand::random(),
@@ -87,6 +89,7 @@ pub(super) fn start(
         shared: shared.clone(),
         state_machine,
         transport,
+        batch_timer,
         events,
         replies: HashMap::new(),
         next_request_id: 0,
@@ -114,10 +117,11 @@ impl EventLoop {
         // Ticks are aligned to the system clock, so that heartbeats from all peers arrive together and share wakeups.
         let phase_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % tick_interval.as_nanos();
         let first_tick = Instant::now() + tick_interval - Duration::from_nanos(phase_ns as u64);
-        let mut ticks = tokio::time::interval_at(first_tick, tick_interval);
+        let mut ticks = tokio::time::interval_at(first_tick.into(), tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             self.handle_outputs();
+            self.wait_for_next_cycle().await;
             let first = tokio::select! {
                 biased;
                 _ = ticks.tick() => None,
@@ -137,6 +141,7 @@ impl EventLoop {
                 }
             }
             if is_tick {
+                self.batch_timer.update_cycle(Instant::now());
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
             }
@@ -145,6 +150,15 @@ impl EventLoop {
                 self.handle_outputs();
                 tokio::task::yield_now().await;
             }
+        }
+    }
+
+    /// Blocks the thread, so that no input wakes it. The socket tasks send before that, and receive after it.
+    async fn wait_for_next_cycle(&mut self) {
+        if let Some(start) = self.batch_timer.start_next_cycle(Instant::now()) {
+            tokio::task::yield_now().await;
+            thread::sleep(start.saturating_duration_since(Instant::now()));
+            tokio::task::yield_now().await;
         }
     }
 
@@ -173,6 +187,7 @@ impl EventLoop {
                 Output::Write(operations) => drop(self.workers.writes.send(operations)),
                 Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
                 Output::Apply { shard, entries } => {
+                    self.batch_timer.count_entries(entries.len());
                     if let Err(error) = self.state_machine.apply(shard, &entries) {
                         tracing::error!(shard, %error, "cannot apply committed entries");
                         failed_shards.insert(shard);

@@ -6,6 +6,7 @@
 //! | `raft-wal` | Group commit |
 //! | `raft-snapshot`, `raft-checkpoint` | Blocking calls to the state machine |
 
+mod batching;
 mod config;
 mod event_loop;
 mod handle;

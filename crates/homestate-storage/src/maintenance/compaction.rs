@@ -49,14 +49,14 @@ pub fn compact_segments(
             let reader = FrameReader::new(segment.file.id, segment.get_span_range(span_index)).with_full_read();
             for mut lazy_record in reader.read_records(files)? {
                 let positions = &lazy_record.positions;
-                let live_count = live_positions.range_cardinality(positions.get_first()..=positions.get_last());
+                let live_count = positions.iter().filter(|position| live_positions.contains(*position)).count();
                 if live_count == 0 {
                     last_dropped_position = positions.get_last();
                     continue;
                 }
                 let is_large = lazy_record.get_raw_bytes() >= options.record_bytes as u64 / 2;
                 let record = lazy_record.load_record(files)?;
-                if is_large && live_count == record.batch.get_write_count() as u64 {
+                if is_large && live_count == record.batch.get_write_count() {
                     writer.flush_builder()?;
                     writer.write_record(record)?;
                     continue;

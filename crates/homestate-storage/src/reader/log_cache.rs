@@ -25,6 +25,7 @@ use crate::{
 
 /// Above this size, whatever a household has cached apart from its tail's keys is dropped.
 const MAX_TRANSIENT_BYTES: usize = 4 << 20;
+const RECENT_RECORD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Columns {
@@ -174,7 +175,7 @@ impl LogCache {
                 self.spans.entry((segment_index, span_index)).or_default()
             }
         };
-        let index = records.partition_point(|record| record.positions.get_last() < position);
+        let index = count_records_before(records, position);
         Ok(records.get_mut(index).map(|record| (record, &mut self.files)))
     }
 
@@ -204,7 +205,7 @@ impl LogCache {
 
     /// Returns the index of the first tail record that has a position greater than `after`.
     pub fn find_tail_index(&self, after: Position) -> usize {
-        self.tail.partition_point(|record| record.positions.get_last() <= after)
+        count_records_before(&self.tail, after.saturating_add(1))
     }
 
     pub fn load_tail_keys(&mut self) -> Result<()> {
@@ -236,4 +237,13 @@ impl LogCache {
         entries.sort_unstable_by_key(|entry| entry.actor);
         Ok(entries)
     }
+}
+
+/// Counts the records that end before `position`. It tries the newest ones first: most lookups are for those, and a
+/// search of the whole tail would miss the processor's cache at each step.
+fn count_records_before(records: &[LazyRecord], position: Position) -> usize {
+    let is_before = |record: &LazyRecord| record.positions.get_last() < position;
+    let recent_index = records.len().saturating_sub(RECENT_RECORD_COUNT);
+    let start = if records.get(recent_index).is_some_and(is_before) { recent_index } else { 0 };
+    start + records[start..].partition_point(is_before)
 }

@@ -62,8 +62,11 @@ impl Index {
             Record::Map(map) => return self.map = Some((file, map)),
             Record::Entry { shard, position, is_membership, is_relocated, length } => {
                 let entries = &mut self.shards.entry(shard).or_default().entries;
-                let replaced = position.index..=if is_relocated { position.index } else { u64::MAX };
-                entries.extract_if(replaced, |_, _| true).for_each(|(_, old)| release_entry(&mut self.live_bytes, old));
+                if entries.last_key_value().is_some_and(|(last_index, _)| *last_index >= position.index) {
+                    let replaced = position.index..=if is_relocated { position.index } else { u64::MAX };
+                    let replaced = entries.extract_if(replaced, |_, _| true);
+                    replaced.for_each(|(_, old)| release_entry(&mut self.live_bytes, old));
+                }
                 let summary = EntrySummary { term: position.term, length, is_membership };
                 entries.insert(
                     position.index,
@@ -75,8 +78,9 @@ impl Index {
             Record::Replica { shard, .. } | Record::Tombstone { shard, .. } => (shard, u64::MAX),
         };
         let ShardIndex { state, entries } = self.shards.entry(shard).or_default();
-        let truncated = entries.extract_if(..=truncated_index, |_, _| true);
-        truncated.for_each(|(_, old)| release_entry(&mut self.live_bytes, old));
+        while let Some(first) = entries.first_entry().filter(|first| *first.key() <= truncated_index) {
+            release_entry(&mut self.live_bytes, first.remove());
+        }
         let record = match record {
             // A relocated copy of this record must keep the entries that were appended after it.
             Record::Replica { shard, record, .. } => Record::Replica { shard, is_reset: false, record },

@@ -26,6 +26,8 @@ pub struct Issued {
     pub certificate: Vec<u8>,
     /// The current `host:port` of nodes.
     pub addresses: Vec<String>,
+    /// The node that leads the household's shard, so that the first session needs no proxy.
+    pub leader_address: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ pub(crate) async fn serve_request(node: &Arc<Node>, accepted: Accepted<TcpStream
     let client = accepted.identity.clone().zip(accepted.get_certificate().map(<[u8]>::to_vec));
     let mut framed = Framed::new(accepted.stream, enrollment::MAX_FRAME_BYTES);
     let response: enrollment::Response = match issue_certificate(node, framed.receive().await?, client).await {
-        Ok(certificate) => Ok(Issued { certificate, addresses: node.list_public_addresses() }),
+        Ok(issued) => Ok(issued),
         Err(NodeError::Unavailable(cause)) => Err(Refusal::Unavailable(cause)),
         Err(NodeError::Core(Error::PermissionDenied(cause))) => Err(Refusal::Rejected(cause)),
         Err(error) => Err(Refusal::Rejected(error.to_string())),
@@ -31,10 +31,10 @@ async fn issue_certificate(
     node: &Arc<Node>,
     request: Request,
     client: Option<(Identity, Vec<u8>)>,
-) -> NodeResult<Vec<u8>> {
+) -> NodeResult<Issued> {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs() as i64);
     let authority = &node.secrets.device_issuer;
-    let certificate = match (request, client) {
+    let (household, certificate) = match (request, client) {
         (Request::Enroll { household, secret, device_name, signing_request }, _) => {
             let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;
             let key_hash = enrollment::compute_key_hash(&signing_request).map_err(NodeError::from_invalid_input)?;
@@ -42,16 +42,23 @@ async fn issue_certificate(
                 membership::Request::Enroll { secret_hash: secret.compute_hash(), device, name: device_name, key_hash };
             let principal = submit_device_request(node, household, request).await?.get_principal();
             tracing::info!(%household, %device, "enrolled a device");
-            authority.issue_device_certificate(&signing_request, &DeviceIdentity { household, principal }, now_s)
+            let identity = DeviceIdentity { household, principal };
+            (household, authority.issue_device_certificate(&signing_request, &identity, now_s))
         }
         (Request::Renew, Some((Identity::Device(identity), certificate))) => {
             let request = membership::Request::CheckRenewal { device: identity.principal.device };
             node.submit_membership_request(identity.household, request).await?;
-            authority.renew_device_certificate(&certificate, now_s)
+            (identity.household, authority.renew_device_certificate(&certificate, now_s))
         }
         (Request::Renew, _) => return Err(Error::PermissionDenied("renewal needs a device certificate".into()).into()),
     };
-    certificate.map_err(NodeError::from_invalid_input)
+    // Behind a load balancer a node's own address may be unreachable, which would delay the first session.
+    let leader = node.consensus.get_leader(household.shard).filter(|_| node.config.public_addresses.is_empty());
+    Ok(Issued {
+        certificate: certificate.map_err(NodeError::from_invalid_input)?,
+        addresses: node.list_public_addresses(),
+        leader_address: leader.and_then(|leader| node.get_device_address(leader.node)),
+    })
 }
 
 async fn submit_device_request(

@@ -40,8 +40,13 @@ impl Device {
         let directory = directory.as_ref().to_owned();
         // An invite works once, so a directory that cannot take the store must fail first.
         Store::prepare_directory(&directory)?;
-        let Enrollment { credentials, addresses } = network::enroll(&invite, name, &options).await?;
-        network::run_blocking(move || Self::create(directory, credentials, addresses, options)).await
+        let (Enrollment { credentials, addresses }, leader_address) = network::enroll(&invite, name, &options).await?;
+        let create = move || {
+            let device = Self::create(directory, credentials, addresses, options)?;
+            leader_address.into_iter().for_each(|address| device.context.initialize_leader_address(address));
+            Ok(device)
+        };
+        network::run_blocking(create).await
     }
 
     /// Creates the store of a device that already has its credentials. `addresses` name cloud nodes.

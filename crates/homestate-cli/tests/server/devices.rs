@@ -238,6 +238,29 @@ async fn an_idle_device_keeps_its_connection_when_its_node_loses_the_leadership(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn enrollment_names_the_leader_and_the_store_keeps_it() {
+    let household = Household::create().await;
+    let mut checked_count = 0;
+    for index in 0.. {
+        let (leader, _) = household.cluster.find_leader_and_follower(household.id).await;
+        let name = format!("phone-{index}");
+        household.join(&name).await.0.close().await;
+        let device = Device::open(household.root.path().join(name), build_options(&Arc::default())).unwrap();
+        let _connection = device.hold_connection();
+        device.sync().await.unwrap();
+        if household.cluster.find_leader_and_follower(household.id).await.0 == leader {
+            let expected = &household.cluster.get_node(leader).device_address;
+            assert_eq!(device.get_sync_state().address.as_ref(), Some(expected));
+            checked_count += 1;
+        }
+        // A device that chose a node at random would pass once in three times.
+        if checked_count == 6 {
+            break;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_idle_proxied_session_moves_to_the_leader() {
     let household = Household::create().await;
     let (_, follower) = household.cluster.find_leader_and_follower(household.id).await;

@@ -52,8 +52,13 @@ pub(super) fn build_credentials_error(error: homestate_net::Error) -> Error {
     Error::from_invalid_input(error.to_string())
 }
 
-/// Redeems `invite`. Every retry uses the same key, so a lost response does not waste the invite.
-pub(crate) async fn enroll(invite: &Invite, device_name: &str, options: &Options) -> Result<Enrollment> {
+/// Redeems `invite`, and also returns the leader's address. Every retry uses the same key, so a lost response does not
+/// waste the invite.
+pub(crate) async fn enroll(
+    invite: &Invite,
+    device_name: &str,
+    options: &Options,
+) -> Result<(Enrollment, Option<String>)> {
     let private_key = DeviceKey::generate().map_err(build_credentials_error)?;
     let request = Request::Enroll {
         household: invite.household,
@@ -78,8 +83,10 @@ pub(crate) async fn enroll(invite: &Invite, device_name: &str, options: &Options
         }
     };
     let result = tokio::time::timeout(options.request_timeout, attempts).await;
-    enrollment.accept_issued(result.map_err(|_| Error::from_timeout("join", options.request_timeout, cause))??);
-    Ok(enrollment)
+    let mut issued = result.map_err(|_| Error::from_timeout("join", options.request_timeout, cause))??;
+    let leader_address = issued.leader_address.take();
+    enrollment.accept_issued(issued);
+    Ok((enrollment, leader_address))
 }
 
 /// Replaces the certificate. The cloud accepts the old one for this even if it has expired.

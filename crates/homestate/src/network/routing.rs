@@ -58,10 +58,19 @@ impl Context {
             return;
         };
         routing.saved_address = Some(address.clone());
-        drop(self.spawn_blocking(move |context| {
-            if let Err(error) = context.store.write(|transaction| transaction.write_document(DOCUMENT_NAME, &address)) {
-                tracing::warn!(%error, "the leader's address was not saved");
-            }
-        }));
+        drop(self.spawn_blocking(move |context| context.write_leader_address(&address)));
+    }
+
+    /// Sets and stores the leader's address of a device that has not connected yet. It blocks.
+    pub(crate) fn initialize_leader_address(&self, address: String) {
+        self.write_leader_address(&address);
+        let mut routing = self.routing.lock();
+        (routing.leader_address, routing.saved_address) = (Some(address.clone()), Some(address));
+    }
+
+    fn write_leader_address(&self, address: &str) {
+        if let Err(error) = self.store.write(|transaction| transaction.write_document(DOCUMENT_NAME, &address)) {
+            tracing::warn!(%error, "the leader's address was not saved");
+        }
     }
 }

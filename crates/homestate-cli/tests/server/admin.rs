@@ -156,7 +156,8 @@ async fn a_request_that_a_leader_change_interrupts_is_repeated() {
     // Opens the pooled connection on which the next request waits for the paused leader.
     inspect().await.unwrap();
     cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();
-    assert_ne!(inspect().await.unwrap().leader, leader);
+    // The signal takes effect later than the call returns. No request may fail meanwhile.
+    wait_until("the next leader answers", async || inspect().await.unwrap().leader != leader).await;
 }
 
 #[tokio::test]

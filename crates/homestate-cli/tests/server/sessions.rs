@@ -52,10 +52,14 @@ async fn relayed_sessions_share_one_handshake_and_restart_on_their_connections_w
     assert!(cluster.read_metric(leader, "handshakes_total").await - initial_count < CLIENT_COUNT / 4);
 
     cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();
+    for client in &mut clients {
+        while client.restart_count == 0 {
+            client.receive().await.unwrap();
+        }
+    }
     clients[0].put("after", "value").await.unwrap();
     for client in &mut clients {
         client.wait_for_key("after").await;
-        assert!(client.restart_count > 0);
     }
 }
 

@@ -24,6 +24,7 @@ mod listener;
 mod metrics;
 mod node;
 mod outbox;
+mod public_addresses;
 mod server;
 mod service_api;
 mod settings;

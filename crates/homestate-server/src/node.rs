@@ -14,7 +14,6 @@ use homestate_core::{
     wire::CloseReason,
 };
 use homestate_storage::Storage;
-use rand::seq::IteratorRandom;
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -25,11 +24,9 @@ use crate::{
     forward::{self, HttpForwarder, SessionForwarder},
     household::{Command, Households, SendError},
     metrics::Metrics,
+    public_addresses::choose_addresses,
     test_controls::ActiveTestControls,
 };
-
-/// Keeps an invite short. A device learns other addresses from leader hints.
-const MAX_PUBLIC_ADDRESSES: usize = 6;
 
 pub struct Node {
     pub(crate) config: Config,
@@ -194,7 +191,7 @@ impl Node {
         }
         let map = self.consensus.get_cluster_map();
         let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
-        nodes.map(|record| record.info.address.clone()).choose_multiple(&mut rand::rng(), MAX_PUBLIC_ADDRESSES)
+        choose_addresses(nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str())))
     }
 
     pub(crate) fn refuse_for_overload(&self) -> CloseReason {

@@ -1,0 +1,43 @@
+//! Chooses the node addresses that a device is given.
+
+use rand::seq::SliceRandom;
+
+/// Keeps an invite short. A device learns other addresses from leader hints.
+const MAX_ADDRESS_COUNT: usize = 6;
+
+/// Returns the addresses of random `nodes`, which are pairs of a zone and an address. The zones take
+/// turns, so a device that tries the addresses in order passes a lost zone at its next attempt.
+pub(crate) fn choose_addresses<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<String> {
+    let mut nodes: Vec<_> = nodes.collect();
+    nodes.shuffle(&mut rand::rng());
+    let mut zones: Vec<(&str, Vec<&str>)> = Vec::new();
+    for (zone, address) in nodes {
+        match zones.iter_mut().find(|(name, _)| *name == zone) {
+            Some((_, addresses)) => addresses.push(address),
+            None => zones.push((zone, vec![address])),
+        }
+    }
+    let list_turn = |index: usize| zones.iter().filter_map(move |(_, addresses)| addresses.get(index).copied());
+    (0..MAX_ADDRESS_COUNT).flat_map(list_turn).take(MAX_ADDRESS_COUNT).map(str::to_owned).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn consecutive_addresses_are_in_different_zones_and_every_node_is_used() {
+        let nodes: Vec<String> = (0..48).map(|index| format!("{}{index}", ["a", "b", "c"][index % 3])).collect();
+        let mut used = BTreeSet::new();
+        for _ in 0..1000 {
+            let addresses = choose_addresses(nodes.iter().map(|address| (&address[..1], address.as_str())));
+            assert_eq!(addresses.iter().collect::<BTreeSet<_>>().len(), MAX_ADDRESS_COUNT);
+            let mut pairs = addresses.iter().zip(addresses.iter().cycle().skip(1));
+            assert!(pairs.all(|(address, next)| address[..1] != next[..1]), "{addresses:?}");
+            used.extend(addresses);
+        }
+        assert_eq!(used.len(), nodes.len());
+    }
+}

@@ -47,8 +47,33 @@ read barrier.
   Sampling the cores instead does not.
 - zstd level 3 was 14% of the devices' CPU in a storm. Level 1 is used; its gain was not separated from the noise.
 
-Not tried, with the gain that the profile suggests: `O_DIRECT` for the WAL (0.5 ms), and delaying bulk proposals by 25 ms
-so that several share a sync (at most 1 ms, and it adds that delay to every held decision). Neither reaches 4 ms.
+### Switches, each alone
+
+Commit 815f931 has each option behind an environment variable. An idle 32-core VM, 500 capacity reconnects at the full
+workload's rate, three runs. All rows after the first have fat link-time optimization.
+
+| Option | ms per reconnect | Why it is not kept |
+|---|---|---|
+| Start | 5.38, 5.27, 4.87 | |
+| Fat link-time optimization | 5.05, 5.19, 4.81 | Minutes of serial build time for 3% |
+| `O_DIRECT` for the WAL | 4.95, 4.82, 4.88 | Within the noise, and a follower's catch-up would read the disk on the Raft thread |
+| Appends to the second follower wait for a tick or 256 KiB | 5.07, 4.85, 4.86 | Within the noise |
+| The same with 1 MiB | 4.75, 4.78, 4.64 | It puts 1 MiB ahead of a gate entry, four times the cap |
+| Bulk proposals wait for a 20 ms slot that all nodes share | 4.98, 4.73, 4.60 | Held decisions' p99 rose from 54 to 70 ms |
+| One worker thread on two cores | 4.59, 4.62, 4.87 | Workers do half of the work, so it lowers the peak rate |
+| aws-lc-rs instead of ring | 5.30, 5.38, 5.18 | Slower |
+| glibc with huge pages and one arena | 5.35, 4.79, 4.97 | No gain |
+| jemalloc | 5.06, 4.96, 5.05 | No gain |
+| jemalloc with huge pages | 5.26, 4.68, 5.24 | No gain |
+| `O_DIRECT`, 1 MiB, one worker, aws-lc-rs and jemalloc with huge pages | 4.68, 4.73, 4.49 | |
+
+**Wrong guess: wakeups are half of the cost.** On a busy machine the profile said so, and I expected these switches to
+reach 3.3 ms together. On an idle one no switch gains more than 7%. What remains follows the bytes: a reconnect's 150 KB
+is written six times and crosses a socket seven times, and the kernel zeroes and copies each of those pages. Reaching
+4 ms needs fewer copies, such as a WAL that doubles as the households' tail files. That was not built.
+
+An idle cluster's heartbeats are about 0.2 ms of the capacity workload's figure, because it divides 20 s of CPU time by
+1,000 reconnects. That workload stays below the indexing threshold; `storage.md` has the amortized cost.
 
 ## The tail of the storm
 

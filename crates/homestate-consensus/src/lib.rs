@@ -25,3 +25,13 @@ pub use state_machine::{
     CommittedEntry, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
 pub use status::{ClusterStatus, NodeReport, NodeStatus, ReplicaRole, ReplicaStatus};
+
+/// Reads an experiment's switch from the environment, once.
+#[macro_export]
+macro_rules! switch {
+    ($name:literal) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |value| value.parse().unwrap()));
+        *VALUE
+    }};
+}

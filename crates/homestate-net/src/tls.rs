@@ -38,6 +38,14 @@ const MAX_ENCRYPTED_OUTPUT_BYTES: usize = 512 << 10;
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    if std::env::var_os("HS_AWS").is_some() {
+        use rustls::crypto::aws_lc_rs as aws;
+        return Arc::new(CryptoProvider {
+            cipher_suites: vec![aws::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws::kx_group::X25519],
+            ..aws::default_provider()
+        });
+    }
     Arc::new(CryptoProvider {
         cipher_suites: vec![
             ring::cipher_suite::TLS13_AES_128_GCM_SHA256,

@@ -37,7 +37,7 @@ pub fn run_server(config: Config) -> Result<()> {
     let worker_count =
         config.worker_thread_count.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(worker_count)
+        .worker_threads(if homestate_consensus::switch!("HS_ONE_WORKER") > 0 { 1 } else { worker_count })
         .thread_name("worker")
         .event_interval(TASKS_PER_EVENT_POLL)
         .global_queue_interval(TASKS_PER_EVENT_POLL)
@@ -101,7 +101,11 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
             config.cluster.initial_shard_count,
             config.cluster.replication_factor,
         )?,
-        options: config.consensus.clone(),
+        options: if homestate_consensus::switch!("HS_SLOT_MS") > 0 {
+            homestate_consensus::Options { max_bulk_bytes: 1 << 20, ..config.consensus.clone() }
+        } else {
+            config.consensus.clone()
+        },
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
     };

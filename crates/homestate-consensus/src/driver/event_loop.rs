@@ -43,6 +43,8 @@ struct EventLoop {
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply>>>,
     next_request_id: RequestId,
     workers: Workers,
+    entry_count: u64,
+    is_writing: bool,
 }
 
 /// Reports the stop even after a panic.
@@ -90,6 +92,8 @@ pub(super) fn start(
         events,
         replies: HashMap::new(),
         next_request_id: 0,
+        entry_count: 0,
+        is_writing: false,
     };
     let guard = StopGuard(shared.clone());
     let run_thread = move || {
@@ -116,8 +120,31 @@ impl EventLoop {
         let first_tick = Instant::now() + tick_interval - Duration::from_nanos(phase_ns as u64);
         let mut ticks = tokio::time::interval_at(first_tick, tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut delay = Duration::ZERO;
+        let mut cycle_start = Instant::now();
         loop {
             self.handle_outputs();
+            if !delay.is_zero() {
+                tokio::task::yield_now().await;
+                if crate::switch!("HS_PHASE") > 0 && self.is_writing {
+                    if self.workers.completions.recv_timeout(delay).is_ok() {
+                        self.is_writing = false;
+                        self.node.complete_write();
+                        self.handle_outputs();
+                        tokio::task::yield_now().await;
+                    }
+                }
+                thread::sleep(delay.saturating_sub(cycle_start.elapsed()));
+                cycle_start = Instant::now();
+                tokio::task::yield_now().await;
+            }
+            if crate::switch!("HS_PHASE") > 0 && self.workers.completions.try_recv().is_ok() {
+                self.is_writing = false;
+                self.node.complete_write();
+                if delay.is_zero() {
+                    continue;
+                }
+            }
             let first = tokio::select! {
                 biased;
                 _ = ticks.tick() => None,
@@ -137,6 +164,8 @@ impl EventLoop {
                 }
             }
             if is_tick {
+                let count = std::mem::take(&mut self.entry_count).saturating_sub(200).min(200);
+                delay = Duration::from_micros(crate::switch!("HS_DELAY_US") * count / 200);
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
             }
@@ -157,6 +186,7 @@ impl EventLoop {
             }
             Event::Packet(from, packet) => self.node.receive_packet(from, packet),
             Event::Disconnected(from) => self.node.handle_disconnect(from),
+            Event::WriteCompleted if crate::switch!("HS_PHASE") > 0 => {}
             Event::WriteCompleted => self.node.complete_write(),
             Event::TaskCompleted(result) => self.node.complete_task(result),
             Event::Stop => {}
@@ -170,9 +200,13 @@ impl EventLoop {
             match output {
                 Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
                 Output::Reconnect(node) => self.transport.reconnect(node),
-                Output::Write(operations) => drop(self.workers.writes.send(operations)),
+                Output::Write(operations) => {
+                    self.is_writing = true;
+                    drop(self.workers.writes.send(operations))
+                }
                 Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
                 Output::Apply { shard, entries } => {
+                    self.entry_count += entries.len() as u64;
                     if let Err(error) = self.state_machine.apply(shard, &entries) {
                         tracing::error!(shard, %error, "cannot apply committed entries");
                         failed_shards.insert(shard);

@@ -25,6 +25,7 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Dropping this waits for the threads.
 pub(super) struct Workers {
     pub writes: mpsc::Sender<Vec<WalOperation>>,
+    pub completions: mpsc::Receiver<()>,
     checkpoints: mpsc::Sender<Task>,
     tasks: mpsc::Sender<Task>,
     /// Last, so that the channels close first.
@@ -81,11 +82,14 @@ impl Workers {
             })
         };
         let shared = shared.clone();
-        let wal = spawn_worker("raft-wal", events, move |writes, events| run_writes(wal, &shared, writes, events))?;
+        let (done, completions) = mpsc::channel();
+        let wal =
+            spawn_worker("raft-wal", events, move |writes, events| run_writes(wal, &shared, writes, events, done))?;
         let checkpoints = spawn_task_worker("raft-checkpoint")?;
         let tasks = spawn_task_worker("raft-snapshot")?;
         Ok(Self {
             writes: wal.0,
+            completions,
             checkpoints: checkpoints.0,
             tasks: tasks.0,
             _threads: [wal.1, checkpoints.1, tasks.1],
@@ -102,6 +106,7 @@ fn run_writes(
     shared: &Shared,
     writes: mpsc::Receiver<Vec<WalOperation>>,
     events: &UnboundedSender<Event>,
+    done: mpsc::Sender<()>,
 ) {
     let mut is_idle = false;
     loop {
@@ -112,7 +117,13 @@ fn run_writes(
         };
         is_idle = received.is_err();
         match received {
-            Ok(operations) => write_until_durable(&mut wal, &operations, shared, events),
+            Ok(operations) => {
+                write_until_durable(&mut wal, &operations, shared, events);
+                if crate::switch!("HS_PHASE") > 0 {
+                    let _ = done.send(());
+                }
+                let _ = events.send(Event::WriteCompleted);
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
@@ -137,5 +148,4 @@ fn write_until_durable(wal: &mut Wal, operations: &[WalOperation], shared: &Shar
     if !sync_delay.is_zero() {
         thread::sleep(sync_delay);
     }
-    let _ = events.send(Event::WriteCompleted);
 }

@@ -98,6 +98,7 @@ pub(super) struct Context {
     pub has_leadership_change: bool,
     pub outputs: Vec<Output>,
     pub loopback: VecDeque<Message>,
+    pub postponed: BTreeMap<NodeId, (usize, Vec<Message>)>,
     pub outbox: BTreeMap<(NodeId, Lane), Vec<Message>>,
     /// Messages by the sequence number of the write that they wait for.
     pub deferred: BTreeMap<u64, Vec<DeferredMessage>>,

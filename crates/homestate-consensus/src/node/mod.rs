@@ -118,6 +118,7 @@ impl Node {
             outputs: vec![Output::MapChanged(map.clone())],
             map,
             loopback: Default::default(),
+            postponed: Default::default(),
             outbox: BTreeMap::new(),
             deferred: BTreeMap::new(),
         };
@@ -180,6 +181,9 @@ impl Node {
         self.advance_collections();
         self.complete_resignations();
         self.tick_count += 1;
+        for (node, (_, messages)) in std::mem::take(&mut self.context.postponed) {
+            messages.into_iter().for_each(|message| self.context.send(node, message));
+        }
         if self.tick_count.is_multiple_of(MAINTENANCE_TICK_COUNT) {
             self.broadcast_leader_list();
             self.truncate_logs(&get_durable_index);

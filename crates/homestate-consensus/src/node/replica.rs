@@ -302,6 +302,25 @@ impl Replica {
     fn send_raft_message(&self, message: eraftpb::Message, write_sequence: u64, context: &mut Context) {
         let Some(message) = RaftMessage::from_raft(self.shard, message) else { return };
         let node = message.to.get_node();
+        if crate::switch!("HS_LAZY") > 0
+            && message.kind == RaftMessageKind::Append
+            && write_sequence <= context.wal.durable_sequence
+        {
+            let eager = self
+                .iter_followers()
+                .map(|(id, _, _)| id.get_node())
+                .min_by_key(|other| other.wrapping_sub(context.node));
+            if eager != Some(node) && self.iter_followers().all(|(id, _, _)| self.is_member_ready(id)) {
+                let (bytes, messages) = context.postponed.entry(node).or_default();
+                *bytes += message.get_payload_bytes();
+                messages.push(Message::Raft(message));
+                if *bytes as u64 > crate::switch!("HS_LAZY") << 10 || messages.len() >= 48 {
+                    let (_, messages) = context.postponed.remove(&node).unwrap();
+                    messages.into_iter().for_each(|message| context.send(node, message));
+                }
+                return;
+            }
+        }
         let is_background = message.get_payload_bytes() > SMALL_APPEND_BYTES && self.is_catching_up(message.to);
         if is_background && write_sequence <= context.wal.durable_sequence {
             context.send_on_lane(node, Lane::Background, Message::Raft(message));

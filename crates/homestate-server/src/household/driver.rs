@@ -355,7 +355,18 @@ impl Driver {
                 let data = Entry::Append { household: self.household, append }.encode();
                 let charge = (data.len() > MAX_LIVE_BYTES).then(|| self.node.admission.charge_bytes(data.len()));
                 let priority = if charge.is_some() { Priority::Bulk } else { Priority::Interactive };
-                (async move { consensus.propose(shard, term, data, priority).await.map(drop) }.boxed(), charge)
+                (
+                    async move {
+                        let slot_us = homestate_consensus::switch!("HS_SLOT_MS") * 1000;
+                        if slot_us > 0 && priority == Priority::Bulk {
+                            let now_us = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+                            tokio::time::sleep(Duration::from_micros(slot_us - now_us % slot_us)).await;
+                        }
+                        consensus.propose(shard, term, data, priority).await.map(drop)
+                    }
+                    .boxed(),
+                    charge,
+                )
             }
         };
         self.round = Some(PendingRound { commit, started_at: Instant::now(), _charge: charge });

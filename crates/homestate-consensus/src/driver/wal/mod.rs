@@ -87,6 +87,7 @@ pub(super) struct Wal {
     active: Option<(File, u64)>,
     /// Between writes: the last, partial page of the active segment.
     buffer: Vec<u8>,
+    aligned: Vec<u8>,
     next_number: u64,
     /// With the time at which each was freed, oldest first.
     free_files: VecDeque<(FileId, Instant)>,
@@ -119,6 +120,7 @@ impl Wal {
             segments,
             active: None,
             buffer: Vec::new(),
+            aligned: Vec::new(),
             next_number,
             free_files,
             next_file,
@@ -154,7 +156,14 @@ impl Wal {
         frame::write_header(header, &mut buffer[start..]);
         buffer.resize(end.next_multiple_of(PAGE_BYTES), 0);
         // A failed sync may drop the dirty pages. The retry writes all of them again.
-        if let Err(error) = file.write_all_at(buffer, segment.length - start as u64).and_then(|()| file.sync_data()) {
+        let mut source = &buffer[..];
+        if crate::switch!("HS_DIRECT") > 0 {
+            self.aligned.resize(self.aligned.len().max(buffer.len() + PAGE_BYTES), 0);
+            let offset = self.aligned.as_ptr().align_offset(PAGE_BYTES);
+            self.aligned[offset..offset + buffer.len()].copy_from_slice(buffer);
+            source = &self.aligned[offset..offset + buffer.len()];
+        }
+        if let Err(error) = file.write_all_at(source, segment.length - start as u64).and_then(|()| file.sync_data()) {
             buffer.truncate(start);
             return Err(error);
         }
@@ -173,7 +182,9 @@ impl Wal {
         let reused = self.free_files.back().map(|(file, _)| *file);
         let file_id = reused.unwrap_or(self.next_file);
         let path = get_file_path(&self.reader.directory, file_id);
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        use std::os::unix::fs::OpenOptionsExt;
+        let flags = if crate::switch!("HS_DIRECT") > 0 { 0o40000 } else { 0 };
+        let file = File::options().write(true).create(true).truncate(false).custom_flags(flags).open(path)?;
         if self.free_files.pop_back().is_none() {
             replay::sync_directory(&self.reader.directory)?;
             self.next_file += 1;

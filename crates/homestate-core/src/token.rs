@@ -81,7 +81,9 @@ impl ReadToken {
         // A cursor of a restored cloud's lost log says nothing about the positions of this one.
         let read_position = if view.contains_cursor(knowledge.cursor)? { knowledge.cursor.position } else { 0 };
         // An absent item may have had a delete that the reader never saw and that was purged since.
-        let is_unverifiable = item.is_absent() && read_position < get_purge_horizon(view)?;
+        // So may an item with a device's own delete marker, whose version (sequence 0) never changes.
+        let has_local_marker = item.versions.iter().any(|live| live.version.sequence == 0);
+        let is_unverifiable = (item.is_absent() || has_local_marker) && read_position < get_purge_horizon(view)?;
         let cursor_position = if is_unverifiable { read_position } else { head };
         match &read.selector {
             Selector::Key { versions, .. } if name == key => {

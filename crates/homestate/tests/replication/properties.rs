@@ -18,7 +18,7 @@ use crate::{
 
 const STEP_COUNT: usize = 400;
 /// Seeds above the default range that once failed.
-const REGRESSION_SEEDS: [u64; 7] = [65, 138, 359, 681, 718, 1204, 1246];
+const REGRESSION_SEEDS: [u64; 8] = [65, 138, 359, 681, 718, 905, 1204, 1246];
 const MAX_REPLICA_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -73,6 +73,7 @@ About 1 seed in 100 failed at first. The scenario changed between runs, so a see
 | 325, 4584 | Writes with a gap; a superseded version returned | **Store.** A peer session that was open during a rewind sent the rewound writes. The second finding disappeared with the same change, and was not traced. | The session ends. |
 | 5080 | A put was not flagged | **Store.** Only the lost log had purged the concurrent delete, a known limit. | See `docs/sync.md`. |
 | 1146 | A rewound device never finished | **Store**, in the new atomic recovery. The authority sent nothing while it ran, so the device timed out and started it again. | A keepalive. |
+| 310229 | A current key read was refused as stale | **Store.** A rewound device's token omitted a write that it had compacted, and another device uploaded that write. The gate took any unseen write for a change. | It compares the versions. `superseded_write_that_returns_after_a_restore_makes_no_key_read_stale` |
 | 2590 | An action was refused although its webhook was sent | A restore lost every copy of the commit. | Not fixed. It is a documented limit, and such a restore is skipped (`cloud.restore_skipped`). |
 | 4804, 5871 | A needless refusal | **Checker.** The gate cannot scan from a lost cursor, and the copy beside a removed device's delete makes an absent item present. | Both are accepted. |
 | 20623 | A superseded write was shown | **Checker.** It took that copy for the write of an action, whose version it was not told. | The history has the versions. |

@@ -248,10 +248,9 @@ impl ReadSet {
                         if is_scannable && !changed_keys.contains(key) {
                             continue;
                         }
-                        // An unseen write always changes a present item, but may leave an absent one absent.
-                        if (is_scannable && !is_absent)
-                            || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored)
-                        {
+                        // An unseen write may leave an absent item absent. After a cloud restore it may also be
+                        // one that the read's version superseded.
+                        if !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
                             stale_keys.insert(key.clone());
                         }
                     }

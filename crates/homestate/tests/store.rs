@@ -162,12 +162,20 @@ fn a_full_disk_fails_writes_and_leaves_reads_working() {
 }
 
 #[test]
+fn a_write_that_changes_only_the_schema_is_durable() {
+    let (store, directory) = create_store();
+    store.write(|transaction| Ok(transaction.get_connection().execute_batch("CREATE TABLE notes (text)")?)).unwrap();
+    drop(store);
+    let store = Store::open(&directory, &build_options()).unwrap();
+    assert!(store.read(|transaction| Ok(transaction.get_connection().table_exists(None, "notes")?)).unwrap());
+}
+
+#[test]
 fn a_newer_format_is_refused_and_left_unchanged() {
     let (store, directory) = create_store();
     store
         .write(|transaction| {
-            transaction.get_connection().pragma_update(None, "user_version", FORMAT_VERSION + 1)?;
-            transaction.save_transaction(&[Write::put("key", "1")])
+            Ok(transaction.get_connection().pragma_update(None, "user_version", FORMAT_VERSION + 1)?)
         })
         .unwrap();
     drop(store);

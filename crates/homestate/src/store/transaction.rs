@@ -1,6 +1,6 @@
 //! One SQLite transaction on the store, as the core's [`ItemView`] and [`Transaction`].
 
-use std::ops::ControlFlow;
+use std::{cell::Cell, ops::ControlFlow};
 
 use homestate_core::{
     self as core, ActorId, Cursor, Knowledge, Position, Version,
@@ -26,6 +26,8 @@ use crate::Result;
 pub struct StoreTransaction<'a> {
     pub(super) store: &'a Store,
     pub(super) connection: &'a Connection,
+    /// The caller may have changed the schema or the header, which SQLite does not count as a change.
+    pub(super) is_connection_exposed: Cell<bool>,
     pub(super) item_cache: &'a mut ItemCache,
     pub(super) state: State,
     updates: UpdateBuffer,
@@ -48,6 +50,7 @@ impl<'a> StoreTransaction<'a> {
         Self {
             store,
             connection,
+            is_connection_exposed: Cell::new(false),
             item_cache,
             state,
             updates: UpdateBuffer::default(),
@@ -63,6 +66,7 @@ impl<'a> StoreTransaction<'a> {
 
     /// Returns the connection, for tables that change atomically with the items.
     pub fn get_connection(&self) -> &'a Connection {
+        self.is_connection_exposed.set(true);
         self.connection
     }
 

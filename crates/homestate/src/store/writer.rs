@@ -81,7 +81,7 @@ impl Writer {
         let result = write(&mut transaction).and_then(|value| {
             transaction.prepare_commit(&initial_state)?;
             let has_changed = connection.total_changes() != initial_change_count;
-            if has_changed {
+            if has_changed || transaction.is_connection_exposed.get() {
                 *is_compaction_due = transaction.is_compaction_due()?;
                 // A failed commit may still be on disk, so its versions must not be used again.
                 *last_local_version = None;

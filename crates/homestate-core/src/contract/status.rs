@@ -56,7 +56,7 @@ pub enum Reason {
     CloudRestored,
     /// Held: the household's outbox, its list of waiting actions or the rollback guard is full.
     QueueFull,
-    /// Held: the action was sent earlier, so only the gate can cancel it.
+    /// Held: the action was sent earlier or the rollback guard is full, so its cancellation needs the gate.
     Cancelling,
     /// Refused: the policy names a budget or a largest amount, and the action declares no spend.
     MissingSpend,

@@ -77,8 +77,14 @@ fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -
 
 fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
     let Stage::Held(cause) = &entry.progress.stage else { return Ok(false) };
+    if !entry.progress.is_sent && (is_removed || entry.progress.is_cancel_requested) {
+        step.holder.drop_confirmed_commits(step.transaction)?;
+    }
     let cause = match (entry.progress.is_sent, is_removed, entry.progress.is_cancel_requested) {
         (false, true, _) => return refuse_unsent_entry(step, entry, contract::build_removal_cause()),
+        (false, _, true) if step.holder.is_guard_full() => {
+            Cause::new(Reason::Cancelling, "the rollback guard is full, so the cancellation needs a sync")
+        }
         (false, _, true) => return refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, "")),
         (true, true, _) => Cause::new(Reason::Cancelling, "the device was removed after it sent the action"),
         (true, _, true) if cause.reason != Reason::CloudRestored => {
@@ -106,7 +112,6 @@ pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: 
 fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> Result<bool> {
     contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause))?;
     // A backup may still hold the entry, and would send it.
-    step.holder.drop_confirmed_commits(step.transaction)?;
     step.holder.add_commit(Fingerprint::for_cancellation(&entry.submission));
     step.holder.record_guarded_change(step.transaction)?;
     step.publish_status(entry).map(|_| true)

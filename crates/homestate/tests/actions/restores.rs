@@ -98,13 +98,16 @@ fn cancellation_that_a_restore_has_lost_still_applies() {
 }
 
 #[test]
-fn full_guard_holds_local_actions_until_a_sync() {
+fn full_guard_holds_local_actions_and_cancellations_until_a_sync() {
     let mut world = World::create();
     for index in 0..MAX_GUARDED_COMMITS {
         assert_committed(&world.get_store(WATCH).submit_action(Action::new(index.to_string(), "timer")).unwrap());
     }
     assert_held(&world.submit(WATCH, build_timer("held")), Reason::QueueFull);
+    world.submit(WATCH, build_timer("cancelled"));
+    assert_held(&world.get_store(WATCH).cancel_action("cancelled").unwrap(), Reason::Cancelling);
     world.sync(WATCH);
+    assert_refused(&world.get_status(WATCH, "cancelled"), Reason::Cancelled);
     assert_committed(&world.get_status(WATCH, "held"));
     assert_eq!(world.submit(WATCH, build_timer("offline")).consistency, Some(Consistency::Local));
 }

@@ -141,8 +141,11 @@ impl Schedule {
             self.world.deliver_messages();
             self.world.advance_time(6_000);
         }
-        // A restored store ends a forgotten effect at the sync after its record arrives, which may be just now.
-        (0..2).for_each(|_| self.world.sync_all());
+        // A restored store ends a forgotten effect at the first ping after its record arrives. A new
+        // session here would hide an action that is stuck in the open one.
+        if self.restores == Restores::Devices {
+            self.world.ping_cloud();
+        }
         self.record_effects();
         let statuses = self.world.get_store(0).list_actions().unwrap();
         self.world.devices.iter().for_each(|device| assert_eq!(device.store.list_actions().unwrap(), statuses));

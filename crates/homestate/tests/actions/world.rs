@@ -341,6 +341,12 @@ impl World {
         (0..self.devices.len()).for_each(|index| self.sync(index));
     }
 
+    /// Exchanges a ping on each open session, as an idle connection does.
+    pub fn ping_cloud(&mut self) {
+        self.devices.iter_mut().flat_map(|device| &mut device.link).for_each(|link| link.exchange.send_probe());
+        self.deliver_messages();
+    }
+
     pub fn deliver_messages(&mut self) {
         while self.run_round_trip() {}
     }

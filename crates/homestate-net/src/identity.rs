@@ -32,20 +32,6 @@ pub enum Identity {
 }
 
 impl Identity {
-    pub fn as_node(&self) -> Option<u64> {
-        match self {
-            Self::Node(node_id) => Some(*node_id),
-            Self::Device(_) => None,
-        }
-    }
-
-    pub fn as_device(&self) -> Option<&DeviceIdentity> {
-        match self {
-            Self::Node(_) => None,
-            Self::Device(device) => Some(device),
-        }
-    }
-
     fn parse_common_name(common_name: &str) -> Option<Self> {
         match *common_name.splitn(5, '/').collect::<Vec<_>>() {
             ["node", node_id] => node_id.parse().ok().map(Self::Node),

@@ -182,7 +182,7 @@ impl Exchange {
     }
 
     /// Returns the uptime at which a step is due even without input.
-    pub fn get_deadline_ms(&self, _store: &Store) -> Option<u64> {
+    pub fn get_deadline_ms(&self) -> Option<u64> {
         self.get_actions()?.get_deadline_ms()
     }
 

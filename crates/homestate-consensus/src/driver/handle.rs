@@ -11,8 +11,7 @@ use super::{
     shared::Shared,
 };
 use crate::{
-    ClusterChange, ClusterMap, ClusterStatus, Error, Leader, NodeId, NodeReport, Priority, Result, ShardId,
-    StateMachine,
+    ClusterChange, ClusterMap, ClusterStatus, Error, Leader, NodeReport, Priority, Result, ShardId, StateMachine,
     node::{Reply, Request},
 };
 
@@ -54,10 +53,6 @@ impl Consensus {
         let (sender, receiver) = oneshot::channel();
         self.events.0.send(Event::Request(request, sender)).map_err(|_| Error::Stopped)?;
         receiver.await.map_err(|_| Error::Stopped)?
-    }
-
-    pub fn get_node_id(&self) -> NodeId {
-        self.shared.node
     }
 
     /// Appends `data` if this node leads `shard` in `term`. Resolves to the entry's index once it is committed and
@@ -124,12 +119,6 @@ impl Consensus {
     /// Collects a report from every node. A node that is silent for a second is down.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         call!(self, Request::GetClusterStatus, Reply::ClusterStatus)
-    }
-
-    /// Starts to hand the leadership of `shard` to the voter on `node`. Leadership later returns to the
-    /// preferred node.
-    pub async fn transfer_leadership(&self, shard: ShardId, node: NodeId) -> Result<()> {
-        self.submit_request(Request::TransferLeadership { shard, node }).await.map(drop)
     }
 
     /// The operator's assertion that this node's disk is neither old nor empty. Its recovering replicas stop

@@ -85,7 +85,7 @@ impl Session {
     /// Keeps a waiting device from timing out. A rewound one would start its recovery again.
     pub fn queue_keepalive(&mut self) {
         if self.download.is_some() && self.outbox.is_empty() {
-            self.unconfirmed_replies.push(Message::Seen(VersionVector::default()));
+            self.unconfirmed_replies.push(Message::build_keepalive());
         }
     }
 

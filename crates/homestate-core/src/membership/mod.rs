@@ -16,8 +16,8 @@ pub mod sync_time;
 use serde::{Deserialize, Serialize};
 
 pub use self::records::{
-    DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, is_membership_key, list_devices,
-    list_invites, list_removed_devices,
+    DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices, list_invites,
+    list_removed_devices,
 };
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
 use crate::{

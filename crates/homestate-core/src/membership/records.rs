@@ -55,11 +55,6 @@ impl DeviceRecord {
     }
 }
 
-/// Reports whether `key` holds one of this module's records.
-pub fn is_membership_key(key: &str) -> bool {
-    key == HOUSEHOLD_KEY || key.starts_with(DEVICE_PREFIX) || key.starts_with(INVITE_PREFIX)
-}
-
 pub fn get_household(view: &mut (impl ItemView + ?Sized)) -> Result<Option<HouseholdRecord>> {
     system::read_value(view, HOUSEHOLD_KEY, |left: HouseholdRecord, right| {
         std::cmp::min_by_key(left, right, |record| record.created_at_ms)

@@ -117,7 +117,7 @@ impl Endpoint {
             self.progress_ms = context.now_ms;
         }
         let uptime_ms = device.store.get_clock().get_boot_time().uptime_ms;
-        let is_due = self.exchange.get_deadline_ms(&device.store).is_some_and(|deadline_ms| deadline_ms <= uptime_ms);
+        let is_due = self.exchange.get_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= uptime_ms);
         if messages.is_empty() && !is_due && self.revision == Some(device.revision) {
             return Ok(true);
         }

@@ -36,11 +36,6 @@ impl Device {
         self.replace_effect_handler(Some(handler));
     }
 
-    /// Holds the actions that need a handler from now on. Running effects continue.
-    pub fn clear_effect_handler(&self) {
-        self.replace_effect_handler(None);
-    }
-
     /// Returns when no effect is running.
     pub async fn run_effects(&self) {
         self.wait_for_effects(None).await;

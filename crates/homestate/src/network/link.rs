@@ -177,7 +177,7 @@ impl Link {
     /// Waits until a step is due or the other side is suspected. It is cancel safe.
     pub async fn wait_for_work(&mut self) -> Result<Work> {
         let store = &self.context.store;
-        let deadline = self.get_exchange().get_deadline_ms(store).map(|deadline_ms| {
+        let deadline = self.get_exchange().get_deadline_ms().map(|deadline_ms| {
             let delay_ms = deadline_ms.saturating_sub(store.get_clock().get_boot_time().uptime_ms);
             Instant::now() + Duration::from_millis(delay_ms).min(self.context.options.keepalive_interval)
         });

@@ -28,11 +28,6 @@ impl Metric {
     pub fn is_latency(self) -> bool {
         self <= Self::EscrowUpdateExcessMs
     }
-
-    /// Returns whether the metric is a state that the runner samples at chosen times.
-    pub fn is_gauge(self) -> bool {
-        matches!(self, Self::EscrowCoverage | Self::StorageAmplification)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

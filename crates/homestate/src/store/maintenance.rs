@@ -1,0 +1,67 @@
+//! Runs compaction and WAL checkpoints in bounded steps, between the store's transactions.
+
+use std::sync::atomic::Ordering;
+
+use super::{Store, compaction::CompactionPass, database};
+use crate::Result;
+
+impl Store {
+    /// Reports whether [`Self::run_maintenance_step`] may have work to do. It never blocks.
+    pub fn is_maintenance_due(&self) -> bool {
+        self.is_maintenance_due.load(Ordering::Relaxed)
+    }
+
+    /// Does a bounded amount of compaction and checkpointing, and returns whether more is due.
+    /// Writes and sync call it, so an application need not.
+    pub fn run_maintenance_step(&self) -> bool {
+        self.is_maintenance_due()
+            && self.compaction.try_lock().is_some_and(|mut pass| self.advance_maintenance(&mut pass))
+    }
+
+    /// Completes the compaction that is due, unless this handle has changed nothing. A pass does not
+    /// resume in another process, so a short-lived process calls this or [`crate::Device::close`].
+    pub fn finish_maintenance(&self) {
+        let mut pass = self.compaction.lock();
+        let has_changed = self.commits.get_count() > 0;
+        while has_changed && self.advance_maintenance(&mut pass) {}
+    }
+
+    fn advance_maintenance(&self, pass: &mut Option<CompactionPass>) -> bool {
+        let result = self.continue_compaction(pass).and_then(|()| {
+            let writer = self.writer.lock();
+            writer.limit_wal()?;
+            self.is_maintenance_due.store(pass.is_some() || writer.is_maintenance_due(), Ordering::Relaxed);
+            Ok(())
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "store maintenance failed and will be retried");
+        }
+        pass.is_some()
+    }
+
+    fn continue_compaction(&self, current_pass: &mut Option<CompactionPass>) -> Result<()> {
+        let pass = current_pass.take();
+        *current_pass = self.write_without_maintenance(|transaction| {
+            let mut pass = match pass {
+                Some(pass) => pass,
+                None if transaction.is_compaction_due()? => transaction.start_compaction(false)?,
+                None => return Ok(None),
+            };
+            Ok((!transaction.continue_compaction(&mut pass)?).then_some(pass))
+        })?;
+        Ok(())
+    }
+
+    /// Drops every superseded write that the cloud has confirmed, and removes it from the files.
+    pub fn compact(&self) -> Result<()> {
+        let mut pass = self.compaction.lock();
+        *pass = Some(self.write_without_maintenance(|transaction| transaction.start_compaction(true))?);
+        while pass.is_some() {
+            self.continue_compaction(&mut pass)?;
+            self.writer.lock().limit_wal()?;
+        }
+        let writer = self.writer.lock();
+        let _excluded_reader = self.reader.lock();
+        database::release_disk_space(writer.get_idle_connection()?).map(drop)
+    }
+}

@@ -32,3 +32,96 @@ worker took about 1 GB of memory. They led to these changes:
 - Each host polled the cluster's status every 50 ms after the cold start, and each poll queries every node. The interval
   now grows with the cluster. This was found by reading and not measured.
 
+## The stand-in
+
+One run at e6f72c8, on 48 two-core servers and 150 one-core machines. Setup took 139 to 363 s for a worker (median
+247 s), and verification at most 198 s. A server stored 2.4 GB at the least and about twice that at the most. The
+checker had no finding. One of the 49,691 commits has no recorded effect, which the promise of at most once permits.
+
+**The zone loss missed its 2 s target.** Of 1,862 online gate requests while the zone was gone, 10 took over 2 s: nine
+up to 3.8 s, and one 29 s. One reconnect took 42 s. Both long waits ended at 70 s, when the zone returned.
+
+An invite held six random nodes. All six are in one given zone for 1 device in 1,500, so about 13 devices knew no other
+node but their leader. Others tried two or more silent nodes in a row, at growing intervals. No smaller run could show
+this: with up to six servers, an invite lists them all. The addresses now come from the zones in turn.
+
+ZONE_RERUN
+
+The load generator's lag was 32 ms at p99, so by the runner's rule the full run's latencies meet no criterion. It was
+4 ms in the rehearsal. The cause was not investigated; a worker's only core was up to 96% busy at the peak.
+
+While a server is silent, an idle device does not notice. 11% of the propagation samples in that period exceeded 2 s,
+and they ended when the processes were killed, after up to 36 s. This is unchanged.
+
+## The knee, and 6 against 24 servers
+
+Reconnect excess p99 in seconds, by the offered reconnects per second and server. The last wave offers 333. The rates
+are for all servers, from a wave's start until 90% of it had finished.
+
+| Commit | Servers | 60 | 80 | 100 | 120 | 140 | Highest rate | Rate in the last wave |
+|---|---|---|---|---|---|---|---|---|
+| cf8b423, other waves | 6 | 0.5 | 0.6 | 2.6 | | | 502 | 238 |
+| ba2e2a7 | 6 | 0.6 | 0.7 | 4.7 | 10.7 | 13.1 | 527 | 338 |
+| c138aaa | 6 | 0.5 | 0.5 | 4.2 | 7.1 | 10.5 | 523 | 349 |
+| c138aaa | 24 | 1.2 | 1.7 | 7.6 | 13.2 | 18.6 | 1,947 | 940 |
+KNEE_ROWS
+
+The checker had no finding in any of them. A first attempt on one-core machines was abandoned in setup.
+
+- Throughput fell under overload. At ba2e2a7 the last wave's 6,000 devices caused 14,000 handshakes, 21,900 failed ones
+  and 7,500 relayed sessions, and no node sent a retry delay.
+- With 24 servers the tail is worse at the same rate per server. The machines were 47% to 78% busy in the same wave, and
+  hold 14 to 31 replicas each, so the slowest saturates first.
+- The run with 24 servers at c138aaa failed: at least one server was not idle 20 s after the drain. Two machines were
+  then three times as busy as the least busy ones. The cause is unknown.
+- The run at ba2e2a7 failed: the final sync of 35 households exceeded 10 s. Other machines of the same network were
+  removed at that time, and it did not recur in runs without that. The cause is not confirmed. The error now names the
+  device and its state.
+- Wrong guess: a download amplification of 2.8 looked like retries. The bytes per reconnect are the same in every wave.
+  A household's devices return within 0.2 s, so their siblings' uploads reach them but are not required bytes.
+
+## Adding and draining a node
+
+`steady.toml` on six two-core servers. A seventh is added at 40 s, receives 15 replicas (1 GB), and is drained at 85 s.
+
+| Commit | Gate p99, quiet | Adding (duration) | Quiet | Draining (duration) | Longest wait |
+|---|---|---|---|---|---|
+| cf8b423 | 24 ms | 38 ms (16 s) | 26 ms | 37 ms (8 s) | 420 ms |
+| e6f72c8 | 24 ms | 34 ms (14 s) | 23 ms | 38 ms (10 s) | 213 ms |
+
+In the first run's worst 5 s, at the start of the add, p99 was 82 ms. An earlier attempt had the storm's weekly budget,
+and its p99 rose from 35 to 200 ms before the add and stayed there: households ran out of budget, and presumably
+recalled escrow from a watch. That hid the effect to be measured, so the workload's budget is now 100 times larger.
+
+## Beyond memory
+
+`storm-cold.toml` on three one-core machines. From 28 s before the start, a ballast process left about 450 MiB available,
+beside the restarted server. Each server stored 7.1 GB.
+
+| Commit | Reconnect p50, p99 | Online gate p99, before and in the storm | Busy households' gate p99 | Result |
+|---|---|---|---|---|
+| cf8b423 | 58, 314 ms | 20, 22 ms | 39 ms | Failed: one final sync exceeded 10 s |
+| e6f72c8 | 72, 855 ms | 20, 92 ms | 118 ms | Failed: setup ended up to 19 s late |
+
+The checker had no finding in either. In the second, setup was 40% slower and overlapped the servers' restart. Whether
+slower machines or the code explain its latencies is unknown.
+
+In the first, up to 32 replica digests ran at once on one core and took 500 MB. A node now runs one for each worker
+thread, and no final sync timed out in the second run. Other machines were also removed during the first run's
+verification, so the digests may not have been the cause.
+
+## Household size and count
+
+Server CPU per reconnect in ms, for `storm-capacity.toml` with 40 households, one-core servers and 10 s, on one 8-core
+machine. The sizes have 5,300 and 133,000 items. "Many" adds 4,000 households of 1,000 items with one online device.
+
+| Commit | Machine | 2 MB, before and after | 50 MB | 2 MB and many |
+|---|---|---|---|---|
+| cf8b423 | 1 | 16.5, 11.7 | 7.7 | failed |
+| cf8b423 | 2 | 15.6, 12.7 | 8.6 | failed |
+| c138aaa | 3 | 16.8, 12.8 | 9.8 | 12.1 |
+| c138aaa | 4 | 12.7, 8.4 | 5.6 | 8.6 |
+
+The small households cost more, presumably because the storm's overwrites are enough to make them due for compaction.
+In the failed runs the drain never ended. The runner had put all 4,000 online devices in one worker, presumably beyond
+its descriptor limit. It now counts the devices of each worker.

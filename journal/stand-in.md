@@ -12,7 +12,7 @@ third of their time to other guests. The current figures are in `docs/scale.md`.
 | Question | Choice | Why |
 |---|---|---|
 | How do the machines coordinate? | They share only a start time. | It needs no control connection. The price is a margin on the setup time, during which most machines idle. |
-| Where does the checker run? | In each worker, on its own households. | A household's history is 3 to 7 MB, about 17 GB in all. A worker's result file is under 100 KB. |
+| Where does the checker run? | In each worker, on its own households. | A household's history is 3 to 7 MB, 17 GB in all. A worker's result file is at most 114 KB. |
 | How is a zone lost? | SIGSTOP for 35 s, then SIGKILL, and a restart 10 s later. | A kill alone resets the connections, which tells every peer at once. A real zone goes silent. The paused machines' kernels still accept connections. |
 | What is a one-core server? | One process pinned to one core of a two-core machine. | On one-core machines the tunnel took more CPU than the server (21% + 16% against 32%, and 23% stolen). |
 | How is the knee found? | One run with six waves of rising rate, each with its own households. | One setup in place of six. Earlier waves stay connected, as in a real storm. |
@@ -24,7 +24,7 @@ third of their time to other guests. The current figures are in `docs/scale.md`.
 | 1, loaded | cf8b423 | 10 | 32 s | 35 s | no sample hit the failover | no finding |
 | 3 servers, 9 for devices | cf8b423 | 250 | 134 to 262 s | 96 to 125 s | 1,027 ms | no finding |
 
-The second has the full run's data on each machine: 4.4 GB on a server and 3.2 GB for 28 households' devices, whose
+The second has the full run's data on each machine: 4.6 GB on a server and 3.4 GB for 28 households' devices, whose
 worker took about 1 GB of memory. They led to these changes:
 
 - A host waited out `verify_timeout_s`, so a safe timeout wasted machines. It now stops at SIGTERM.
@@ -35,17 +35,27 @@ worker took about 1 GB of memory. They led to these changes:
 ## The stand-in
 
 One run at e6f72c8, on 48 two-core servers and 150 one-core machines. Setup took 139 to 363 s for a worker (median
-247 s), and verification at most 198 s. A server stored 2.4 GB at the least and about twice that at the most. The
+247 s), and verification at most 198 s. A server stored 2.6 to 6.4 GB. The
 checker had no finding. One of the 49,691 commits has no recorded effect, which the promise of at most once permits.
 
 **The zone loss missed its 2 s target.** Of 1,862 online gate requests while the zone was gone, 10 took over 2 s: nine
-up to 3.8 s, and one 29 s. One reconnect took 42 s. Both long waits ended at 70 s, when the zone returned.
+up to 3.8 s, and one 29 s. One reconnect took 42 s. Both long waits ended just after the zone returned at 70 s.
 
 An invite held six random nodes. All six are in one given zone for 1 device in 1,500, so about 13 devices knew no other
 node but their leader. Others tried two or more silent nodes in a row, at growing intervals. No smaller run could show
 this: with up to six servers, an invite lists them all. The addresses now come from the zones in turn.
 
-ZONE_RERUN
+The rerun had the same servers, devices and script, but 500 items in each household and six 8-core machines for the
+devices, because the full size takes 15 minutes. It ran 8ac2382 with the change (38ad745), so it also has the overload
+changes of `retry-overload.md`. The gain of the addresses alone was not measured.
+
+| While the zone was gone | Before | Rerun |
+|---|---|---|
+| Online gate excess, p99 and longest | 1.5 s, 29 s | 0.9 s, 1.4 s |
+| Online gate waits above 2 s | 10 of 1,862 | 0 of 1,850 |
+| The storm's reconnect excess, p99 and longest | 1.8 s, 42 s | 0.9 s, 3.6 s |
+
+Devices that are already enrolled keep their addresses.
 
 The load generator's lag was 32 ms at p99, so by the runner's rule the full run's latencies meet no criterion. It was
 4 ms in the rehearsal. The cause was not investigated; a worker's only core was up to 96% busy at the peak.
@@ -64,7 +74,8 @@ are for all servers, from a wave's start until 90% of it had finished.
 | ba2e2a7 | 6 | 0.6 | 0.7 | 4.7 | 10.7 | 13.1 | 527 | 338 |
 | c138aaa | 6 | 0.5 | 0.5 | 4.2 | 7.1 | 10.5 | 523 | 349 |
 | c138aaa | 24 | 1.2 | 1.7 | 7.6 | 13.2 | 18.6 | 1,947 | 940 |
-KNEE_ROWS
+| 8ac2382 with 38ad745 | 6 | 0.5 | 1.0 | 1.5 | 4.3 | 5.0 | 603 | 441 |
+| 8ac2382 with 38ad745 | 24 | 0.7 | 1.2 | 4.3 | 6.9 | 9.4 | 1,932 | 1,227 |
 
 The checker had no finding in any of them. A first attempt on one-core machines was abandoned in setup.
 
@@ -72,8 +83,11 @@ The checker had no finding in any of them. A first attempt on one-core machines 
   and 7,500 relayed sessions, and no node sent a retry delay.
 - With 24 servers the tail is worse at the same rate per server. The machines were 47% to 78% busy in the same wave, and
   hold 14 to 31 replicas each, so the slowest saturates first.
-- The run with 24 servers at c138aaa failed: at least one server was not idle 20 s after the drain. Two machines were
-  then three times as busy as the least busy ones. The cause is unknown.
+- The ratio of the highest rates was 0.93 of linear at c138aaa and 0.80 in the last pair, on other machines. In the last
+  wave it was 0.67 and 0.70. The overload changes raised the highest rate of 6 servers, but not that of 24.
+- Two runs failed because a server was not idle 20 s after the drain: 24 servers at c138aaa, and 6 in the last pair. In
+  each, one or two machines were then three times as busy as the least busy ones, with 12% of their time stolen. Idle
+  means under a tenth of a core, which a slow machine with 4,000 connections may exceed. This is not confirmed.
 - The run at ba2e2a7 failed: the final sync of 35 households exceeded 10 s. Other machines of the same network were
   removed at that time, and it did not recur in runs without that. The cause is not confirmed. The error now names the
   device and its state.

@@ -68,24 +68,35 @@ impl Cloud {
         let mut cloud = Self { authority: Authority::new(EpochId(77)), log: MemoryLog::default() };
         cloud.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
         let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
-        cloud.administer(membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: vec![] });
+        cloud.change_membership(membership::Request::CreateHousehold {
+            name,
+            external_id: None,
+            time_zone,
+            setup: vec![],
+        });
         for device in [LAPTOP, PHONE] {
             let (secret_hash, member) = ([device as u8; 32], "gisela".to_owned());
-            cloud.administer(membership::Request::CreateInvite {
+            cloud.change_membership(membership::Request::CreateInvite {
                 secret_hash,
                 member,
                 role: Role::Owner,
                 lifetime_ms: 9,
             });
             let (name, key_hash) = (device.to_string(), secret_hash);
-            cloud.administer(membership::Request::Enroll { secret_hash, device: DeviceId(device), name, key_hash });
+            cloud.change_membership(membership::Request::Enroll {
+                secret_hash,
+                device: DeviceId(device),
+                name,
+                key_hash,
+            });
             cloud.connect(device, Knowledge::default());
         }
         cloud
     }
 
-    fn administer(&mut self, request: membership::Request) {
-        let replies = self.exchange(OPERATOR, [Message::Request { id: 1, request: Request::Membership(request) }]);
+    fn change_membership(&mut self, request: membership::Request) {
+        let replies =
+            self.exchange_messages(OPERATOR, [Message::Request { id: 1, request: Request::Membership(request) }]);
         assert!(matches!(replies[..], [Message::Response { result: Ok(_), .. }]), "{replies:?}");
     }
 
@@ -96,14 +107,14 @@ impl Cloud {
 
     fn connect(&mut self, device: u64, knowledge: Knowledge) -> Vec<Message> {
         self.open_session(device);
-        self.exchange(device, [build_hello(knowledge), Message::BacklogEnd])
+        self.exchange_messages(device, [build_hello(knowledge), Message::BacklogEnd])
     }
 
     fn upload(&mut self, device: u64, writes: &[Write]) -> Vec<Message> {
-        self.exchange(device, [build_upload(writes)])
+        self.exchange_messages(device, [build_upload(writes)])
     }
 
-    fn exchange(&mut self, session: SessionId, messages: impl IntoIterator<Item = Message>) -> Vec<Message> {
+    fn exchange_messages(&mut self, session: SessionId, messages: impl IntoIterator<Item = Message>) -> Vec<Message> {
         messages.into_iter().for_each(|message| self.authority.receive(session, message));
         while let Some(round) = self.authority.prepare_round(&mut self.log, 0).unwrap() {
             if let Round::Append(append) = round {
@@ -190,7 +201,7 @@ fn purge_flags_an_old_put_and_invalidates_only_the_reads_that_it_hides() {
         .map(|write| ReadToken::for_item(&cloud.log.get_item(write.key).unwrap(), knowledge.clone()));
     cloud.upload(PHONE, &[build_successor(PHONE, 3, deleted, None)]);
     cloud.log.retained_tombstone_count = Some(0);
-    cloud.exchange(PHONE, [Message::Ping { id: 1 }]);
+    cloud.exchange_messages(PHONE, [Message::Ping { id: 1 }]);
     cloud.log.compact().unwrap();
     assert_eq!(cloud.log.get_item("deleted").unwrap().versions, []);
 
@@ -213,11 +224,11 @@ fn put_of_the_cloud_service_from_below_the_purge_horizon_is_flagged() {
     let basis = Basis { supersedes: vec![deleted.version], read_position: cloud.log.get_head().unwrap().position };
     cloud.upload(PHONE, &[build_successor(PHONE, 2, deleted, None)]);
     cloud.log.retained_tombstone_count = Some(0);
-    cloud.exchange(PHONE, [Message::Ping { id: 1 }]);
+    cloud.exchange_messages(PHONE, [Message::Ping { id: 1 }]);
     assert_eq!(cloud.log.get_item("deleted").unwrap().versions, []);
 
     let write = PreparedWrite { key: "deleted".into(), value: Some("new".into()), basis };
-    cloud.exchange(OPERATOR, [Message::Request { id: 2, request: Request::Write(vec![write]) }]);
+    cloud.exchange_messages(OPERATOR, [Message::Request { id: 2, request: Request::Write(vec![write]) }]);
     assert!(cloud.log.get_item("deleted").unwrap().is_conflict());
 }
 
@@ -226,7 +237,7 @@ fn removed_device_is_disconnected_and_its_relayed_delete_is_flagged() {
     let mut cloud = Cloud::new();
     let rule = build_put(PHONE, 1, "rule");
     cloud.upload(PHONE, &[rule]);
-    cloud.administer(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
     assert_eq!(cloud.poll_messages(LAPTOP), [Message::Close(CloseReason::DeviceRemoved)]);
     assert_eq!(cloud.connect(LAPTOP, Knowledge::default()), [Message::Close(CloseReason::DeviceRemoved)]);
     cloud.upload(PHONE, &[build_successor(LAPTOP, 1, rule, None)]);
@@ -240,9 +251,9 @@ fn removing_a_device_discards_its_unfinished_recovery_upload() {
     let Message::Hello(hello) = build_hello(Knowledge::default()) else { unreachable!() };
     cloud.open_session(LAPTOP);
     let hello = Message::Hello(Hello { recovery: Some(Vec::new()), ..hello });
-    cloud.exchange(LAPTOP, [hello, build_upload(&[build_put(LAPTOP, 2, "a")])]);
+    cloud.exchange_messages(LAPTOP, [hello, build_upload(&[build_put(LAPTOP, 2, "a")])]);
     assert!(!cloud.log.list_items("\0upload/", None, 1).unwrap().is_empty());
-    cloud.administer(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
     assert!(cloud.log.list_items("\0upload/", None, 1).unwrap().is_empty());
     assert!(cloud.log.get_item("a").unwrap().is_absent());
 }

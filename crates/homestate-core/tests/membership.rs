@@ -44,7 +44,7 @@ impl Household {
         }
     }
 
-    fn invite(&mut self, secret: u8) {
+    fn create_invite(&mut self, secret: u8) {
         self.submit(build_invite(secret)).unwrap();
     }
 
@@ -72,7 +72,7 @@ fn repeated_creation_keeps_the_first_record() {
 #[test]
 fn invite_enrolls_one_key_and_tolerates_a_retry() {
     let mut household = Household::create();
-    household.invite(1);
+    household.create_invite(1);
     let response = household.enroll(1, 7).unwrap();
     assert!(matches!(&response, Response::Device(record) if record.role == Role::Member && record.member == "gisela"));
     assert_eq!(household.enroll(1, 7).unwrap(), response);
@@ -84,10 +84,10 @@ fn invite_enrolls_one_key_and_tolerates_a_retry() {
 #[test]
 fn expired_invite_is_refused_and_later_deleted() {
     let mut household = Household::create();
-    household.invite(1);
+    household.create_invite(1);
     household.now_ms += LIFETIME_MS;
     assert!(household.enroll(1, 7).unwrap_err().to_string().contains("expired"));
-    household.invite(2);
+    household.create_invite(2);
     assert_eq!(membership::list_invites(&mut household.log).unwrap().len(), 1);
 }
 
@@ -96,7 +96,7 @@ fn device_limit_counts_only_devices_that_are_not_removed() {
     let mut household = Household::create();
     let extra = MAX_DEVICES_PER_HOUSEHOLD as u8 + 1;
     for number in 1..=extra {
-        household.invite(number);
+        household.create_invite(number);
         assert_eq!(household.enroll(number, number).is_ok(), number < extra);
     }
     household.submit(Request::RemoveDevice { device: DeviceId(1) }).unwrap();

@@ -1,6 +1,6 @@
 //! Admission control for TLS handshakes and bulk work.
 //!
-//! Gate requests and live writes never wait here. Any larger step first takes a [`Permit`] and then
+//! An online device's gate requests and live writes never wait here. Any other step takes a [`Permit`] and then
 //! yields, so the runtime's queues hold at most one such step per permit, and a gate request waits
 //! for no more than those. A household waits for one permit at a time and queues again after each
 //! step, so households share the capacity equally, whatever their backlog.

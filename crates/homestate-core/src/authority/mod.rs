@@ -10,7 +10,7 @@
 //! 5. The driver calls [`Authority::poll_message`] for each session whose socket has room.
 //!
 //! So every reply but a lone `Welcome` is confirmed by a quorum. If any step fails, the driver drops the authority and
-//! closes its sessions. The log must not change during a call.
+//! ends its sessions. The log must not change during a call.
 
 mod download;
 mod ingest;

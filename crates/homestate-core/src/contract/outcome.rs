@@ -36,7 +36,7 @@ impl From<Outcome> for EffectResult {
     }
 }
 
-/// The application's word on a committed action, at any time after the commit.
+/// The application's report of a committed action's outcome, at any time after the commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Report {

@@ -166,7 +166,7 @@ impl ActionSession {
     }
 
     fn store_replies(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry]) -> Result<()> {
-        let has_news = self.confirmed_at.is_some() || !self.replies.is_empty();
+        let has_clock_update = self.confirmed_at.is_some() || !self.replies.is_empty();
         if let Some(time) = self.confirmed_at.take() {
             step.output.needs_session |= abandon_forgotten_effects(step, entries)? || step.holder.is_restored;
             step.holder.record_confirmation(step.transaction, time)?;
@@ -182,7 +182,7 @@ impl ActionSession {
                 entry.update(step.transaction, |progress| progress.is_sent = false)?;
             }
         }
-        if has_news {
+        if has_clock_update {
             let kinds = contract::get_policy(step.transaction)?.kinds;
             let bounds = kinds.values().filter_map(|kind| kind.max_staleness_s);
             let tolerance_ms = bounds.map(|bound_s| bound_s.saturating_mul(10)).fold(MAX_CLOCK_LAG_MS, u64::min);

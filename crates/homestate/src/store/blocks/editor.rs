@@ -20,7 +20,7 @@ pub(in crate::store) struct BlockEditor<'a> {
     output: BlockBuilder,
     value: Vec<u8>,
     /// Present if every block is rewritten. The rows that have been read and can be reused, by their bounds.
-    spent_rows: Option<BTreeMap<Vec<u8>, i64>>,
+    reusable_rows: Option<BTreeMap<Vec<u8>, i64>>,
 }
 
 impl<'a> BlockEditor<'a> {
@@ -29,13 +29,13 @@ impl<'a> BlockEditor<'a> {
             input: BlockReader::new(connection, table),
             output: BlockBuilder::default(),
             value: Vec::new(),
-            spent_rows: None,
+            reusable_rows: None,
         }
     }
 
     /// Returns an editor that also rewrites the whole table into full blocks.
     pub fn new_packing(connection: &'a Connection, table: &'static BlockTable) -> Result<Self> {
-        let mut editor = Self { spent_rows: Some(BTreeMap::new()), ..Self::new(connection, table) };
+        let mut editor = Self { reusable_rows: Some(BTreeMap::new()), ..Self::new(connection, table) };
         editor.input.load_block(&[])?;
         Ok(editor)
     }
@@ -47,7 +47,7 @@ impl<'a> BlockEditor<'a> {
         key: &[u8],
         change: impl FnOnce(Option<&[u8]>, &mut Vec<u8>) -> Result<()>,
     ) -> Result<()> {
-        while self.spent_rows.is_some() && !self.input.covers_key(key) {
+        while self.reusable_rows.is_some() && !self.input.covers_key(key) {
             self.pack_block()?;
         }
         if !self.input.covers_key(key) {
@@ -69,11 +69,11 @@ impl<'a> BlockEditor<'a> {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        while self.spent_rows.is_some() && self.input.upper_bound != MAX_BOUND {
+        while self.reusable_rows.is_some() && self.input.upper_bound != MAX_BOUND {
             self.pack_block()?;
         }
         self.store_block()?;
-        for (_, row_id) in self.spent_rows.into_iter().flatten() {
+        for (_, row_id) in self.reusable_rows.into_iter().flatten() {
             self.input.connection.prepare_cached(self.input.table.delete)?.execute([row_id])?;
         }
         Ok(())
@@ -83,8 +83,8 @@ impl<'a> BlockEditor<'a> {
     fn pack_block(&mut self) -> Result<()> {
         self.copy_entries_before(MAX_BOUND)?;
         let next_key = [&self.input.upper_bound[..], &[0]].concat();
-        let spent_row = self.input.row_id.map(|row_id| (self.input.upper_bound.clone(), row_id));
-        self.spent_rows.get_or_insert_default().extend(spent_row);
+        let reusable_row = self.input.row_id.map(|row_id| (self.input.upper_bound.clone(), row_id));
+        self.reusable_rows.get_or_insert_default().extend(reusable_row);
         self.split_output(MAX_BLOCK_BYTES)?;
         self.input.load_block(&next_key)
     }
@@ -141,9 +141,9 @@ impl<'a> BlockEditor<'a> {
     fn store_part(&mut self) -> Result<()> {
         let (BlockReader { connection, table, .. }, BlockBuilder { bytes, last_key }) = (&self.input, &self.output);
         // Bounds are unique, so a row that has this one must be the one reused.
-        let spent_row =
-            self.spent_rows.as_mut().and_then(|rows| rows.remove_entry(last_key).or_else(|| rows.pop_first()));
-        match spent_row {
+        let reusable_row =
+            self.reusable_rows.as_mut().and_then(|rows| rows.remove_entry(last_key).or_else(|| rows.pop_first()));
+        match reusable_row {
             Some((_, row_id)) => connection.prepare_cached(table.replace)?.execute((last_key, bytes, row_id))?,
             None => connection.prepare_cached(table.insert)?.execute((last_key, bytes))?,
         };

@@ -1,0 +1,78 @@
+//! The rollback guard: a mirror of a holder's counters that a restore of the store does not touch.
+//!
+//! The order of a spend or an effect start is store, guard, effect. So a store that is ahead of its
+//! guard had a crash, and a guard that is ahead of its store proves a restore.
+
+mod file;
+
+use std::{collections::BTreeMap, fmt::Debug, io, path::Path};
+
+use homestate_core::escrow::{GuardState, HolderId};
+use parking_lot::Mutex;
+
+pub use self::file::FileGuard;
+
+/// Storage outside the store directory and outside backups, ideally a hardware counter.
+///
+/// `directory` is the store's, or `None` for a store in memory.
+pub trait RollbackGuard: Debug + Send + Sync {
+    /// Returns `None` if `holder` has no guard here, or if its guard belongs to another store. The
+    /// store is then a copy, and becomes a new holder.
+    fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>>;
+
+    /// Returns the guard of `holder` whichever store it belongs to, so that a copy on the same machine
+    /// does not repeat the original's actions. Needed only if [`Self::load_state`] checks `directory`.
+    fn inspect_state(&self, _holder: HolderId) -> io::Result<Option<GuardState>> {
+        Ok(None)
+    }
+
+    /// Stores `state` durably. Fails unless its sequence exceeds the stored one.
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()>;
+}
+
+fn check_sequence(stored: Option<&GuardState>, state: &GuardState) -> io::Result<()> {
+    match stored {
+        Some(stored) if stored.sequence >= state.sequence => Err(io::Error::other(format!(
+            "the rollback guard is at sequence {}, not below {}: a copy of this store is in use",
+            stored.sequence, state.sequence
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// A guard that lasts as long as this value, for tests and simulations.
+#[derive(Debug, Default)]
+pub struct MemoryGuard(Mutex<BTreeMap<HolderId, GuardState>>);
+
+impl Clone for MemoryGuard {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.0.lock().clone()))
+    }
+}
+
+impl RollbackGuard for MemoryGuard {
+    fn load_state(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<Option<GuardState>> {
+        Ok(self.0.lock().get(&holder).cloned())
+    }
+
+    fn store_state(&self, holder: HolderId, _directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
+        let mut states = self.0.lock();
+        check_sequence(states.get(&holder), state)?;
+        states.insert(holder, state.clone());
+        Ok(())
+    }
+}
+
+/// A guard that fails. A store that is opened with it changes no action, as a backup must not.
+#[derive(Debug)]
+pub struct UnavailableGuard;
+
+impl RollbackGuard for UnavailableGuard {
+    fn load_state(&self, _: HolderId, _: Option<&Path>) -> io::Result<Option<GuardState>> {
+        Err(io::Error::other("this store was opened without a rollback guard"))
+    }
+
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, _: &GuardState) -> io::Result<()> {
+        self.load_state(holder, directory).map(drop)
+    }
+}

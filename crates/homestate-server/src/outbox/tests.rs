@@ -210,6 +210,9 @@ async fn only_an_explicit_failure_is_refunded() {
         ((422, r#"{"outcome": "failed"}"#), Outcome::Failed, 0),
         ((422, "no seats"), Outcome::Unknown, AMOUNT),
         ((500, r#"{"outcome": "succeeded"}"#), Outcome::Unknown, AMOUNT),
+        ((200, r#"{"booking": "XY123"}"#), Outcome::Succeeded, AMOUNT),
+        ((200, r#"{"outcome": "failed", "charged": "0.00"}"#), Outcome::Unknown, AMOUNT),
+        ((200, r#"{"outcome": "FAILED"}"#), Outcome::Unknown, AMOUNT),
         ((307, ""), Outcome::Unknown, AMOUNT),
         ((0, ""), Outcome::Unknown, AMOUNT),
     ];

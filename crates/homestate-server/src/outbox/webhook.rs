@@ -123,14 +123,20 @@ impl Target {
             .body(Full::from(body))?;
         let (head, body) = self.client.request(request).await?.into_parts();
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(anyhow::Error::from_boxed)?;
-        match serde_json::from_slice::<EffectResult>(&body.to_bytes()) {
+        let body = body.to_bytes();
+        match serde_json::from_slice::<EffectResult>(&body) {
             Ok(result) if result.outcome == Outcome::Failed => Ok(result),
             _ if !head.status.is_success() => anyhow::bail!("the target answered {}", head.status),
             Ok(result) if result.outcome != Outcome::NotRun => Ok(result),
             Ok(_) => anyhow::bail!("the target reported not_run, which only the cloud can know"),
+            Err(error) if has_outcome_field(&body) => anyhow::bail!("the target's outcome is invalid: {error}"),
             Err(_) => Ok(Outcome::Succeeded.into()),
         }
     }
+}
+
+fn has_outcome_field(body: &[u8]) -> bool {
+    serde_json::from_slice::<serde_json::Value>(body).is_ok_and(|document| document.get("outcome").is_some())
 }
 
 /// Each request has its own connection: a pooled one that the target has just closed would turn a

@@ -1,5 +1,7 @@
 //! The client through which commands reach a running daemon.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use eventsource_stream::Eventsource;
 use futures::{Stream, StreamExt};
@@ -11,14 +13,20 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
 
 use super::Endpoint;
+
+/// A request may take any time, but a running daemon answers a probe at once. A stopped one still accepts connections.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct DaemonClient {
     client: Client<HttpConnector, Full<Bytes>>,
     base_url: String,
     authorization: String,
+    pid: u32,
 }
 
 impl DaemonClient {
@@ -29,6 +37,7 @@ impl DaemonClient {
             client: Client::builder(TokioExecutor::new()).build(connector),
             base_url: format!("http://{}/v1", endpoint.http_address),
             authorization: format!("Bearer {}", endpoint.token),
+            pid: endpoint.pid,
         }
     }
 
@@ -64,11 +73,34 @@ impl DaemonClient {
             .header(header::AUTHORIZATION, &self.authorization)
             .body(Full::new(body))
             .map_err(Error::invalid_input)?;
-        let response = self.client.request(request).await.map_err(build_transport_error)?;
+        // A request that a stopped daemon has received would run when it resumes.
+        self.probe_daemon("the request was not sent").await?;
+        let response = tokio::select! {
+            response = self.client.request(request) => response.map_err(build_transport_error)?,
+            error = self.wait_for_failed_probe() => return Err(error),
+        };
         if !response.status().is_success() {
             return Err(read_json(response.into_body()).await?);
         }
         Ok(response.into_body())
+    }
+
+    /// Any response counts. A failed connection is left for the request itself to report.
+    async fn probe_daemon(&self, consequence: &str) -> Result<()> {
+        let request = Request::head(&self.base_url).body(Full::default()).map_err(Error::invalid_input)?;
+        timeout(PROBE_TIMEOUT, self.client.request(request)).await.map(drop).map_err(|_| {
+            let message = format!("the daemon (pid {}) did not respond within {PROBE_TIMEOUT:?}", self.pid);
+            Error::new(ErrorCode::Unavailable, format!("{message}; {consequence}"))
+        })
+    }
+
+    async fn wait_for_failed_probe(&self) -> Error {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if let Err(error) = self.probe_daemon("the request may still take effect").await {
+                return error;
+            }
+        }
     }
 }
 

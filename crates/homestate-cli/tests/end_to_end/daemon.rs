@@ -30,6 +30,22 @@ fn commands_go_through_the_daemon_and_work_after_its_crash() {
 }
 
 #[test]
+fn commands_fail_while_the_daemon_is_stopped() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    let daemon = hub.start_daemon(&[]);
+    let stop_command = format!("kill -STOP {}", daemon.get_pid());
+    let interrupted = hub.submit_action(&hub.plan_booking("interrupted"), &["--exec", &stop_command]);
+    interrupted.expect_error("did not respond");
+    hub.run(&["put", "seat", "aisle"]).expect_error("the request was not sent");
+    assert!(
+        hub.build_command("sh").args(["-c", &format!("kill -CONT {}", daemon.get_pid())]).status().unwrap().success()
+    );
+    assert!(hub.get_values("seat").is_empty());
+}
+
+#[test]
 fn effect_goes_to_the_submitters_handler_before_the_daemons() {
     let fixture = Fixture::start();
     let [hub] = fixture.join_owners(["hub"]);

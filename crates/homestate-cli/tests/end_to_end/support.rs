@@ -237,7 +237,7 @@ impl Device {
             endpoint = serde_json::from_slice(&bytes).unwrap_or_default();
             endpoint["pid"] == process.0.id()
         });
-        Daemon { _process: process, endpoint }
+        Daemon { process, endpoint }
     }
 }
 
@@ -250,11 +250,15 @@ pub fn build_booking(request_id: &str) -> Value {
 
 /// Is killed with SIGKILL when dropped.
 pub struct Daemon {
-    _process: Process,
+    process: Process,
     endpoint: Value,
 }
 
 impl Daemon {
+    pub fn get_pid(&self) -> u32 {
+        self.process.0.id()
+    }
+
     pub fn get_field(&self, name: &str) -> &str {
         self.endpoint[name].as_str().unwrap()
     }

@@ -22,6 +22,9 @@ pub fn run_command(args: Args) -> Result<Output> {
     if args.check {
         return Ok(Output::new(&config, config.to_toml()?));
     }
+    // The Raft log, the household files and a backup directory hold every household's data unencrypted.
+    // SAFETY: `umask` has no memory effects.
+    unsafe { libc::umask(0o077) };
     homestate_server::run_server(config)?;
     Ok(Output::default())
 }

@@ -1,6 +1,6 @@
 //! A cluster loses every disk and is restored from a backup, with real devices.
 
-use std::{fs, process::Stdio};
+use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};
 
 use homestate_core::{HouseholdId, Role};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
@@ -102,6 +102,22 @@ async fn devices_upload_what_a_restored_cloud_lost_and_no_action_runs_again() {
     for node in 1..=3 {
         let has_items = async || cluster.list_keys(node, household).await.is_some_and(|keys| keys == ["kept", "lost"]);
         wait_until("the replica has the uploaded writes", has_items).await;
+    }
+}
+
+#[tokio::test]
+async fn other_users_cannot_read_the_data_directory_or_a_backup() {
+    let (cluster, backups) = (Cluster::start().await, TempDir::new().unwrap());
+    cluster.create_household().await;
+    let (exit_code, backup) =
+        cluster.run_command(&format!("cluster backup --location {}", backups.path().display())).await;
+    assert_eq!(exit_code, 0, "{backup}");
+    for directory in [&cluster.processes.get_directory().get_data_directory(1), backups.path()] {
+        let entries: Vec<_> = fs::read_dir(directory).unwrap().map(Result::unwrap).collect();
+        assert!(!entries.is_empty(), "{} is empty", directory.display());
+        for entry in entries {
+            assert_eq!(entry.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", entry.path().display());
+        }
     }
 }
 

@@ -143,7 +143,11 @@ fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns:
     let (record, seen) = (&household.reads[read], &registers.knowledge.read_clocks[read]);
     let is_prefix = matches!(record.selector, Some(Selector::Prefix(_)));
     // The gate cannot list the changes since a purged or a lost position.
-    let may_be_lost = |&[backup_ns, restore_ns]: &[u64; 2]| backup_ns <= record.end_ns && restore_ns <= time_ns;
+    let may_be_lost = |&[backup_ns, restore_ns]: &[u64; 2]| {
+        backup_ns <= record.end_ns
+            && restore_ns <= time_ns
+            && !household.has_downloaded_between(record.replica, restore_ns, record.start_ns)
+    };
     if is_prefix && (household.may_purge || household.lost_intervals_ns.iter().any(may_be_lost)) {
         return true;
     }
@@ -153,7 +157,7 @@ fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns:
         reachable.merge(&registers.find_reachable(key, Author::Replica(submitter), time_ns));
         // Only a put makes an absent-key read stale, and a copied value is one.
         (was_present && household.may_have_marker(key))
-            || household.may_have_copy(key)
+            || household.may_have_copy(key, time_ns)
             || registers
                 .list_between(key, seen, &reachable)
                 .any(|write| is_prefix || was_present || registers.is_put(write))

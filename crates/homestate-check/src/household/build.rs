@@ -45,7 +45,7 @@ impl<'a> Household<'a> {
                 lost_intervals_ns: Vec::new(),
                 may_purge: false,
                 retired_keys: Default::default(),
-                removed_keys: Default::default(),
+                removal_times_ns: Default::default(),
             },
         };
         builder.add_reads();
@@ -297,7 +297,10 @@ impl<'a> Builder<'a, '_> {
         for write in &household.writes {
             let Replica::Device(device) = household.transactions[write.transaction].client else { continue };
             household.retired_keys.extend(household.retirement_times_ns.get(&device).map(|_| write.key));
-            household.removed_keys.extend(household.removals.get(&device).map(|_| write.key));
+            if let Some(removal) = household.removals.get(&device) {
+                let removal_ns = household.removal_times_ns.entry(write.key).or_insert(NEVER);
+                *removal_ns = removal.start_ns.min(*removal_ns);
+            }
         }
     }
 }

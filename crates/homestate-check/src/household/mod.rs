@@ -11,7 +11,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::connectivity::Connectivity;
-use crate::history::{Action, ActionState, DeviceIndex, Event, Replica, Selector, ValueHash, Version};
+use crate::history::{
+    Action, ActionState, DeviceIndex, Event, Operation, Replica, Selector, SyncDirection, ValueHash, Version,
+};
 
 /// Who created a transaction's versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -131,8 +133,8 @@ pub struct Household<'a> {
     pub may_purge: bool,
     /// Keys that a retired device wrote.
     retired_keys: FxHashSet<usize>,
-    /// Keys that a removed device wrote.
-    removed_keys: FxHashSet<usize>,
+    /// By key that a removed device wrote: the start of the first such removal.
+    removal_times_ns: FxHashMap<usize, u64>,
 }
 
 impl Household<'_> {
@@ -141,9 +143,17 @@ impl Household<'_> {
         self.may_purge || self.retired_keys.contains(&key)
     }
 
-    /// Returns true if the authority may keep a value of `key` beside a removed device's write.
-    pub fn may_have_copy(&self, key: usize) -> bool {
-        self.removed_keys.contains(&key)
+    /// Returns true if the authority may keep a value of `key` beside a removed device's write by `time_ns`.
+    pub fn may_have_copy(&self, key: usize, time_ns: u64) -> bool {
+        self.removal_times_ns.get(&key).is_some_and(|&removal_ns| removal_ns <= time_ns)
+    }
+
+    /// Returns true if a whole download of `replica` from the cloud lies between the two times.
+    pub fn has_downloaded_between(&self, replica: Replica, start_ns: u64, end_ns: u64) -> bool {
+        self.events.iter().filter(|event| start_ns < event.start_ns && event.end_ns < end_ns).any(|event| {
+            matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
+                if Replica::Device(device) == replica && direction != SyncDirection::Upload)
+        })
     }
 
     pub fn is_retired(&self, replica: Replica) -> bool {

@@ -14,8 +14,8 @@ pub struct VersionResolver<'a> {
     by_value: FxHashMap<(usize, Option<ValueHash>), SmallVec<[usize; 1]>>,
 }
 
-fn is_copied_value(household: &Household, key: usize, value: Option<ValueHash>) -> bool {
-    household.may_have_copy(key)
+fn is_copied_value(household: &Household, key: usize, value: Option<ValueHash>, time_ns: u64) -> bool {
+    household.may_have_copy(key, time_ns)
         && household.writes.iter().any(|write| {
             (write.key, write.value) == (key, value)
                 && household.transactions[write.transaction].status != Status::Rejected
@@ -93,7 +93,9 @@ impl<'a> VersionResolver<'a> {
                 }
                 Ok(write) => observed.writes.push(write),
                 Err(_) if value.is_none() && household.may_have_marker(key) => observed.has_marker = true,
-                Err(_) if is_copied_value(household, key, value) => observed.has_marker = true,
+                Err(_) if is_copied_value(household, key, value, household.reads[read].end_ns) => {
+                    observed.has_marker = true
+                }
                 Err(error) => errors.push(error),
             }
         }

@@ -145,3 +145,33 @@ fn restored_gate_commits_nothing_that_a_device_had_made_stale() {
     assert_eq!(run(Refused(RefusalReason::StaleRead)), []);
     assert_eq!(run(Committed), [P3]);
 }
+
+#[test]
+fn prefix_read_after_a_sync_with_the_restored_cloud_is_not_stale() {
+    let run = |has_synchronized: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        restore_cloud(&mut scenario, backup_ns);
+        if has_synchronized {
+            scenario.sync(&[LAPTOP]);
+        }
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, Refused(RefusalReason::StaleRead));
+        scenario.check()
+    };
+    assert_eq!(run(false), []);
+    assert_eq!(run(true), [P6]);
+}
+
+#[test]
+fn overwritten_value_does_not_return_before_the_removal() {
+    let mut scenario = Scenario::new();
+    let original = scenario.put(PHONE, "a", None);
+    let read = scenario.get(LAPTOP, "a", &[&original]);
+    let overwrite = scenario.put(LAPTOP, "a", Some(read));
+    let mut copy = scenario.create_version("a", true);
+    copy.value = original.value;
+    scenario.get(PHONE, "a", &[&copy, &overwrite]);
+    scenario.record(Operation::DeviceRemoved { device: LAPTOP });
+    assert_eq!(scenario.check(), [P1]);
+}

@@ -112,3 +112,20 @@ Other observations:
 - During a leadership return, one node logged three errors "storage failure: the log ends at ...". This is
   `Authority::finish_round` detecting the next leader's entry and closing the sessions, as designed.
   The disk had not failed, so the level and the text mislead an operator.
+
+## Run 5: after the changes against retry overload
+
+One run at 8ac2382 with 38ad745, on new machines of the same sizes, with the workload's own seed and without debug
+logging. It repeats the four faults that cost most in run 4, about a minute apart, so each starts from a recovered
+cluster. The checker had no finding in 4,397,366 writes, 1,758,758 reads and 58,355 commits (26,122 linearized), and
+every commit has its effect. Load generator lag was 0.8 ms at p99.
+
+| Time, s | Fault | Longest gate wait | In run 4 |
+|---|---|---|---|
+| 29 to 39 | One-way partition: one server hears no server and no device | 1.3 s | 33 s |
+| 79 to 89 | One-way partition: what one server sends to the other servers is lost | 1.4 s | 57 s |
+| 129 to 134 | Power loss of all six servers | 7.0 s, of which 5 s without a server | 66 s |
+| 199 to 205 | Power loss of one server | 0.5 s | 36 s |
+
+Run 4's faults were closer together and it logged every refusal, so not all of the difference is the changes' gain.
+The longest reconnect took 9.7 s and the longest propagation 16 s.

@@ -55,7 +55,7 @@ changes of `retry-overload.md`. The gain of the addresses alone was not measured
 | Online gate waits above 2 s | 10 of 1,862 | 0 of 1,850 |
 | The storm's reconnect excess, p99 and longest | 1.8 s, 42 s | 0.9 s, 3.6 s |
 
-Devices that are already enrolled keep their addresses.
+Devices that are already enrolled keep their addresses until they renew their certificates.
 
 The load generator's lag was 32 ms at p99, so by the runner's rule the full run's latencies meet no criterion. It was
 4 ms in the rehearsal. The cause was not investigated; a worker's only core was up to 96% busy at the peak.

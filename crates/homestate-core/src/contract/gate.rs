@@ -145,8 +145,8 @@ fn check_action(
     if let Some(cause) = barriers.get_restore_cause() {
         return Ok(Ruling::Hold(cause, None));
     }
-    let is_gated = submission.consistency.unwrap_or(terms.policy.consistency) == Consistency::Gated;
-    if !is_gated && get_lost_commit(context.transaction, id)?.is_some() {
+    // Whatever the action's class is now: the policy may have changed since the lost commit.
+    if get_lost_commit(context.transaction, id)?.is_some() {
         let detail = "the action committed before the device's store was restored, which lost its record";
         return Ok(Ruling::Refuse(Cause::new(Reason::Duplicate, detail)));
     }

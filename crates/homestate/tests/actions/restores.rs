@@ -83,6 +83,10 @@ fn lost_commit_does_not_run_again_however_many_followed_it() {
     world.sync(WATCH);
     assert_refused(&world.get_status(WATCH, "2"), Reason::Duplicate);
     assert_eq!(world.get_status(WATCH, "600").outcome, Some(Outcome::Succeeded));
+
+    world.set_policy(r#"{"kinds": {"timer": {"consistency": "gated"}}}"#);
+    world.reopen_device(WATCH, Some(&backup));
+    assert_refused(&world.submit_and_sync(WATCH, build_timer(3)), Reason::Duplicate);
     assert_eq!(world.effects.len(), 1200);
 }
 

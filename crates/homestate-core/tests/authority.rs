@@ -292,3 +292,16 @@ fn empty_reconnect_takes_one_round_and_under_100_bytes() {
     assert!(matches!(messages[2..], [Message::Welcome(_), Message::BacklogConfirmed { .. }]), "{messages:?}");
     assert!(postcard::to_stdvec(&messages).unwrap().len() < 100);
 }
+
+#[test]
+fn round_that_the_next_leader_has_appended_to_reports_a_leader_change_and_sends_no_reply() {
+    let mut cloud = Cloud::new();
+    cloud.authority.receive(LAPTOP, build_upload(&[build_put(LAPTOP, 1, "first")]));
+    let Some(Round::Append(append)) = cloud.authority.prepare_round(&mut cloud.log, 0).unwrap() else { panic!() };
+    assert!(cloud.log.apply(&append).unwrap());
+    let mut successor = Cloud { authority: Authority::new(EpochId(78)), log: cloud.log };
+    successor.connect(PHONE, Knowledge::default());
+    successor.upload(PHONE, &[build_put(PHONE, 1, "second")]);
+    assert!(matches!(cloud.authority.finish_round(&mut successor.log), Err(Error::LeaderChanged(_))));
+    assert_eq!(cloud.authority.poll_reply(LAPTOP), None);
+}

@@ -102,6 +102,28 @@ async fn action_whose_reply_was_dropped_commits_once() {
 }
 
 #[tokio::test]
+async fn action_whose_reply_was_dropped_behind_a_relay_commits_once() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let action = json!({ "request_id": "trip-1", "kind": "book", "writes": [{ "key": "trip/1", "value": "booked" }] });
+    let controls = TestControls { drop_reply_share: 1.0, ..Default::default() };
+    cluster.admin.set_test_controls(leader, &controls).await.unwrap();
+    let mut client = cluster.connect(follower, household, 1).await;
+    // Each dropped reply restarts the session, and the client then repeats the request.
+    let resume_replies = async {
+        wait_until("two restarts", async || cluster.read_metric(follower, "restarted_sessions_total").await >= 2).await;
+        let head = cluster.inspect_household(household).await.head;
+        cluster.admin.set_test_controls(leader, &TestControls::default()).await.unwrap();
+        head
+    };
+    let (status, head) = tokio::join!(client.submit_action(action), resume_replies);
+    assert_eq!(status.unwrap().state, ActionState::Committed);
+    assert_eq!(cluster.inspect_household(household).await.head, head);
+    assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["trip/1"]);
+}
+
+#[tokio::test]
 async fn invalid_input_closes_only_its_own_session() {
     let cluster = Cluster::start().await;
     let household = cluster.create_household().await;

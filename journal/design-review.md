@@ -10,7 +10,7 @@ and the gate. It did not read the checker's, the simulator's or the fleet runner
 |---|---|---|
 | The writer skipped `COMMIT` when SQLite counted no changed row. A write that only created a table through `get_connection` returned success and was rolled back later. | A transaction that handed out its connection always commits. | `a_write_that_changes_only_the_schema_is_durable` |
 | Offline cancellations ignored the guard's limit of 10,000. By calculation, about 21,800 entries exceed a slot, and each later load would fail to repair the guard. | With a full guard a cancellation is held until a sync. | `full_guard_holds_local_actions_and_cancellations_until_a_sync` |
-| The gate looked for a lost local commit only if the action was not gated. After a restore and a policy change to `gated`, the effect ran again. | It always looks. In `gate_cost` (test profile, load 10 to 25, 9 alternating samples) a prefix read in an empty household took a median of 32.5 µs before and 33.4 µs after, within the noise. | `lost_commit_does_not_run_again_however_many_followed_it` |
+| The gate looked for a lost local commit only if the action was not gated. After a restore and a policy change to `gated`, the effect ran again. | It always looks. In `gate_cost` (test profile, load 10 to 25, 3 alternating runs of 3 samples) a prefix read in an empty household took a median of 32.5 µs before and 33.4 µs after, within the noise. | `lost_commit_does_not_run_again_however_many_followed_it` |
 
 ## Changed tests
 

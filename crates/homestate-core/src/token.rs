@@ -14,7 +14,7 @@ use crate::{
     Error, Knowledge, Result, Version,
     item::{Basis, Item, LiveVersion},
     limits,
-    system::{get_purge_horizon, is_system_key},
+    system::{get_purge_horizon, get_repair_horizon, is_system_key},
     view::ItemView,
 };
 
@@ -234,6 +234,8 @@ impl ReadSet {
             let is_scannable = knowledge.cursor.position >= purge_horizon && has_seen(view, knowledge)?;
             let changed_keys =
                 if is_scannable { find_unseen_changes(view, knowledge, reads, ignored)? } else { BTreeSet::new() };
+            // A recovery can bring back a write that the reader had already superseded and compacted.
+            let precedes_recovery = !changed_keys.is_empty() && knowledge.cursor.position < get_repair_horizon(view)?;
             for read in reads {
                 match &read.selector {
                     Selector::Prefix(prefix) if !is_scannable => stale_keys.extend([prefix.clone()]),
@@ -248,9 +250,9 @@ impl ReadSet {
                         if is_scannable && !changed_keys.contains(key) {
                             continue;
                         }
-                        // An unseen write may leave an absent item absent. After a cloud restore it may also be
-                        // one that the read's version superseded.
-                        if !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
+                        // An unseen write may leave an absent item absent. A lookup costs far more than the scan.
+                        let is_proven_stale = is_scannable && !is_absent && !precedes_recovery;
+                        if is_proven_stale || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
                             stale_keys.insert(key.clone());
                         }
                     }

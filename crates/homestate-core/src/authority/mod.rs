@@ -71,7 +71,7 @@ impl Household {
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
             },
-            repair_horizon: recovery::get_repair_horizon(view)?,
+            repair_horizon: system::get_repair_horizon(view)?,
             is_recovery_running: is_recovery_running(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),

@@ -78,12 +78,14 @@ fn refusal_by_another_instance_of_the_store_is_known_before_its_record_arrives()
 #[test]
 fn superseded_write_that_returns_after_a_restore_makes_no_key_read_stale() {
     let mut world = World::create();
-    let mut knowledge = world.log.get_knowledge().unwrap();
+    let (backup, mut knowledge) = (world.log.clone(), world.log.get_knowledge().unwrap());
     world.get_store(PHONE).put("rule", "old").unwrap();
     [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
     // A rewound device that has compacted the old version lists only its successor.
     knowledge.unpositioned.insert(world.get_store(LAPTOP).put("rule", "new").unwrap());
     world.sync(LAPTOP);
+    world.restore_cloud(backup);
+    [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
     let reads = vec![ReadToken::for_item(&world.log.get_item("rule").unwrap(), knowledge)];
     assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("trip", "book") }));
 }

@@ -20,14 +20,11 @@ use self::upload::Upload;
 use super::{Household, ingest, overlay::Overlay, round::Evaluator};
 use crate::{
     DeviceId, Error, Position, Principal, Result, contract, membership,
-    system::{self, PURGE_HORIZON_KEY},
+    system::{self, PURGE_HORIZON_KEY, REPAIR_HORIZON_KEY},
     view::ItemView,
 };
 
 const RECOVERY_KEY: &str = "\0recovery";
-/// Holds the position of the last recovery's end. A receiver behind it gets a staged catch-up,
-/// because it may hold superseded writes that the log counts as seen but never got back.
-const REPAIR_HORIZON_KEY: &str = "\0repair";
 /// A round appends no further batch once it holds this much.
 const MAX_ROUND_BYTES: usize = 1 << 20;
 
@@ -48,10 +45,6 @@ struct Recovery {
 /// request to the authority is answered only after the recovery's end.
 pub fn is_recovery_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
     Ok(!view.get_item(RECOVERY_KEY)?.is_absent())
-}
-
-pub(super) fn get_repair_horizon(view: &mut dyn ItemView) -> Result<Position> {
-    Ok(system::read_value(view, REPAIR_HORIZON_KEY, Position::max)?.unwrap_or(0))
 }
 
 /// No device holds a private item, so it never has concurrent versions.

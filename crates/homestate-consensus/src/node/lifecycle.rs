@@ -2,7 +2,8 @@
 //!
 //! An empty disk cannot tell a new cluster from a lost disk. So a node creates an initial replica only if its map
 //! lists the group as new, and every other initial voter agrees and has never left term 0. Otherwise it stays
-//! absent, and the leader replaces it with a learner under a new id.
+//! absent, and the leader replaces it with a learner under a new id. It asks all of them again for as long as the
+//! map lists the group as new.
 
 use std::collections::BTreeSet;
 
@@ -193,7 +194,10 @@ impl Node {
     ) {
         if let Some(bootstrap) = self.bootstraps.get_mut(&shard).filter(|bootstrap| bootstrap.nonce == nonce) {
             if state.as_ref().is_some_and(|state| state.term > 0) {
-                self.bootstraps.remove(&shard);
+                // That term may not be durable. If a power loss undoes it, the other voters wait for this replica.
+                let voters = self.context.map.new_shards.get(&shard).into_iter().flatten();
+                bootstrap.unanswered.extend(voters.filter(|voter| **voter != self.context.node));
+                bootstrap.nonce = self.context.generate_nonce();
             } else if is_new {
                 bootstrap.unanswered.remove(&from);
                 self.complete_bootstrap(shard);

@@ -118,3 +118,32 @@ fn snapshot_is_rate_limited_and_resumes_after_a_partition() {
     world.check_convergence();
     assert!(world.snapshot_bytes < (4_000 + 200) << 10, "{} bytes", world.snapshot_bytes);
 }
+
+#[test]
+fn empty_disk_creates_a_new_shard_although_it_heard_a_term_that_a_power_loss_undid() {
+    const NEW_SHARD: u32 = 1;
+    let mut world = World::start(1, 3, 1, Options::default());
+    world.submit_request(1, Request::ChangeCluster(ClusterChange::SetShardCount(2)));
+    // The last durable state of each node from before the first election.
+    let mut disks = Vec::new();
+    let find_candidate =
+        |world: &mut World| (1..=3).find(|node| world.get_replica(*node, NEW_SHARD).is_some_and(|new| new.term > 0));
+    world.wait_until("the first campaign", 1, |world| {
+        disks = world.machines.values().map(|machine| machine.disk.copy_durable_state()).collect();
+        let has_candidate = find_candidate(world).is_some();
+        if has_candidate {
+            world.machines.values_mut().for_each(|machine| machine.sync_delay_ms = 60_000);
+        }
+        has_candidate
+    });
+    let erased = find_candidate(&mut world).unwrap() % 3 + 1;
+    world.get_machine(erased).sync_delay_ms = 0;
+    world.restart_with_disk(erased, &Disk::default());
+    world.run_for(3_000);
+    for node in (1..=3).filter(|node| *node != erased) {
+        world.get_machine(node).sync_delay_ms = 0;
+        world.restart_with_disk(node, &disks[node as usize - 1]);
+    }
+    world.wait_until_settled();
+    world.commit_entry(NEW_SHARD, 8);
+}

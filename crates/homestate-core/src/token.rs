@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Knowledge, Result, Version,
+    Error, Knowledge, Position, Result, Version,
     item::{Basis, Item, LiveVersion},
     limits,
     system::{get_purge_horizon, get_repair_horizon, is_system_key},
@@ -70,6 +70,23 @@ impl ReadToken {
         Self { read: Read { selector: Selector::Prefix(prefix.to_owned()), is_flagged }, knowledge }
     }
 
+    /// Returns the position of this read in the log of `view`, and the position through which the reader has missed no
+    /// write to `item` if the item's versions are still those that it read.
+    pub(crate) fn get_positions(
+        &self,
+        view: &mut (impl ItemView + ?Sized),
+        item: &Item,
+    ) -> Result<(Position, Position)> {
+        let (cursor, head) = (self.knowledge.cursor, view.get_knowledge()?.cursor.position);
+        // A cursor of a restored cloud's lost log says nothing about the positions of this one.
+        let read_position = if view.contains_cursor(cursor)? { cursor.position } else { 0 };
+        // An absent item may have had a delete that the reader never saw and that was purged since.
+        // So may an item with a device's own delete marker, whose version (sequence 0) never changes.
+        let has_local_marker = item.versions.iter().any(|live| live.version.sequence == 0);
+        let is_unverifiable = (item.is_absent() || has_local_marker) && read_position < get_purge_horizon(view)?;
+        Ok((read_position, if is_unverifiable { read_position } else { head }))
+    }
+
     /// Returns the basis of a write to `item` that supersedes exactly what this read saw. The read
     /// is of the item's key or of a prefix of it, and `view` must have every version that it saw.
     pub fn get_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Basis> {
@@ -77,14 +94,7 @@ impl ReadToken {
         let (name, key) = (read.get_name(), &item.key);
         let build_unseen_error =
             || Error::InvalidInput(format!("the token of {name:?} names writes that this replica has not received"));
-        let head = view.get_knowledge()?.cursor.position;
-        // A cursor of a restored cloud's lost log says nothing about the positions of this one.
-        let read_position = if view.contains_cursor(knowledge.cursor)? { knowledge.cursor.position } else { 0 };
-        // An absent item may have had a delete that the reader never saw and that was purged since.
-        // So may an item with a device's own delete marker, whose version (sequence 0) never changes.
-        let has_local_marker = item.versions.iter().any(|live| live.version.sequence == 0);
-        let is_unverifiable = (item.is_absent() || has_local_marker) && read_position < get_purge_horizon(view)?;
-        let cursor_position = if is_unverifiable { read_position } else { head };
+        let (read_position, cursor_position) = self.get_positions(view, item)?;
         match &read.selector {
             Selector::Key { versions, .. } if name == key => {
                 for version in versions {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    DeviceId, Error, Result,
+    Cursor, DeviceId, Error, Result,
     escrow::{validate_amount, validate_budget_name},
     item::PreparedWrite,
     limits::{self, validate_size},
@@ -184,6 +184,7 @@ impl Action {
             accept_conflicts: self.accept_conflicts,
             spend: self.spend.clone(),
             writes: prepare_writes(view, device, &self.writes, &self.reads)?,
+            cursor: view.get_knowledge()?.cursor,
             idempotency_key: self.idempotency_key.clone(),
             fresh_from: self.fresh_from.clone(),
             expires_in_s: self.expires_in_s,
@@ -207,6 +208,8 @@ pub struct Submission {
     pub accept_conflicts: bool,
     pub spend: Option<Spend>,
     pub writes: Vec<PreparedWrite>,
+    /// Identifies the log to which the read positions of `writes` belong.
+    pub cursor: Cursor,
     pub idempotency_key: Option<String>,
     pub fresh_from: Vec<DeviceId>,
     pub expires_in_s: Option<u64>,
@@ -253,13 +256,17 @@ pub(super) fn prepare_writes(
             return Err(Error::InvalidInput(format!("writes names the key {:?} twice", write.key)));
         }
         let item = view.get_item(&write.key)?;
-        let read_basis = reads.iter().find_map(|token| match &token.read.selector {
-            Selector::Key { key, versions, .. } if *key == write.key => {
-                Some(item.get_read_basis(versions, token.knowledge.cursor.position, cursor_position))
-            }
+        let read = reads.iter().find_map(|token| match &token.read.selector {
+            Selector::Key { key, versions, .. } if *key == write.key => Some((token, versions)),
             _ => None,
         });
-        let basis = read_basis.unwrap_or_else(|| item.get_blind_basis(device, cursor_position));
+        let basis = match read {
+            Some((token, versions)) => {
+                let (read_position, verified_position) = token.get_positions(view, &item)?;
+                item.get_read_basis(versions, read_position, verified_position)
+            }
+            None => item.get_blind_basis(device, cursor_position),
+        };
         prepared.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
     }
     Ok(prepared)

@@ -12,7 +12,7 @@ use super::{
     barrier::{Barriers, WaitingAction},
     checks::{Terms, find_changed_state, find_flagged_reads},
     get_lost_commit, get_record, outbox,
-    record::{apply_writes, insert_record},
+    record::{apply_submitted_writes, insert_record},
     watch::add_watch,
 };
 use crate::{
@@ -118,7 +118,7 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
                 class: Consistency::Gated,
                 executor: submission.executor,
                 process: attempt.process.filter(|_| submission.executor == Executor::Device),
-                writes: apply_writes(context.transaction, submission.writes)?,
+                writes: apply_submitted_writes(context.transaction, submission.cursor, submission.writes)?,
                 charge,
                 ..Commit::default()
             }))

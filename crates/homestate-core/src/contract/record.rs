@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ActionState, ActionStatus, Cause, Consistency, ContentHash, Executor, JsonText, Outcome, Spend};
 use crate::{
-    DeviceId, Error, Position, Result, Version,
+    Cursor, DeviceId, Error, Position, Result, Version,
     escrow::{Funding, HolderId},
     item::{Basis, Item, PreparedWrite},
     system,
@@ -226,6 +226,19 @@ pub(super) fn apply_writes(
     writes: impl IntoIterator<Item = PreparedWrite>,
 ) -> Result<Option<(Version, u32)>> {
     (1..).zip(writes).try_fold(None, |_, (count, write)| Ok(Some((transaction.write(write)?, count))))
+}
+
+/// As [`apply_writes`], for writes that were prepared at `cursor`. If a cloud restore has lost that cursor, their read
+/// positions say nothing about this log, so they count as below every purge horizon.
+pub(super) fn apply_submitted_writes(
+    transaction: &mut dyn Transaction,
+    cursor: Cursor,
+    mut writes: Vec<PreparedWrite>,
+) -> Result<Option<(Version, u32)>> {
+    if !writes.is_empty() && !transaction.contains_cursor(cursor)? {
+        writes.iter_mut().for_each(|write| write.basis.read_position = 0);
+    }
+    apply_writes(transaction, writes)
 }
 
 /// Finds the action that `request_id` names for `device`: its own, or else the only one of the

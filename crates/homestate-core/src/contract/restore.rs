@@ -11,11 +11,16 @@ use super::{
     gate::build_idempotency_key,
     get_record, outbox,
     outcome::{credit_action, record_outcome},
-    record::{apply_writes, find_records},
+    record::{apply_submitted_writes, find_records},
     write_record,
 };
 use crate::{
-    DeviceId, Position, Result, escrow, membership::list_devices, request::Context, system, token::SelectorSet,
+    DeviceId, Position, Result, escrow,
+    item::{Basis, PreparedWrite},
+    membership::list_devices,
+    request::Context,
+    system,
+    token::SelectorSet,
     view::Transaction,
 };
 
@@ -99,20 +104,29 @@ pub fn restore_decision(
         if has_lost_writes(transaction, commit)? {
             is_complete = !awaits_uploads(transaction)?;
             if is_complete {
-                (commit.writes, has_written) = (apply_writes(transaction, submission.writes.iter().cloned())?, true);
+                (commit.writes, has_written) =
+                    (apply_submitted_writes(transaction, submission.cursor, submission.writes.clone())?, true);
             }
         }
-        if let Some(key) = build_idempotency_key(submission)?
-            && transaction.get_item(&key)?.is_absent()
-        {
-            system::write_value(transaction, &key, id)?;
-            has_written = true;
+        if let Some(key) = build_idempotency_key(submission)?.filter(|_| !commit.is_void()) {
+            has_written |= restore_idempotency_key(transaction, key, id)?;
         }
     }
     if has_written {
         write_record(transaction, id, &record)?;
     }
     Ok(Restoration { has_written, is_complete })
+}
+
+/// Makes `key` name the action `id`, and returns whether that took a write. It may still name an earlier action that
+/// failed. No version is superseded, because the gate considers every action that the key names.
+fn restore_idempotency_key(transaction: &mut dyn Transaction, key: String, id: &ActionId) -> Result<bool> {
+    let value = system::encode_value(id)?;
+    let is_missing = transaction.get_item(&key)?.iter_values().all(|known| *known != value);
+    if is_missing {
+        transaction.write(PreparedWrite { key, value: Some(value), basis: Basis::default() })?;
+    }
+    Ok(is_missing)
 }
 
 /// Cancels the pending actions of a removed device. Its shares stay reserved.

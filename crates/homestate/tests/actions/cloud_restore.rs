@@ -2,7 +2,7 @@
 
 use homestate::{
     ReadToken,
-    action::{Action, ActionWrite, Reason},
+    action::{Action, ActionWrite, Executor, Outcome, Reason},
     core::{contract::Request, view::ItemView, wire::Message},
 };
 
@@ -88,4 +88,53 @@ fn superseded_write_that_returns_after_a_restore_makes_no_key_read_stale() {
     [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
     let reads = vec![ReadToken::for_item(&world.log.get_item("rule").unwrap(), knowledge)];
     assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("trip", "book") }));
+}
+
+#[test]
+fn lost_commit_keeps_an_idempotency_key_that_a_failed_action_had_before() {
+    let mut world = World::create();
+    let build_trip = |request_id| Action {
+        idempotency_key: Some("trip".into()),
+        executor: Executor::Device,
+        ..Action::new(request_id, "book")
+    };
+    world.effect_outcome = Some(Outcome::Failed);
+    assert_eq!(world.submit_and_sync(LAPTOP, build_trip("failed")).outcome, Some(Outcome::Failed));
+    world.effect_outcome = Some(Outcome::Succeeded);
+    let backup = world.log.clone();
+    world.connect(LAPTOP);
+    world.get_store(LAPTOP).submit_action(build_trip("lost")).unwrap();
+    world.step_device(LAPTOP, Vec::new());
+    deliver_only_replies(&mut world);
+    assert!(world.run_effects(LAPTOP));
+    world.restore_cloud(backup);
+    world.send_request(Request::HoldForRestore).unwrap();
+    world.sync_all();
+    assert_refused(&world.submit_and_sync(PHONE, build_trip("repeated")), Reason::Duplicate);
+}
+
+#[test]
+fn action_write_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_log_purged() {
+    for is_submitted_before_restore in [true, false] {
+        let mut world = World::create();
+        world.log.retained_tombstone_count = Some(0);
+        let backup = world.log.clone();
+        // The laptop's cursor stays above every position of the restored log.
+        (0..200).for_each(|_| _ = world.get_store(PHONE).put("counter", "value").unwrap());
+        world.sync(PHONE);
+        world.sync(LAPTOP);
+        let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("booked".into()) }];
+        let reads = vec![world.get_store(LAPTOP).get("trip/17").unwrap().token];
+        let action = Action { reads, writes, ..Action::new("trip", "book") };
+        if is_submitted_before_restore {
+            world.submit(LAPTOP, action.clone());
+        }
+        world.restore_cloud(backup);
+        world.send_request(Request::HoldForRestore).unwrap();
+        world.get_store(WATCH).delete("trip/17").unwrap();
+        [WATCH, WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions, [], "the tombstone was not purged");
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+        assert!(world.log.get_item("trip/17").unwrap().is_conflict(), "{is_submitted_before_restore}");
+    }
 }

@@ -126,7 +126,8 @@ fn is_refusal_justified(
         RefusalReason::OverBudget => action.spend.is_some(),
         RefusalReason::Duplicate => same_key.iter().any(|other| {
             let transaction = &household.transactions[other.transaction];
-            transaction.status != Status::Rejected && transaction.start_ns <= decided_ns
+            transaction.start_ns <= decided_ns
+                && (transaction.status != Status::Rejected || may_follow_lost_commit(household, record, other))
         }),
         RefusalReason::Other(_) => {
             let is_removed =
@@ -134,6 +135,19 @@ fn is_refusal_justified(
             action.expects_refusal || is_removed || may_have_invalid_read()
         }
     }
+}
+
+/// Returns true if the gate can have committed `other`, then decided `record`, and lost that commit in a restore
+/// before any device learned of it.
+fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &ActionRecord) -> bool {
+    let [refusal, commit] = [record, other].map(|record| &household.transactions[record.transaction]);
+    let [refused_ns, redecided_ns] = [record, other].map(|record| record.find_decision().map(|(time_ns, _)| time_ns));
+    record.action.id != other.action.id
+        && household.lost_intervals_ns.iter().any(|&[backup_ns, restore_ns]| {
+            refusal.start_ns.max(commit.start_ns) <= restore_ns
+                && Some(backup_ns) <= refused_ns
+                && Some(restore_ns) <= redecided_ns
+        })
 }
 
 /// Returns true if a write that `read` may not have seen can have reached the submitter or the

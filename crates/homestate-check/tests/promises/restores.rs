@@ -175,3 +175,29 @@ fn overwritten_value_does_not_return_before_the_removal() {
     scenario.record(Operation::DeviceRemoved { device: LAPTOP });
     assert_eq!(scenario.check(), [P1]);
 }
+
+#[test]
+fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
+    // The restore precedes the step with the index `restore_index`.
+    let run = |restore_index: usize| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let build_keyed =
+            |device| Action { device, idempotency_key: Some(1), expects_refusal: true, ..Action::default() };
+        let lost = scenario.run_action(build_keyed(PHONE), Held);
+        for index in 0..3 {
+            if index == restore_index {
+                restore_cloud(&mut scenario, backup_ns);
+            }
+            match index {
+                0 => _ = scenario.run_action(build_keyed(LAPTOP), Refused(RefusalReason::Duplicate)),
+                1 => scenario.reply(lost, Refused(RefusalReason::Other("expired".into()))),
+                _ => {}
+            }
+        }
+        scenario.check()
+    };
+    assert_eq!(run(0), [P6]);
+    assert_eq!(run(1), []);
+    assert_eq!(run(2), [P6]);
+}

@@ -56,8 +56,9 @@ fn main() -> ExitCode {
 fn init_logging(is_server: bool) {
     let default_filter = if is_server { "warn,homestate=info" } else { "warn" };
     let filter = EnvFilter::try_from_env("HOMESTATE_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
-    let (builder, is_terminal) =
-        (tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr), io::stderr().is_terminal());
+    // By default a failed write is reported with `eprintln!`, which panics if stderr is a file on a full disk.
+    let builder = tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(io::stderr);
+    let is_terminal = io::stderr().is_terminal();
     if is_server && !is_terminal {
         builder.json().flatten_event(true).init();
     } else {

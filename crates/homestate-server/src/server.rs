@@ -50,6 +50,8 @@ pub fn run_server(config: Config) -> Result<()> {
 
 async fn run_node(config: Config, worker_count: usize) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // With a handler, a write past the file size limit fails as on a full disk, and does not kill the process.
+    let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let (node, listeners) = start_node(config, worker_count)?;
     tracing::info!(node = node.get_id(), address = node.config.node.device_address, "the node has started");
     tokio::select! {

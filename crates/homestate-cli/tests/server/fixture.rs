@@ -61,6 +61,10 @@ impl Cluster {
         self.processes.get_directory().get_nodes().iter().find(|node| node.id == id).unwrap()
     }
 
+    pub fn get_pid(&self, id: NodeId) -> u32 {
+        self.processes.list_processes().nodes.iter().find(|process| process.id == id).unwrap().pid
+    }
+
     pub async fn create_household(&self) -> HouseholdId {
         self.admin.create_household(&CreateHousehold { name: "test".to_owned(), ..Default::default() }).await.unwrap()
     }
@@ -143,11 +147,17 @@ pub struct Client {
     pub restart_count: usize,
     /// Sent again in a restarted session, as a device does.
     unanswered_request: Option<Request>,
+    backlog: Vec<Message>,
 }
 
 impl Client {
     /// Starts a session of a device that has nothing.
     pub async fn connect(address: &str, credentials: &Credentials) -> Self {
+        Self::connect_with_backlog(address, credentials, Vec::new()).await
+    }
+
+    /// Sends the requests in `backlog` with the same socket write as `Hello`, as a device does with held actions.
+    pub async fn connect_with_backlog(address: &str, credentials: &Credentials, backlog: Vec<Message>) -> Self {
         let connector = Connector::for_node(credentials, Protocol::Sync).unwrap();
         let stream = connector.connect(connect_tcp(address).await.unwrap()).await.unwrap().stream;
         let mut client = Self {
@@ -156,6 +166,7 @@ impl Client {
             received_keys: Vec::new(),
             restart_count: 0,
             unanswered_request: None,
+            backlog,
         };
         client.start_session().await;
         client
@@ -166,6 +177,7 @@ impl Client {
             Hello { knowledge: Default::default(), staged: None, request_count: 0, round_trip_ms: 0, recovery: None };
         self.framed.queue(&Message::Hello(hello)).unwrap();
         self.framed.queue(&Message::BacklogEnd).unwrap();
+        self.backlog.iter().for_each(|message| self.framed.queue(message).unwrap());
         if let Some(request) = self.unanswered_request.clone() {
             self.framed.queue(&Message::Request { id: 1, request }).unwrap();
         }

@@ -15,7 +15,7 @@ use homestate_core::{
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use super::{Store, StoreTransaction, Write};
 use crate::{Error, Result};
@@ -29,7 +29,7 @@ const MAX_LINE_BYTES: u64 = 7 * limits::MAX_VALUE_BYTES as u64;
 struct Line {
     key: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    value: Option<Value>,
+    value: Option<Box<RawValue>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -46,7 +46,7 @@ impl Line {
     fn from_version(item: &Item, live: &LiveVersion) -> Self {
         let mut line = Self { key: item.key.clone(), ..Self::default() };
         match live.value.as_deref().map(|value| std::str::from_utf8(value).map_err(|_| value)) {
-            Some(Ok(text)) => line.value = Some(text.into()),
+            Some(Ok(text)) => line.value = Some(to_raw_value(text).expect("a string is serializable")),
             Some(Err(binary)) => line.value_base64 = Some(STANDARD.encode(binary)),
             None => line.deleted = true,
         }
@@ -58,8 +58,11 @@ impl Line {
 
     fn into_write(self) -> Result<Write, String> {
         let value: Option<Bytes> = match (self.value, self.value_base64, self.deleted) {
-            (Some(Value::String(text)), None, false) => Some(text.into()),
-            (Some(document), None, false) => Some(document.to_string().into()),
+            (Some(text), None, false) if text.get().starts_with('"') => {
+                Some(serde_json::from_str::<String>(text.get()).map_err(|error| format!("value: {error}"))?.into())
+            }
+            // Parsing a document would round its long numbers.
+            (Some(document), None, false) => Some(document.get().to_owned().into()),
             (None, Some(encoded), false) => {
                 Some(STANDARD.decode(encoded).map_err(|error| format!("value_base64: {error}"))?.into())
             }
@@ -87,7 +90,8 @@ impl Store {
                 }
                 let build_error = |cause| Error::from_invalid_input(format!("line {line_number}: {cause}"));
                 let line: Line = serde_json::from_slice(text.trim_ascii_end())
-                    .map_err(|error| build_error(error.to_string().replace(" at line 1 column ", " at column ")))?;
+                    .map_err(|error| error.to_string().replace(" at line 1 column ", " at column "))
+                    .map_err(|cause| build_error(format!("{cause}; each line must be one JSON object")))?;
                 let is_concurrent = line.conflict && conflict_key.as_ref() == Some(&line.key);
                 conflict_key = line.conflict.then(|| line.key.clone());
                 transaction.import_write(&line.into_write().map_err(build_error)?, is_concurrent)?;

@@ -4,10 +4,14 @@ use std::{net::UdpSocket, sync::Arc, time::Duration};
 
 use homestate::{
     Device, DeviceId, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role, action::MemoryGuard,
+    core::wire::PROTOCOL_VERSION,
 };
-use homestate_net::{CertificateAuthority, DeviceIdentity};
+use homestate_net::{CertificateAuthority, Credentials, DeviceIdentity};
 use tempfile::TempDir;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+};
 
 /// Only ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -22,10 +26,14 @@ impl Fixture {
         Self { authority: CertificateAuthority::generate().unwrap(), root: tempfile::tempdir().unwrap() }
     }
 
-    fn create_device(&self, household_suffix: u64, device: u64) -> Device {
+    fn issue_credentials(&self, household_suffix: u64, device: u64) -> Credentials {
         let principal = Principal { device: DeviceId(device), member: "gisela".to_owned(), role: Role::Owner };
         let identity = DeviceIdentity { household: HouseholdId { shard: 0, suffix: household_suffix }, principal };
-        let credentials = self.authority.issue_device_credentials(&identity, 1_800_000_000).unwrap();
+        self.authority.issue_device_credentials(&identity, 1_800_000_000).unwrap()
+    }
+
+    fn create_device(&self, household_suffix: u64, device: u64) -> Device {
+        let credentials = self.issue_credentials(household_suffix, device);
         let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
         Device::create(self.root.path().join(device.to_string()), credentials, Vec::new(), options).unwrap()
     }
@@ -69,6 +77,22 @@ async fn a_listener_refuses_other_households_and_malformed_input_and_keeps_servi
     assert!(neighbor.list("").unwrap().items.is_empty());
     TcpStream::connect(&address).await.unwrap().write_all(b"not a TLS record").await.unwrap();
     assert_eq!(phone.sync_peer(&address).await.unwrap().received_writes, 1);
+}
+
+#[tokio::test]
+async fn a_peer_with_a_newer_protocol_version_is_a_clear_refusal_that_changes_nothing() {
+    let fixture = Fixture::new();
+    let phone = fixture.create_device(1, 2);
+    phone.put("seat", "aisle").unwrap();
+    let expected = phone.list("").unwrap();
+    let mut config = homestate_net::build_https_config(&fixture.issue_credentials(1, 1)).unwrap();
+    Arc::make_mut(&mut config).alpn_protocols = vec![format!("homestate-sync/{}", PROTOCOL_VERSION + 1).into()];
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let accept = async { tokio_rustls::TlsAcceptor::from(config).accept(listener.accept().await?.0).await };
+    let error = tokio::join!(phone.sync_peer(&address), accept).0.unwrap_err();
+    assert!(matches!(error, Error::Untrusted { .. }) && error.to_string().contains("upgrade the older one"), "{error}");
+    assert_eq!(phone.list("").unwrap(), expected);
 }
 
 #[tokio::test]

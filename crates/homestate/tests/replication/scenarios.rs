@@ -116,6 +116,36 @@ fn a_catch_up_from_behind_the_horizon_is_atomic_at_every_interruption_and_keeps_
     }
 }
 
+/// A step is one store transaction, for which a local write waits and a read does not.
+#[test]
+fn a_large_catch_up_is_applied_in_small_steps_with_local_writes_between_them() {
+    for is_staged in [false, true] {
+        let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));
+        for index in 0..100 {
+            network.stores[LAPTOP].put(&format!("item/{}", index % 90), generate_value(&mut random, 100_000)).unwrap();
+            network.sync_cloud(LAPTOP);
+        }
+        if is_staged {
+            network.log.compact().unwrap();
+        }
+        let (connection, mut step_count) = (network.connect(PHONE, None), 0);
+        network.coverage = Default::default();
+        while !network.connections[connection].is_synchronized {
+            network.coverage.delivered_bytes = 0;
+            (0..2).for_each(|side| _ = network.run_step(connection, side, 1).unwrap());
+            assert!(network.coverage.delivered_bytes < 1_500_000, "{:?}", network.coverage);
+            step_count += 1;
+            // The cloud sends one message in each step, and an acknowledgement takes precedence.
+            if step_count % 4 == 0 {
+                network.stores[PHONE].put("local", step_count.to_string()).unwrap();
+                assert_eq!(read_values(&network.stores[PHONE], "local"), [step_count.to_string()]);
+            }
+        }
+        assert_eq!(network.coverage.staged_chunk_count > 0, is_staged);
+        assert_eq!(network.stores[PHONE].list("").unwrap().items.len(), 91);
+    }
+}
+
 #[test]
 fn a_failover_during_a_download_sends_only_what_is_missing() {
     let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));

@@ -1,73 +1,23 @@
-//! Mutation fuzzing of every parser of outside bytes, under a cap on the process's heap.
-//!
-//! Mutated frames go on to a real authority, so that batches are validated and applied too.
-//! `PROPTEST_CASES=1000000` runs more than the default.
-
-use std::{
-    alloc::{GlobalAlloc, Layout, System},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-};
+//! What a server receives. Mutated frames go on to a real authority, which validates and applies their batches.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use homestate_core::{
-    ActorId, Cursor, DeviceId, EpochId, HouseholdId, Knowledge, Principal, Role, Version,
-    authority::{Authority, Round},
+    ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Version,
     batch::{Batch, BatchBuilder, Operation, ValueColumn, WriteHeader},
     contract::{self, Action},
     log::LogSource,
-    membership,
     memory_log::MemoryLog,
     request::Request,
     token::ReadToken,
     view::ItemView,
     wire::{CloseReason, Hello, Message, RecoveryActor, Writes, encode_positions},
 };
-use homestate_net::{CertificateAuthority, Invite, InviteSecret, decode_frame};
-use proptest::{
-    collection::vec,
-    prelude::*,
-    sample::{Index, select},
-};
+use homestate_net::{CertificateAuthority, Invite, InviteSecret};
+use proptest::{prelude::*, sample::select};
 
-/// Each concurrent test may hold one batch's decompressed values.
-const MAX_HEAP_BYTES: usize = 96 << 20;
-
-/// Fails an allocation beyond the cap, which aborts the test process.
-struct CappedAllocator(AtomicUsize);
-
-// SAFETY: every call is passed to `System` unchanged, or fails with a null pointer.
-unsafe impl GlobalAlloc for CappedAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if self.0.fetch_add(layout.size(), Relaxed).saturating_add(layout.size()) > MAX_HEAP_BYTES {
-            return std::ptr::null_mut();
-        }
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        self.0.fetch_sub(layout.size(), Relaxed);
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: CappedAllocator = CappedAllocator(AtomicUsize::new(0));
-
-/// An offset, a byte, and how many times it is inserted. A count of 0 overwrites.
-type Edit = (Index, u8, usize);
-
-fn generate_edits() -> impl Strategy<Value = Vec<Edit>> {
-    vec((any::<Index>(), prop_oneof![any::<u8>(), Just(0xff)], prop_oneof![3 => Just(0), 1 => 1..9usize]), 1..4)
-}
-
-fn apply_edits(mut bytes: Vec<u8>, edits: &[Edit]) -> Vec<u8> {
-    for &(index, byte, count) in edits {
-        let offset = index.index(bytes.len());
-        bytes.splice(offset..offset + usize::from(count == 0), vec![byte; count.max(1)]);
-    }
-    bytes
-}
+use crate::cloud::{Cloud, build_principal};
+use crate::mutation::{Edit, MAX_HEAP_BYTES, apply_edits, build_config, generate_edits, mutate_frame};
 
 /// Edits the document inside a token or an invite and repairs its checksum, to get past that check.
 fn edit_text(text: &str, prefix: &str, edits: &[Edit]) -> String {
@@ -122,9 +72,8 @@ fn build_recovery_session() -> Vec<Message> {
 }
 
 /// Mutates one frame. A failure closes the session, and never stops the authority.
-fn check_mutated_session(mut messages: Vec<Message>, index: usize, edits: &[Edit]) -> Result<(), TestCaseError> {
-    let frame = Bytes::from(apply_edits(postcard::to_stdvec(&messages[index])?, edits));
-    if let Ok(message) = decode_frame(&frame) {
+pub fn check_mutated_session(mut messages: Vec<Message>, index: usize, edits: &[Edit]) -> Result<(), TestCaseError> {
+    if let Some(message) = mutate_frame(&messages[index], edits) {
         messages[index] = message;
         let (mut log, _) = run_session(messages);
         for record in log.read_records(0, usize::MAX)? {
@@ -136,30 +85,14 @@ fn check_mutated_session(mut messages: Vec<Message>, index: usize, edits: &[Edit
 
 /// Runs `messages` as a device's session with a new household, and returns the log and the replies.
 fn run_session(messages: Vec<Message>) -> (MemoryLog, Vec<Message>) {
-    let (mut authority, mut log) = (Authority::new(EpochId(7)), MemoryLog::default());
-    let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
-    let creation = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: Vec::new() };
-    let device = Principal { device: DeviceId(1), member: "member".to_owned(), role: Role::Member };
-    let sessions = [
-        (Principal::for_cloud(Role::Owner), vec![Message::Request { id: 1, request: Request::Membership(creation) }]),
-        (device, messages),
-    ];
-    for (id, (principal, messages)) in (0..).zip(sessions) {
-        authority.open_session(id, principal);
-        messages.into_iter().for_each(|message| authority.receive(id, message));
-        while let Some(round) = authority.prepare_round(&mut log, 0).expect("bad input closes only its session") {
-            if let Round::Append(append) = round {
-                assert_eq!(log.apply(&append), Ok(true), "the authority appended a batch that a replica rejects");
-            }
-            authority.finish_round(&mut log).unwrap();
-        }
-    }
-    let replies = std::iter::from_fn(|| authority.poll_message(&mut log, 1).unwrap()).collect();
-    (log, replies)
+    let mut cloud = Cloud::new();
+    let session = cloud.open_session(build_principal(1));
+    let replies = cloud.exchange_messages(session, messages);
+    (cloud.log, replies)
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases.max(10_000), ..ProptestConfig::default() })]
+    #![proptest_config(build_config(10_000))]
 
     #[test]
     fn mutated_frame_never_leaves_an_unreadable_log(index in 0..2usize, edits in generate_edits()) {

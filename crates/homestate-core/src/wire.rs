@@ -11,6 +11,7 @@
 //!                               <--    BacklogConfirmed, Response ... (ahead of Log)
 //! ```
 //!
+//! The first `Writes`, and what follows a complete backlog, may precede `Welcome`.
 //! Between two devices, each sends `Hello` and plays both parts, without requests.
 
 use bytes::Bytes;

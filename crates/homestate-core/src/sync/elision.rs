@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Elision must save at least one part in this many to repay encoding the writes again.
-const MIN_SAVING_DIVISOR: usize = 4;
+const MIN_SAVING_DIVISOR: usize = 16;
 /// A smaller run is sent as it is.
 const MIN_RAW_BYTES: usize = 16 << 10;
 /// A run takes no further batch once it has this many bytes before or after elision. The first

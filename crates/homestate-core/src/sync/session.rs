@@ -74,7 +74,6 @@ struct Queued {
 struct Exchange {
     backlog: VersionVector,
     uploader: Uploader,
-    is_welcomed: bool,
     is_backlog_end_sent: bool,
 }
 
@@ -176,7 +175,10 @@ impl Session {
         self.check_lineage(replica)?;
         let Some(message) = self.build_next_message(replica)? else { return Ok(None) };
         self.statistics.sent_writes += count_user_writes(&message);
-        Ok(Some(if is_link_slow(self.round_trip_ms) { pack_message(message) } else { message }))
+        // The uplink to the cloud is slower than the downlink, so packing pays at half the round trip.
+        let round_trip_ms =
+            if self.kind == SessionKind::Cloud { self.round_trip_ms.saturating_mul(2) } else { self.round_trip_ms };
+        Ok(Some(if is_link_slow(round_trip_ms) { pack_message(message) } else { message }))
     }
 
     /// Ends a peer session if another session has rewound the replica. Until its recovery has ended,
@@ -212,9 +214,6 @@ impl Session {
             None => None,
         };
         if !preceding_writes.is_some_and(|writes| exchange.uploader.get_delivered().contains_all(writes)) {
-            if !exchange.is_welcomed {
-                return Ok(None);
-            }
             match exchange.uploader.poll_upload(replica, self.now_ms)? {
                 Upload::Message(message) => {
                     if let (Some(log_sender), Message::Writes(writes)) = (&mut self.log_sender, &*message) {
@@ -250,7 +249,7 @@ impl Session {
             Message::Hello(hello) if is_peer => self.receive_hello(replica, &hello)?,
             Message::Welcome(Welcome { head, seen }) => {
                 self.acknowledge(seen.iter());
-                self.exchange.iter_mut().for_each(|exchange| exchange.is_welcomed = true);
+                self.exchange.iter_mut().for_each(|exchange| exchange.uploader.record_welcome());
                 self.events.push_back(Event::Welcomed { head });
             }
             Message::Diverged { head, epochs } if !is_peer => self.rewind(replica, head, &epochs)?,
@@ -312,7 +311,6 @@ impl Session {
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
             uploader: Uploader::new(self.kind, &hello),
-            is_welcomed: false,
             is_backlog_end_sent: false,
         });
         Ok(Message::Hello(hello))

@@ -3,7 +3,8 @@
 //! A backlog of several actors may be relayed history that other devices are uploading too. It goes
 //! out in small batches under an adaptive [`Window`], so that acknowledgements of their uploads let
 //! this one skip ahead. The window collapses when another device is ahead, because the bytes queued
-//! on this link are then wasted. A backlog of one actor goes out in few large batches.
+//! on this link are then wasted. A backlog of one actor goes out in few large batches, and the cloud
+//! is unlikely to have it, so the first batch does not wait for `Welcome`.
 
 use std::collections::VecDeque;
 
@@ -40,6 +41,9 @@ struct SentBatch {
 pub(super) struct Uploader {
     pacing: Pacing,
     elides_values: bool,
+    is_welcomed: bool,
+    /// The raw size of the batch that may precede `Welcome`, until it is sent.
+    early_batch_raw_bytes: Option<usize>,
     /// Writes that the receiver has or has been sent.
     delivered: VersionVector,
     acknowledged: VersionVector,
@@ -54,24 +58,29 @@ pub(super) enum Upload {
 
 /// A link with a short round trip is taken to have a high bandwidth: the window starts at 32 KiB for
 /// 125 ms, and at 160 KiB for 25 ms.
-fn create_window(round_trip_ms: u32) -> Window {
-    let initial_bytes = ((4000 << 10) / round_trip_ms.max(1) as usize).clamp(32 << 10, 256 << 10);
-    Window::new(round_trip_ms.into(), WindowOptions { initial_bytes, min_bytes: 8 << 10, processing_ms: 40 })
+fn estimate_window_bytes(round_trip_ms: u32) -> usize {
+    ((4000 << 10) / round_trip_ms.max(1) as usize).clamp(32 << 10, 256 << 10)
 }
 
 impl Uploader {
     pub fn new(kind: SessionKind, hello: &Hello) -> Self {
         let (backlog, is_recovery) = (&hello.knowledge.unpositioned, hello.recovery.is_some());
+        let (actor_count, initial_bytes) = (backlog.iter().count(), estimate_window_bytes(hello.round_trip_ms));
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
-        let pacing = if !is_recovery && backlog.iter().count() > 1 {
-            Pacing::Adaptive(create_window(hello.round_trip_ms))
+        let pacing = if !is_recovery && actor_count > 1 {
+            let options = WindowOptions { initial_bytes, min_bytes: 8 << 10, processing_ms: 40 };
+            Pacing::Adaptive(Window::new(hello.round_trip_ms.into(), options))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
         };
+        let is_ordinary_upload = kind == SessionKind::Cloud && !is_recovery;
         Self {
             pacing,
             // A peer relays what it gets, perhaps only a part of a run. A recovery has only live writes.
-            elides_values: kind == SessionKind::Cloud && !is_recovery,
+            elides_values: is_ordinary_upload,
+            is_welcomed: false,
+            // About one window once compressed, which bounds what a resumed upload sends twice.
+            early_batch_raw_bytes: (is_ordinary_upload && actor_count <= 1).then_some(2 * initial_bytes),
             delivered: VersionVector::default(),
             acknowledged: VersionVector::default(),
             in_flight: VecDeque::new(),
@@ -86,9 +95,17 @@ impl Uploader {
         !self.in_flight.is_empty()
     }
 
+    pub fn record_welcome(&mut self) {
+        self.is_welcomed = true;
+    }
+
     pub fn acknowledge(&mut self, versions: impl IntoIterator<Item = Version>, now_ms: u64) {
-        let mut is_overtaken = false;
+        let (mut is_overtaken, mut is_own_delivery) = (false, true);
         for version in versions {
+            // Another device's batches end elsewhere, and their acknowledgements say nothing about this link.
+            let ends_at_version =
+                |batch: &SentBatch| batch.last_versions.get_sequence(version.actor) == version.sequence;
+            is_own_delivery &= self.in_flight.iter().any(ends_at_version);
             is_overtaken |= !self.in_flight.is_empty() && !self.delivered.contains(version);
             self.delivered.insert(version);
             self.acknowledged.insert(version);
@@ -99,7 +116,7 @@ impl Uploader {
                 let latency_ms = now_ms.saturating_sub(batch.sent_at_ms);
                 if window.is_premature(latency_ms) {
                     window.collapse();
-                } else {
+                } else if is_own_delivery {
                     window.record_acknowledgement(batch.byte_count, latency_ms);
                 }
             }
@@ -130,17 +147,23 @@ impl Uploader {
         run.finish().map(Some)
     }
 
-    pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized), now_ms: u64) -> Result<Upload> {
+    /// Returns the raw size of the next batch, or `None` if the window is full.
+    fn reserve_batch(&mut self) -> Option<usize> {
+        if !self.is_welcomed {
+            return self.early_batch_raw_bytes.take();
+        }
         let window_bytes = match &self.pacing {
             Pacing::Fixed { window_bytes } => *window_bytes,
             Pacing::Adaptive(window) => window.get_bytes(),
         };
-        if self.in_flight.iter().map(|batch| batch.byte_count).sum::<usize>() >= window_bytes {
-            return Ok(Upload::WindowFull);
-        }
+        let in_flight_bytes: usize = self.in_flight.iter().map(|batch| batch.byte_count).sum();
         // Values compress to about half, so a window holds about three batches.
-        let batch_raw_bytes = (window_bytes / 3 * 2).min(MAX_BATCH_RAW_BYTES);
-        let Some(batch) = self.read_batch(replica, batch_raw_bytes)? else {
+        (in_flight_bytes < window_bytes).then_some(window_bytes / 3 * 2)
+    }
+
+    pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized), now_ms: u64) -> Result<Upload> {
+        let Some(batch_raw_bytes) = self.reserve_batch() else { return Ok(Upload::WindowFull) };
+        let Some(batch) = self.read_batch(replica, batch_raw_bytes.min(MAX_BATCH_RAW_BYTES))? else {
             return Ok(Upload::Exhausted);
         };
         let last_versions: VersionVector = batch.versions.iter_last_versions().collect();

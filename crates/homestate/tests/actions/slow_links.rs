@@ -1,8 +1,12 @@
-//! Decisions and recalls overtake a large push on a slow link.
+//! What decisions, recalls and reconnects wait for on a slow link.
 
 use std::time::Duration;
 
-use homestate::{action::Reason, core::wire::Message};
+use homestate::{
+    Exchange,
+    action::Reason,
+    core::wire::{Message, Welcome},
+};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::world::*;
@@ -84,6 +88,9 @@ fn upload_that_arrives_during_a_reconnect_does_not_delay_its_catch_up() {
     let mut world = World::create_with_shares([0, 0, 0]);
     world.put_from_cloud("item/missed", "value");
     world.round_trip = Duration::from_millis(120);
+    // A backlog of two actors waits for `Welcome`.
+    world.get_store(WATCH).put("steps", "8000").unwrap();
+    world.restart_device(WATCH);
     world.get_store(WATCH).put("steps", "9000").unwrap();
     world.open_link(WATCH);
     world.step_device(WATCH, Vec::new());
@@ -95,4 +102,41 @@ fn upload_that_arrives_during_a_reconnect_does_not_delay_its_catch_up() {
     assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < 50_000);
     world.step_device(WATCH, messages);
     assert_eq!(count_items(&world), 1);
+}
+
+#[test]
+fn action_behind_a_backlog_of_one_actor_is_decided_in_one_round_trip() {
+    let mut world = World::create_with_shares([0, 0, 0]);
+    world.get_store(WATCH).put("steps", "9000").unwrap();
+    world.get_store(WATCH).submit_action(build_booking("taxi", 10)).unwrap();
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    run_round_trips(&mut world, WATCH, 1);
+    assert_committed(&world.get_status(WATCH, "taxi"));
+}
+
+#[test]
+fn upload_whose_acknowledgements_were_lost_repeats_only_its_first_batch() {
+    let (mut world, mut random) = (World::create_with_shares([0, 0, 0]), StdRng::seed_from_u64(1));
+    world.round_trip = Duration::from_millis(120);
+    let mut value = vec![0; 1000];
+    for index in 0..ITEM_COUNT {
+        random.fill_bytes(&mut value);
+        world.get_store(WATCH).put(&format!("item/{index}"), &value).unwrap();
+    }
+    world.open_link(WATCH);
+    run_round_trips(&mut world, WATCH, 2);
+    let lost_messages = world.take_cloud_messages(WATCH);
+    let Some(Message::Seen(seen)) = lost_messages.into_iter().rfind(|message| matches!(message, Message::Seen(_)))
+    else {
+        panic!("the upload was not acknowledged");
+    };
+    world.disconnect(WATCH);
+
+    let mut exchange = Exchange::for_cloud().with_round_trip(world.round_trip);
+    let mut messages = exchange.run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
+    let welcome = Message::Welcome(Welcome { head: 0, seen });
+    messages.extend(exchange.run_step(world.get_store(WATCH), vec![welcome], usize::MAX).messages);
+    assert!(messages.contains(&Message::BacklogEnd));
+    assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < 70_000);
 }

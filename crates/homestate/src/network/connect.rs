@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use homestate_net::{Connector, Priority, Protocol};
-use tokio::time::{Duration, Instant, sleep};
+use tokio::time::{Duration, Instant, sleep_until};
 
 use super::{
     Context,
@@ -43,6 +43,7 @@ pub(super) async fn connect_node(
     let handshake = async {
         let stream = context.options.dialer.dial(&address).await?;
         let dial_time = start.elapsed();
+        context.routing.lock().record_dial(dial_time);
         let connector = build_connector()?.with_priority(priority);
         let connected = connector.connect(stream).await.inspect_err(|_| is_shed = true)?;
         Ok((connected.stream, estimate_round_trip(dial_time, start.elapsed() - dial_time)))
@@ -54,17 +55,26 @@ pub(super) async fn connect_node(
     Ok(Link::new(&context, &address, stream, exchange, round_trip))
 }
 
+/// Waits until `attempt_count` attempts are overdue. A dial that ends meanwhile may show a longer round trip.
+async fn wait_for_hedge(context: &Context, priority: Priority, attempt_count: u32) {
+    let start = Instant::now();
+    let base_delay = if priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
+    // One silent node is likely a failure, and several are likely an overload.
+    let get_deadline = || start + (base_delay + 3 * context.routing.lock().round_trip) * attempt_count.pow(2);
+    while Instant::now() < get_deadline() {
+        sleep_until(get_deadline()).await;
+    }
+}
+
 /// Tries each node once, unless they shed handshakes. The next attempt starts when one fails or is slow.
 pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority) -> Result<Link, Failure> {
     let (mut addresses, mut attempts) = (context.list_addresses().into_iter(), FuturesUnordered::new());
     let mut failure = Failure::from(Error::from_invalid_input("the device knows no node address"));
-    let base_delay = if priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
     loop {
         if let Some(address) = addresses.next().filter(|_| failure.shed_count < OVERLOAD_SHED_COUNT) {
             attempts.push(connect_node(context.clone(), address, Exchange::for_cloud(), priority).boxed());
         }
-        // One silent node is likely a failure, and several are likely an overload.
-        let hedge_delay = (base_delay + 3 * context.routing.lock().round_trip) * attempts.len().pow(2) as u32;
+        let hedge_delay = wait_for_hedge(context, priority, attempts.len() as u32);
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(link)) => return Ok(link),
@@ -77,7 +87,7 @@ pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority)
                 }
                 None => return Err(failure),
             },
-            () = sleep(hedge_delay), if addresses.len() > 0 => {}
+            () = hedge_delay, if addresses.len() > 0 => {}
         }
     }
 }

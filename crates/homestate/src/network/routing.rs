@@ -32,6 +32,11 @@ impl Routing {
             has_attempted_renewal: false,
         })
     }
+
+    /// The device may have moved to a slower network since its last handshake.
+    pub fn record_dial(&mut self, dial_time: Duration) {
+        self.round_trip = self.round_trip.max(dial_time);
+    }
 }
 
 impl Context {

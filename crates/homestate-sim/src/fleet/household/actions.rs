@@ -305,13 +305,9 @@ impl Household {
         if reason == Some(Reason::StaleRead) && planned.remaining_retry_count > 0 && !self.context.drain.is_cancelled()
         {
             let PlannedAction { device, class_index, remaining_retry_count, rng, .. } = planned;
-            self.start_attempt(
-                device,
-                class_index,
-                remaining_retry_count - 1,
-                rng,
-                Some(decided_s).filter(|time_s| time_s.is_finite()),
-            );
+            let scheduled_s = Some(decided_s).filter(|time_s| time_s.is_finite());
+            let retry = move || self.start_attempt(device, class_index, remaining_retry_count - 1, rng, scheduled_s);
+            tokio::task::spawn_blocking(retry).await?;
         }
         Ok(())
     }

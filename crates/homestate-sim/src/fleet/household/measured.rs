@@ -121,11 +121,13 @@ impl Household {
             self.spawn_task(async move {
                 household.record_lag(time_s);
                 match step {
-                    // A write waits for the store while its device applies a download.
+                    // Store calls would delay the links of other devices on a runtime thread.
                     Step::Write => {
                         tokio::task::spawn_blocking(move || household.run_write(&mut rng, Some(time_s))).await?
                     }
-                    Step::Action => household.start_action(rng, Some(time_s)),
+                    Step::Action => {
+                        tokio::task::spawn_blocking(move || household.start_action(rng, Some(time_s))).await?
+                    }
                     Step::Event(index) => household.run_event(index, time_s, rng).await?,
                 }
                 Ok(())

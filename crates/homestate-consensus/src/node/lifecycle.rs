@@ -225,10 +225,12 @@ impl Node {
             if replica.leadership.is_some() && state.term > replica.get_term() {
                 replica.step_down(state.term, context);
             }
-            // A leader that removed itself cannot announce the commit, and the old voters may lack a quorum.
+            // A leader that removed itself or was replaced cannot announce the commit, and the old voters may lack a
+            // quorum: for an election, or for the next leader to commit the removal again.
             let LogPosition { term, index } = state.membership.position;
-            if replica.leadership.is_none() && term > 0 && replica.raw.raft.raft_log.maybe_commit(index, term) {
-                let is_campaigning = replica.raw.raft.state != raft::StateRole::Follower;
+            if term > 0 && replica.raw.raft.raft_log.maybe_commit(index, term) {
+                let is_campaigning =
+                    replica.leadership.is_none() && replica.raw.raft.state != raft::StateRole::Follower;
                 if is_campaigning {
                     replica.step_down(replica.get_term(), context);
                 }

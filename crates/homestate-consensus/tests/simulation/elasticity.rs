@@ -3,7 +3,7 @@
 use homestate_consensus::simulation::{Disk, World, build_node_info};
 use homestate_consensus::{
     ClusterChange, Error, METADATA_SHARD, NodeId, NodeState, Options,
-    node::{Reply, Request},
+    node::{Message, RaftMessageKind, Reply, Request},
     placement,
 };
 
@@ -146,4 +146,41 @@ fn empty_disk_creates_a_new_shard_although_it_heard_a_term_that_a_power_loss_und
     }
     world.wait_until_settled();
     world.commit_entry(NEW_SHARD, 8);
+}
+
+#[test]
+fn new_leader_learns_from_a_tombstone_that_a_removal_is_committed() {
+    let mut world = World::start(1, 4, 1, Options::default());
+    let leader = world.get_leader(0);
+    let voters = world.get_replica(leader.node, 0).unwrap().voters;
+    let [removed, successor] = Vec::from_iter(voters.iter().copied().filter(|node| *node != leader.node))[..] else {
+        panic!("expected three voters, found {voters:?}")
+    };
+    let erased = (1..=4).find(|node| !voters.contains(node)).unwrap();
+    world.submit_request(leader.node, Request::ChangeCluster(ClusterChange::DrainNode(removed)));
+    let links = [(leader.node, successor), (erased, successor), (removed, successor), (successor, removed)];
+    // Only heartbeats and the election pass these links once the removal is committed.
+    let mut is_committed = false;
+    world.wait_until("the tombstone and the next leader", 1, |world| {
+        if !is_committed && !world.get_replica(leader.node, 0).unwrap().voters.contains(&removed) {
+            is_committed = true;
+            world.submit_request(leader.node, Request::TransferLeadership { shard: 0, node: successor });
+        }
+        for (from, to) in links {
+            let mut packets = world.network.delayed.insert((from, to), Vec::new()).unwrap_or_default();
+            for packet in packets.iter_mut().filter(|_| is_committed) {
+                let kinds = [RaftMessageKind::TimeoutNow, RaftMessageKind::VoteReply];
+                packet.messages.retain(|message| matches!(message, Message::Raft(raft) if kinds.contains(&raft.kind)));
+            }
+            world.deliver_packets(from, to, packets);
+        }
+        let replica = world.get_replica(successor, 0).unwrap();
+        // Neither the removal nor the first entry of its term is applied.
+        let is_elected = replica.term > leader.term && replica.last_index == replica.applied_index + 2;
+        is_elected && replica.voters.len() == 4 && world.get_replica(removed, 0).is_none()
+    });
+    world.network.delayed.clear();
+    world.restart_with_disk(erased, &Disk::default());
+    world.commit_entry(0, 8);
+    world.wait_until_settled();
 }

@@ -1,4 +1,4 @@
-//! Deserializes large byte fields as slices of the buffer that is being decoded, without a copy.
+//! Serializes and deserializes large byte fields without a copy.
 //!
 //! A batch passes through a socket, the Raft log and the store. Copying it at each step costs more
 //! in page faults than in `memcpy`. `serde` passes no context to a field, so the buffer is in a
@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serializer};
 
 /// A slice keeps its whole buffer alive, so a field of less than this fraction of it is copied.
 const MIN_SHARED_FRACTION: usize = 8;
@@ -24,14 +24,24 @@ pub fn with_source<T>(source: &Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     result
 }
 
-/// For `#[serde(deserialize_with)]` in binary formats. Outside [`with_source`] it copies.
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-    let field = <&[u8]>::deserialize(deserializer)?;
-    Ok(SOURCE.with_borrow(|source| {
+/// Returns `field` as a slice of the current source, if it is a large part of that.
+pub fn share_field(field: &[u8]) -> Option<Bytes> {
+    SOURCE.with_borrow(|source| {
         let is_shared =
             source.as_ptr_range().contains(&field.as_ptr()) && field.len() >= source.len() / MIN_SHARED_FRACTION;
-        if is_shared { source.slice_ref(field) } else { Bytes::copy_from_slice(field) }
-    }))
+        is_shared.then(|| source.slice_ref(field))
+    })
+}
+
+/// For `#[serde(with)]`. The field is the source meanwhile, so the output may call [`share_field`].
+pub fn serialize<S: Serializer>(field: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+    with_source(field, |bytes| serializer.serialize_bytes(bytes))
+}
+
+/// For `#[serde(with)]` in binary formats. Outside [`with_source`] it copies.
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    let field = <&[u8]>::deserialize(deserializer)?;
+    Ok(share_field(field).unwrap_or_else(|| Bytes::copy_from_slice(field)))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 
 use std::{
     future::poll_fn,
+    io::Write,
     mem::MaybeUninit,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
@@ -13,8 +14,9 @@ use std::{
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio_util::io::poll_write_buf;
 
-use crate::{Error, Result};
+use crate::{Error, Result, output_queue::OutputQueue};
 
 const HEADER_BYTES: usize = 4;
 /// The size of a read while the length of the next frame is unknown.
@@ -36,9 +38,7 @@ pub struct Framed<S> {
     stream: S,
     max_frame_bytes: usize,
     input: BytesMut,
-    output: Vec<u8>,
-    /// The prefix of `output` that the stream has accepted.
-    written_bytes: usize,
+    output: OutputQueue,
     needs_flush: bool,
     sent_bytes: u64,
     received_bytes: u64,
@@ -50,8 +50,7 @@ impl<S> Framed<S> {
             stream,
             max_frame_bytes: max_frame_bytes.min(u32::MAX as usize),
             input: BytesMut::new(),
-            output: Vec::new(),
-            written_bytes: 0,
+            output: OutputQueue::default(),
             needs_flush: false,
             sent_bytes: 0,
             received_bytes: 0,
@@ -79,7 +78,7 @@ impl<S> Framed<S> {
 
     /// The bytes that are queued and not yet written. The caller bounds it.
     pub fn queued_bytes(&self) -> usize {
-        self.output.len() - self.written_bytes
+        self.output.remaining()
     }
 
     /// Whether every queued frame has been written and flushed.
@@ -96,19 +95,15 @@ impl<S> Framed<S> {
     }
 
     /// Queues a body that is already encoded.
-    pub fn queue_frame(&mut self, body: &[u8]) -> Result<()> {
+    pub fn queue_frame(&mut self, body: &Bytes) -> Result<()> {
         self.queue_header(body.len())?;
-        self.output.extend_from_slice(body);
+        self.output.push_bytes(body.clone());
         Ok(())
     }
 
     fn queue_header(&mut self, body_bytes: usize) -> Result<()> {
         self.validate_size(body_bytes)?;
-        if self.written_bytes > self.queued_bytes() {
-            self.output.drain(..std::mem::take(&mut self.written_bytes));
-        }
-        self.output.reserve(HEADER_BYTES + body_bytes);
-        self.output.put_u32_le(body_bytes as u32);
+        self.output.write_all(&(body_bytes as u32).to_le_bytes())?;
         self.needs_flush = true;
         Ok(())
     }
@@ -188,15 +183,11 @@ impl<S: AsyncWrite + Unpin> Framed<S> {
             return Poll::Ready(Ok(()));
         }
         while self.queued_bytes() > 0 {
-            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.output[self.written_bytes..]))? {
+            match ready!(poll_write_buf(Pin::new(&mut self.stream), context, &mut self.output))? {
                 0 => return Poll::Ready(Err(Error::Closed)),
-                byte_count => {
-                    self.written_bytes += byte_count;
-                    self.sent_bytes += byte_count as u64;
-                }
+                byte_count => self.sent_bytes += byte_count as u64,
             }
         }
-        (self.output, self.written_bytes) = (Vec::new(), 0);
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
         self.needs_flush = false;
         Poll::Ready(Ok(()))
@@ -230,11 +221,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Framed<S> {
 
     /// Splits into a reader and a writer, which keep the buffered input and output.
     pub fn split(self) -> (Framed<ReadHalf<S>>, Framed<WriteHalf<S>>) {
-        let Self { max_frame_bytes, input, output, written_bytes, needs_flush, sent_bytes, received_bytes, .. } = self;
+        let Self { max_frame_bytes, input, output, needs_flush, sent_bytes, received_bytes, .. } = self;
         let (reader, writer) = tokio::io::split(self.stream);
         (
             Framed { input, received_bytes, ..Framed::new(reader, max_frame_bytes) },
-            Framed { output, written_bytes, needs_flush, sent_bytes, ..Framed::new(writer, max_frame_bytes) },
+            Framed { output, needs_flush, sent_bytes, ..Framed::new(writer, max_frame_bytes) },
         )
     }
 }
@@ -256,7 +247,7 @@ mod tests {
                 }
             };
             tokio::join!(sender.flush(), receive_all).0.unwrap();
-            assert_eq!((sender.output.capacity(), receiver.input.capacity()), (0, 0));
+            assert_eq!((sender.queued_bytes(), receiver.input.capacity()), (0, 0));
             assert_eq!(sender.sent_bytes(), receiver.received_bytes());
         }
     }

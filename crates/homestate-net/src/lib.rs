@@ -11,6 +11,7 @@ mod error;
 mod frame;
 mod identity;
 mod invite;
+mod output_queue;
 mod protocol;
 mod read_ahead;
 mod tls;

@@ -131,7 +131,7 @@ async fn invalid_input_closes_only_its_own_session() {
     let mut bystander = cluster.connect(leader, household, 1).await;
     for node in [leader, follower] {
         let mut client = cluster.connect(node, household, 2).await;
-        client.framed.queue_frame(&[0xff; 40]).unwrap();
+        client.framed.queue_frame(&vec![0xff; 40].into()).unwrap();
         client.framed.flush().await.unwrap();
         assert!(matches!(client.wait_for_close().await, Some(CloseReason::Failed(Error::Malformed(_)))));
         assert_eq!(client.receive().await, Err(None));

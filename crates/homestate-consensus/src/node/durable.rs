@@ -14,7 +14,7 @@ pub struct LogEntry {
     pub position: LogPosition,
     /// `data` is an encoded [`Membership`].
     pub is_membership: bool,
-    #[serde(deserialize_with = "homestate_net::shared_bytes::deserialize")]
+    #[serde(with = "homestate_net::shared_bytes")]
     pub data: Bytes,
 }
 

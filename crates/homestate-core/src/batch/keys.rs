@@ -22,7 +22,7 @@ pub struct KeyColumn {
     base_timestamp_ms: i64,
     /// The actors of the superseded versions.
     actors: Vec<ActorId>,
-    #[serde(deserialize_with = "crate::shared_bytes::deserialize")]
+    #[serde(with = "crate::shared_bytes")]
     rows: Bytes,
 }
 

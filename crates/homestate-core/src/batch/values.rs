@@ -29,7 +29,7 @@ thread_local! {
 pub struct ValueColumn {
     raw_length: u32,
     /// One or more zstd frames, or the values themselves if its length equals `raw_length`.
-    #[serde(deserialize_with = "crate::shared_bytes::deserialize")]
+    #[serde(with = "crate::shared_bytes")]
     bytes: Bytes,
 }
 

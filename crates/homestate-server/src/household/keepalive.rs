@@ -28,6 +28,10 @@ impl Keepalives {
 
     /// Sends the keepalives that are due, and arranges a wake-up for the next.
     pub fn poll_sessions(&mut self, context: &mut Context<'_>, node: &Node, sessions: &mut [Session]) {
+        // The permit is already granted, and arming a timer would wake another worker.
+        if node.admission.get_waiter_count() == 0 {
+            return;
+        }
         let (now, mut next_time) = (Instant::now(), None);
         for session in sessions.iter_mut().filter(|session| session.may_wait_for_permit()) {
             let mut due_time =

@@ -17,7 +17,7 @@ mod state_machine;
 mod status;
 
 pub use cluster_map::{ClusterChange, ClusterMap, NodeInfo, NodeRecord, NodeState};
-pub use driver::{Clock, Config, Consensus, FaultInjection, SystemClock};
+pub use driver::{Clock, Config, Consensus, FaultInjection, SystemClock, set_time_slice};
 pub use error::{Error, Result};
 pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
 pub use options::Options;

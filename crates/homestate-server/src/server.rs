@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use homestate_consensus::{Clock, ClusterMap, Consensus, SystemClock};
+use homestate_consensus::{Clock, ClusterMap, Consensus, SystemClock, set_time_slice};
 use homestate_net::{Acceptor, Connector, Protocol};
 use homestate_storage::{Storage, StorageOptions};
 use tokio::{
@@ -28,6 +28,8 @@ use crate::{
 /// A busy worker checks the sockets and the commits from the Raft thread after this many tasks.
 /// The runtime's default of 61 would let a gate request wait behind that many bulk steps.
 const TASKS_PER_EVENT_POLL: u32 = 4;
+/// Longer than the Raft threads' slice, and shorter than the default that the storage threads have.
+const WORKER_TIME_SLICE: Duration = Duration::from_micros(500);
 /// Lets the sessions of the shards that were handed over send their last replies.
 const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 
@@ -39,6 +41,7 @@ pub fn run_server(config: Config) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .thread_name("worker")
+        .on_thread_start(|| set_time_slice(WORKER_TIME_SLICE))
         .event_interval(TASKS_PER_EVENT_POLL)
         .global_queue_interval(TASKS_PER_EVENT_POLL)
         .enable_all()

@@ -14,7 +14,15 @@ use tokio::{
     time::MissedTickBehavior,
 };
 
-use super::{Config, batching::BatchTimer, shared::Shared, transport::Transport, wal::Wal, workers::Workers};
+use super::{
+    Config,
+    batching::BatchTimer,
+    scheduling::{RAFT_TIME_SLICE, set_time_slice},
+    shared::Shared,
+    transport::Transport,
+    wal::Wal,
+    workers::Workers,
+};
 use crate::{
     Error, NodeId, Result, StateMachine,
     node::{Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
@@ -97,6 +105,7 @@ pub(super) fn start(
     let guard = StopGuard(shared.clone());
     let run_thread = move || {
         let _guard = guard;
+        set_time_slice(RAFT_TIME_SLICE);
         let result = runtime::Builder::new_current_thread().enable_all().build().and_then(|runtime| {
             // As a task, so that waking it from this thread needs no system call.
             let task = runtime.spawn(event_loop.run(config.listener, tick_interval));

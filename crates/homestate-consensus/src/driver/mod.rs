@@ -10,6 +10,7 @@ mod batching;
 mod config;
 mod event_loop;
 mod handle;
+mod scheduling;
 mod shared;
 mod transport;
 mod wal;
@@ -17,3 +18,4 @@ mod workers;
 
 pub use config::{Clock, Config, FaultInjection, SystemClock};
 pub use handle::Consensus;
+pub use scheduling::set_time_slice;

@@ -11,7 +11,12 @@ use std::{
 
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::{event_loop::Event, shared::Shared, wal::Wal};
+use super::{
+    event_loop::Event,
+    scheduling::{RAFT_TIME_SLICE, set_time_slice},
+    shared::Shared,
+    wal::Wal,
+};
 use crate::{
     Error, Result, StateMachine,
     node::{Task, TaskRunner, WalOperation},
@@ -103,6 +108,7 @@ fn run_writes(
     writes: mpsc::Receiver<Vec<WalOperation>>,
     events: &UnboundedSender<Event>,
 ) {
+    set_time_slice(RAFT_TIME_SLICE);
     let mut is_idle = false;
     loop {
         let received = match (wal.has_surplus_files(), is_idle) {

@@ -13,7 +13,7 @@ mod identity;
 mod invite;
 mod output_queue;
 mod protocol;
-mod read_ahead;
+mod socket;
 mod tls;
 
 pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S, DeviceIssuer};

@@ -10,7 +10,7 @@ use std::{
 
 use homestate_core::HouseholdId;
 use rustls::{
-    ClientConfig, CommonState, ServerConfig,
+    ClientConfig, CommonState, ContentType, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
     pki_types::{ServerName, UnixTime},
@@ -30,10 +30,10 @@ use crate::{
     credentials::Anchor,
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
     protocol::BACKGROUND_ALPN,
-    read_ahead::ReadAhead,
+    socket::Socket,
 };
 
-pub type TlsStream<S> = tokio_rustls::TlsStream<ReadAhead<S>>;
+pub type TlsStream<S> = tokio_rustls::TlsStream<Socket<S>>;
 
 /// rustls encrypts at most this much ahead of the socket, so a log chunk takes one system call.
 const MAX_ENCRYPTED_OUTPUT_BYTES: usize = 512 << 10;
@@ -128,7 +128,7 @@ impl Connector {
     }
 
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
-        let mut stream = self.connector.connect(self.server_name.clone(), ReadAhead::new(stream)).await?;
+        let mut stream = self.connector.connect(self.server_name.clone(), Socket::new(stream)).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
         state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
@@ -152,11 +152,11 @@ struct Endpoint {
 }
 
 /// A client's first message. Reading it takes no cryptography.
-pub struct ClientHello<S>(Box<StartHandshake<ReadAhead<S>>>);
+pub struct ClientHello<S>(Box<StartHandshake<Socket<S>>>);
 
 impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
     pub async fn read(stream: S) -> Result<Self> {
-        let acceptor = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), ReadAhead::new(stream));
+        let acceptor = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), Socket::new(stream));
         Ok(Self(Box::new(Box::pin(acceptor).await?)))
     }
 
@@ -166,6 +166,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
 
     pub fn get_stream(&self) -> &S {
         self.0.io.get_ref()
+    }
+
+    /// Sends the first byte of the answer, which is always the same, so that the client can tell a
+    /// busy server from a silent one. Call it at most once.
+    pub async fn acknowledge(&mut self) -> Result<()> {
+        // The answer to an unknown protocol is an alert, which starts with another byte.
+        if self.offers_protocol(&Protocol::Sync.to_alpn()) {
+            self.0.io.write_ahead(ContentType::Handshake.into()).await?;
+        }
+        Ok(())
     }
 
     fn offers_protocol(&self, name: &[u8]) -> bool {

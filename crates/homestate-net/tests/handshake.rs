@@ -147,3 +147,20 @@ async fn invite_and_signing_request_produce_working_credentials() {
     let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
     client.unwrap();
 }
+
+#[tokio::test]
+async fn acknowledged_hello_completes_its_handshake() {
+    let cluster = Cluster::new();
+    let connector = Connector::for_node(&cluster.issue_device(1, 0), Protocol::Sync).unwrap();
+    let (client, server) = tokio::io::duplex(64 << 10);
+    let (sender, mut inputs) = tokio::sync::mpsc::unbounded_channel();
+    let client = tokio_util::io::InspectReader::new(client, move |input| sender.send(input.to_vec()).unwrap());
+    let run_server = async {
+        let mut hello = ClientHello::read(server).await?;
+        hello.acknowledge().await?;
+        assert_eq!(inputs.recv().await.unwrap(), [22]);
+        cluster.acceptor.answer_hello(hello).await
+    };
+    let (connected, accepted) = tokio::try_join!(connector.connect(client), run_server).unwrap();
+    assert_eq!((connected.identity, accepted.protocol), (Identity::Node(1), Protocol::Sync));
+}

@@ -20,6 +20,7 @@ use crate::config::AdmissionConfig;
 const REVERSE_GRANT_INTERVAL: u64 = 4;
 /// Under overload, one grant in this many starts a handshake.
 const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 8;
+const MIN_DELAYED_HANDSHAKES: usize = 16;
 /// From a longer queue the newest connection is served, because the oldest may have been abandoned.
 const MAX_FIFO_HANDSHAKES: usize = 256;
 /// A further connection closes the oldest of its class, before any work is spent on it.
@@ -120,6 +121,11 @@ impl Admission {
     /// Reports whether a new session that needs bulk work should be refused.
     pub fn is_overloaded(&self) -> bool {
         self.exceeds_limits(&self.state.lock())
+    }
+
+    /// Reports whether a new handshake may wait so long that its device would take the node for silent.
+    pub fn is_handshake_delayed(&self) -> bool {
+        self.state.lock().waiters[Class::HandshakeStart as usize].len() >= MIN_DELAYED_HANDSHAKES
     }
 
     /// Returns a delay that is uniform between half and one and a half times the configured mean.

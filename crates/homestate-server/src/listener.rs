@@ -67,11 +67,14 @@ async fn run_handshake(
     acceptor: &Acceptor,
     stream: TcpStream,
 ) -> homestate_net::Result<Accepted<TcpStream>> {
-    let hello = ClientHello::read(stream).await?;
+    let mut hello = ClientHello::read(stream).await?;
     let class = match hello.get_priority() {
         Priority::Foreground => Class::HandshakeStart,
         Priority::Background => Class::BackgroundHandshake,
     };
+    if node.admission.is_handshake_delayed() {
+        hello.acknowledge().await?;
+    }
     let mut permit = tokio::select! {
         biased;
         () = wait_for_disconnect(hello.get_stream()) => return Err(homestate_net::Error::Closed),

@@ -265,7 +265,10 @@ mod tests {
 
     use futures::future::BoxFuture;
     use homestate_net::{CertificateAuthority, DeviceIdentity};
-    use tokio::sync::mpsc;
+    use tokio::{
+        io::{AsyncWriteExt, DuplexStream},
+        sync::mpsc,
+    };
 
     use super::*;
     use crate::{
@@ -282,17 +285,50 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_new_action_ends_the_backoff() {
+    /// Each node sends `answer` and then stays silent.
+    struct StallingDialer {
+        answer: &'static [u8],
+        connections: mpsc::UnboundedSender<(Instant, DuplexStream)>,
+    }
+
+    impl Dialer for StallingDialer {
+        fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
+            Box::pin(async {
+                let (device_end, mut node_end) = tokio::io::duplex(4096);
+                node_end.write_all(self.answer).await?;
+                let _ = self.connections.send((Instant::now(), node_end));
+                Ok(Box::new(device_end) as BoxedStream)
+            })
+        }
+    }
+
+    fn start_device(dialer: Arc<dyn Dialer>, addresses: &[&str]) -> (Device, tempfile::TempDir) {
         let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
         let identity = DeviceIdentity { household: HouseholdId { shard: 0, suffix: 1 }, principal };
         let credentials =
             CertificateAuthority::generate().unwrap().issue_device_credentials(&identity, 1 << 34).unwrap();
-        let ((sender, mut dial_times), directory) = (mpsc::unbounded_channel(), tempfile::tempdir().unwrap());
-        let (dialer, guard) = (Arc::new(RefusingDialer(sender)), Arc::new(MemoryGuard::default()));
-        let options = Options { dialer, guard, ..Options::default() };
-        let device = Device::create(directory.path(), credentials, vec!["node:1".to_owned()], options).unwrap();
+        let (directory, addresses) =
+            (tempfile::tempdir().unwrap(), addresses.iter().map(ToString::to_string).collect());
+        let options = Options { dialer, guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let device = Device::create(directory.path(), credentials, addresses, options).unwrap();
         device.start_background_sync();
+        (device, directory)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_node_is_hedged_soon_and_a_busy_one_late() {
+        for (answer, expected_delay_s) in [(&[][..], 0), (&[22], 5)] {
+            let (connections, mut receiver) = mpsc::unbounded_channel();
+            let _device = start_device(Arc::new(StallingDialer { answer, connections }), &["node:1", "node:2"]);
+            let (first, second) = (receiver.recv().await.unwrap(), receiver.recv().await.unwrap());
+            assert_eq!((second.0 - first.0).as_secs(), expected_delay_s);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_action_ends_the_backoff() {
+        let (sender, mut dial_times) = mpsc::unbounded_channel();
+        let (device, _directory) = start_device(Arc::new(RefusingDialer(sender)), &["node:1"]);
         for _ in 0..30 {
             dial_times.recv().await;
         }

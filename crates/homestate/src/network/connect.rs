@@ -1,21 +1,27 @@
 //! Opening a connection to one node, or to the first of several that answers.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use homestate_net::{Connector, Priority, Protocol};
 use tokio::time::{Duration, Instant, sleep_until};
+use tokio_util::io::InspectReader;
 
 use super::{
     Context,
     link::Link,
     transport::{estimate_round_trip, run_handshake},
 };
-use crate::{Error, Exchange};
+use crate::{BoxedStream, Error, Exchange};
 
 /// Added to three round trips, it is how long a handshake may take before the next node is tried.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// For a node that has started its answer. It is busy, and another node would only relay the session to it.
+const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// One shed handshake may be a node that has just stopped. This many mean overload.
 pub(super) const OVERLOAD_SHED_COUNT: u32 = 2;
 
@@ -31,11 +37,13 @@ impl From<Error> for Failure {
     }
 }
 
+/// Sets `has_answered` at the node's first byte.
 pub(super) async fn connect_node(
     context: Arc<Context>,
     address: String,
     exchange: Exchange,
     priority: Priority,
+    has_answered: Arc<AtomicBool>,
 ) -> Result<Link, Failure> {
     // Loading the key costs a point multiplication, which an offline device's attempts should not pay.
     let build_connector = || Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync);
@@ -45,6 +53,8 @@ pub(super) async fn connect_node(
         let dial_time = start.elapsed();
         context.routing.lock().record_dial(dial_time);
         let connector = build_connector()?.with_priority(priority);
+        let record_input = move |input: &[u8]| has_answered.store(!input.is_empty(), Relaxed);
+        let stream: BoxedStream = Box::new(InspectReader::new(stream, record_input));
         let connected = connector.connect(stream).await.inspect_err(|_| is_shed = true)?;
         Ok((connected.stream, estimate_round_trip(dial_time, start.elapsed() - dial_time)))
     };
@@ -56,13 +66,16 @@ pub(super) async fn connect_node(
 }
 
 /// Waits until `attempt_count` attempts are overdue. A dial that ends meanwhile may show a longer round trip.
-async fn wait_for_hedge(context: &Context, priority: Priority, attempt_count: u32) {
+async fn wait_for_hedge(context: &Context, priority: Priority, attempt_count: u32, has_answered: &AtomicBool) {
     let start = Instant::now();
     let base_delay = if priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
     // One silent node is likely a failure, and several are likely an overload.
     let get_deadline = || start + (base_delay + 3 * context.routing.lock().round_trip) * attempt_count.pow(2);
     while Instant::now() < get_deadline() {
         sleep_until(get_deadline()).await;
+    }
+    if has_answered.load(Relaxed) {
+        sleep_until(start + BUSY_HEDGE_DELAY).await;
     }
 }
 
@@ -71,10 +84,13 @@ pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority)
     let (mut addresses, mut attempts) = (context.list_addresses().into_iter(), FuturesUnordered::new());
     let mut failure = Failure::from(Error::from_invalid_input("the device knows no node address"));
     loop {
+        let has_answered = Arc::<AtomicBool>::default();
         if let Some(address) = addresses.next().filter(|_| failure.shed_count < OVERLOAD_SHED_COUNT) {
-            attempts.push(connect_node(context.clone(), address, Exchange::for_cloud(), priority).boxed());
+            attempts.push(
+                connect_node(context.clone(), address, Exchange::for_cloud(), priority, has_answered.clone()).boxed(),
+            );
         }
-        let hedge_delay = wait_for_hedge(context, priority, attempts.len() as u32);
+        let hedge_delay = wait_for_hedge(context, priority, attempts.len() as u32, &has_answered);
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(link)) => return Ok(link),

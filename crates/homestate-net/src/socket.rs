@@ -1,4 +1,4 @@
-//! Fewer socket reads under TLS, with no buffer on an idle connection.
+//! The socket under TLS.
 //!
 //! rustls reads 4 KiB at a time, which is 32 system calls for one batch. After a read that filled
 //! its buffer, this adapter reads ahead into a large one, and frees it when the socket runs dry.
@@ -9,21 +9,23 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
-pub struct ReadAhead<S> {
+pub struct Socket<S> {
     stream: S,
     /// Has no capacity unless bulk data is arriving.
     buffer: Vec<u8>,
     consumed_bytes: usize,
+    /// The first byte of the next write has been sent already.
+    has_written_ahead: bool,
 }
 
-impl<S> ReadAhead<S> {
+impl<S> Socket<S> {
     pub(crate) fn new(stream: S) -> Self {
-        Self { stream, buffer: Vec::new(), consumed_bytes: 0 }
+        Self { stream, buffer: Vec::new(), consumed_bytes: 0, has_written_ahead: false }
     }
 
     pub(crate) fn get_ref(&self) -> &S {
@@ -31,9 +33,9 @@ impl<S> ReadAhead<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, buffer, consumed_bytes } = self.get_mut();
+        let Self { stream, buffer, consumed_bytes, .. } = self.get_mut();
         if buffer.capacity() == 0 {
             ready!(Pin::new(stream).poll_read(context, output))?;
             if output.remaining() == 0 {
@@ -56,9 +58,18 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, input: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, input)
+impl<S: AsyncWrite + Unpin> Socket<S> {
+    /// Sends `byte` in place of the first byte of the next write.
+    pub(crate) async fn write_ahead(&mut self, byte: u8) -> io::Result<()> {
+        self.stream.write_u8(byte).await?;
+        self.has_written_ahead = true;
+        Ok(())
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, input: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(input)])
     }
 
     fn poll_write_vectored(
@@ -66,6 +77,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
         context: &mut Context<'_>,
         inputs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.has_written_ahead && inputs.iter().any(|input| !input.is_empty()) {
+            self.has_written_ahead = false;
+            return Poll::Ready(Ok(1));
+        }
         Pin::new(&mut self.stream).poll_write_vectored(context, inputs)
     }
 
@@ -85,14 +100,13 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tokio::io::AsyncWriteExt;
 
     use super::*;
 
     #[tokio::test]
     async fn bytes_arrive_in_order_and_the_buffer_is_freed_when_idle() {
         let (mut writer, reader) = tokio::io::duplex(1 << 20);
-        let (mut reader, mut chunk) = (ReadAhead::new(reader), [0; 4096]);
+        let (mut reader, mut chunk) = (Socket::new(reader), [0; 4096]);
         for byte_count in [10, 4096, 200_000] {
             let expected: Vec<u8> = (0..byte_count).map(|index| (index % 251) as u8).collect();
             writer.write_all(&expected).await.unwrap();

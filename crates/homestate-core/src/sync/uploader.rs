@@ -21,6 +21,8 @@ use crate::{
     wire::{Hello, Message, Writes},
 };
 
+/// One such batch fills a collapsed window.
+const MIN_BATCH_RAW_BYTES: usize = 20 << 10;
 const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
 
@@ -68,7 +70,7 @@ impl Uploader {
         let (actor_count, initial_bytes) = (backlog.iter().count(), estimate_window_bytes(hello.round_trip_ms));
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
         let pacing = if !is_recovery && actor_count > 1 {
-            let options = WindowOptions { initial_bytes, min_bytes: 8 << 10, processing_ms: 40 };
+            let options = WindowOptions { initial_bytes, min_bytes: 4 << 10, processing_ms: 40 };
             Pacing::Adaptive(Window::new(hello.round_trip_ms.into(), options))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
@@ -117,7 +119,8 @@ impl Uploader {
                 if window.is_premature(latency_ms) {
                     window.collapse();
                 } else if is_own_delivery {
-                    window.record_acknowledgement(batch.byte_count, latency_ms);
+                    // A busy node is late too, and smaller batches would only add to its load.
+                    window.record_acknowledgement(batch.byte_count, if window.is_reduced() { 0 } else { latency_ms });
                 }
             }
             !is_acknowledged
@@ -158,7 +161,7 @@ impl Uploader {
         };
         let in_flight_bytes: usize = self.in_flight.iter().map(|batch| batch.byte_count).sum();
         // Values compress to about half, so a window holds about three batches.
-        (in_flight_bytes < window_bytes).then_some(window_bytes / 3 * 2)
+        (in_flight_bytes < window_bytes).then_some((window_bytes / 3 * 2).max(MIN_BATCH_RAW_BYTES))
     }
 
     pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized), now_ms: u64) -> Result<Upload> {

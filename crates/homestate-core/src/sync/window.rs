@@ -29,6 +29,10 @@ impl Window {
         self.byte_count
     }
 
+    pub fn is_reduced(&self) -> bool {
+        self.byte_count < self.options.initial_bytes
+    }
+
     /// Records that a batch of `byte_count` bytes was acknowledged `latency_ms` after it was sent.
     pub fn record_acknowledgement(&mut self, byte_count: usize, latency_ms: u64) {
         let target_latency_ms = self.round_trip_ms * 3 / 2 + self.options.processing_ms;

@@ -188,7 +188,18 @@ impl Exchange {
 
     /// Applies `incoming` durably, and returns what to send, up to about `max_output_bytes`.
     /// The caller runs [`Store::run_maintenance_step`] when it is idle.
-    pub fn run_step(&mut self, store: &Store, mut incoming: Vec<Message>, max_output_bytes: usize) -> Step {
+    pub fn run_step(&mut self, store: &Store, incoming: Vec<Message>, max_output_bytes: usize) -> Step {
+        self.run_streaming_step(store, incoming, std::iter::empty(), max_output_bytes)
+    }
+
+    /// As [`Self::run_step`], and also applies as many `following_messages` as fit one update of the index.
+    pub(crate) fn run_streaming_step(
+        &mut self,
+        store: &Store,
+        mut incoming: Vec<Message>,
+        mut following_messages: impl Iterator<Item = Message>,
+        max_output_bytes: usize,
+    ) -> Step {
         let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
         self.started_at.get_or_insert(now);
@@ -202,11 +213,13 @@ impl Exchange {
         // A decision is stored and reported before the log that follows it is applied.
         let is_response = |message: &Message| matches!(message, Message::Response { .. });
         let rest = incoming.split_off(incoming.iter().rposition(is_response).map_or(incoming.len(), |index| index + 1));
-        let mut result = self.apply_messages(store, incoming, &mut step);
-        if result.is_ok() && !rest.is_empty() {
+        let mut result = Ok(());
+        if !rest.is_empty() {
+            result =
+                self.apply_messages(store, std::mem::replace(&mut incoming, rest), &mut std::iter::empty(), &mut step);
             store.commits.publish_count();
-            result = self.apply_messages(store, rest, &mut step);
         }
+        let result = result.and_then(|()| self.apply_messages(store, incoming, &mut following_messages, &mut step));
         step.handled_commit_count = store.commits.get_count();
         if let Counterpart::Cloud(Some(actions)) = &mut self.counterpart {
             step.action_changes = actions.unhandled_changes.take();
@@ -222,11 +235,17 @@ impl Exchange {
     }
 
     /// Applies `incoming` in one transaction, and then lets the actions react.
-    fn apply_messages(&mut self, store: &Store, incoming: Vec<Message>, step: &mut Step) -> Result<()> {
+    fn apply_messages(
+        &mut self,
+        store: &Store,
+        incoming: Vec<Message>,
+        following_messages: &mut dyn Iterator<Item = Message>,
+        step: &mut Step,
+    ) -> Result<()> {
         let (has_input, mut events, mut result) = (!incoming.is_empty(), Vec::new(), Ok(()));
         let committed = store.write_without_maintenance(|transaction| {
             // The messages before a bad one are kept. The store refuses to commit half of one.
-            result = self.receive_messages(transaction, incoming, step, &mut events);
+            result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
             Ok(transaction.get_received_position())
         });
         step.position = match committed {
@@ -251,12 +270,18 @@ impl Exchange {
         &mut self,
         transaction: &mut StoreTransaction<'_>,
         incoming: Vec<Message>,
+        following_messages: &mut dyn Iterator<Item = Message>,
         step: &mut Step,
         events: &mut Vec<sync::Event>,
     ) -> Result<()> {
         self.check_peer(transaction, step)?;
         if !incoming.is_empty() {
             incoming.into_iter().try_for_each(|message| self.receive_message(transaction, message))?;
+            while transaction.can_buffer_chunk()
+                && let Some(message) = following_messages.next()
+            {
+                self.receive_message(transaction, message)?;
+            }
             self.check_peer(transaction, step)?;
         }
         while let Some(event) = self.session.poll_event(transaction)? {

@@ -21,13 +21,12 @@ use tokio::{
 use super::{
     BoxedStream, Context, SyncReport,
     backoff::apply_jitter,
+    inbox::Inbox,
     liveness::{Alarm, Liveness},
     transport::translate_error,
 };
 use crate::{CloseReason, Error, Exchange, Result, exchange::Event};
 
-/// Bounds the input of one step, and so its memory and the time for which it blocks local writes.
-const MAX_INBOX_BYTES: usize = 1 << 20;
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
 const MAINTENANCE_INPUT_BYTES: u64 = 8 << 20;
@@ -54,8 +53,7 @@ pub(super) struct Link {
     pub liveness: Liveness,
     commits: watch::Receiver<u64>,
     action_changes: watch::Receiver<()>,
-    inbox: Vec<Message>,
-    inbox_bytes: usize,
+    inbox: Arc<Inbox>,
     /// Reported after the messages that preceded it.
     failure: Option<Error>,
     /// Reported as `failure` is.
@@ -89,8 +87,7 @@ impl Link {
             liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
             commits: context.store.watch_commits(),
             action_changes: context.store.watch_actions(),
-            inbox: Vec::new(),
-            inbox_bytes: 0,
+            inbox: Arc::default(),
             failure: None,
             is_restart_requested: false,
             is_write_blocked: false,
@@ -155,17 +152,14 @@ impl Link {
                 (result.is_pending(), matches!(result, Poll::Ready(Err(_))));
         }
         let initial_bytes = self.framed.received_bytes();
-        while self.failure.is_none() && !self.is_restart_requested && self.inbox_bytes < MAX_INBOX_BYTES {
+        while self.failure.is_none() && !self.is_restart_requested && self.inbox.has_room(task_context.waker()) {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
             match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
                 Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
                 Ok((message, _)) if self.is_cloud && message.is_keepalive() => {
                     self.liveness.record_keepalive(Instant::now());
                 }
-                Ok((message, frame_bytes)) => {
-                    self.inbox.push(message);
-                    self.inbox_bytes += frame_bytes + size_of::<Message>();
-                }
+                Ok((message, frame_bytes)) => self.inbox.push_message(message, frame_bytes),
                 Err(error) => self.failure = Some(translate_error(&self.address, error)),
             }
         }
@@ -234,13 +228,22 @@ impl Link {
     pub async fn run_step(&mut self) -> Vec<Event> {
         let step_lock = self.context.step_lock.clone().lock_owned().await;
         let mut exchange = self.exchange.take().expect("no step is running");
-        let incoming = std::mem::take(&mut self.inbox);
+        let ((incoming, was_full), inbox) = (self.inbox.take_messages(), self.inbox.clone());
         let has_input = !incoming.is_empty();
         let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
-        (self.inbox_bytes, self.is_step_due) = (0, false);
+        self.is_step_due = false;
         self.action_changes.mark_unchanged();
+        let needs_maintenance = self.framed.received_bytes() - self.maintained_input_bytes > MAINTENANCE_INPUT_BYTES;
+        if needs_maintenance {
+            self.maintained_input_bytes = self.framed.received_bytes();
+        }
         let mut work = pin!(self.context.spawn_blocking(move |context| {
-            let step = exchange.run_step(&context.store, incoming, max_output_bytes);
+            // On a thread of its own it would still block the step, and would cost another malloc arena.
+            if needs_maintenance {
+                context.store.run_maintenance_step();
+            }
+            let following_messages = was_full.then(|| inbox.take_following_messages()).into_iter().flatten();
+            let step = exchange.run_streaming_step(&context.store, incoming, following_messages, max_output_bytes);
             drop(step_lock);
             (exchange, step)
         }));
@@ -272,11 +275,13 @@ impl Link {
         match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
             Some(error) => {
                 self.failure = Some(error);
-                self.inbox.clear();
+                self.inbox.take_messages();
             }
             None => self.position = step.position,
         }
-        self.schedule_maintenance();
+        if has_input {
+            self.schedule_maintenance();
+        }
         step.events
     }
 
@@ -285,8 +290,8 @@ impl Link {
         self.run_step().await;
         poll_fn(|task_context| {
             self.poll_socket(task_context);
-            match self.inbox.iter().find(|message| !matches!(message, Message::LeaderHint { .. })) {
-                Some(Message::Close(reason)) => Poll::Ready(Err(reason.clone().into())),
+            match self.inbox.find_message(|message| !matches!(message, Message::LeaderHint { .. })) {
+                Some(Message::Close(reason)) => Poll::Ready(Err(reason.into())),
                 Some(_) => Poll::Ready(Ok(())),
                 None if self.is_restart_requested => Poll::Ready(Err(CloseReason::Unavailable.into())),
                 None => self.failure.take().map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
@@ -311,13 +316,9 @@ impl Link {
     }
 
     fn schedule_maintenance(&mut self) {
-        let input_bytes = self.framed.received_bytes() - self.maintained_input_bytes;
         let is_idle = !self.is_awaiting_reply() && self.inbox.is_empty();
-        if (is_idle && input_bytes > 0) || input_bytes > MAINTENANCE_INPUT_BYTES {
-            self.maintained_input_bytes += input_bytes;
-            if self.context.store.is_maintenance_due() {
-                drop(self.context.spawn_blocking(|context| while context.store.run_maintenance_step() {}));
-            }
+        if is_idle && self.context.store.is_maintenance_due() {
+            drop(self.context.spawn_blocking(|context| while context.store.run_maintenance_step() {}));
         }
     }
 }

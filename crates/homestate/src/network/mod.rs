@@ -8,6 +8,7 @@ mod connect;
 mod demand;
 mod discovery;
 mod enrollment;
+mod inbox;
 mod link;
 mod liveness;
 mod peer;

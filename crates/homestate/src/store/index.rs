@@ -185,6 +185,10 @@ impl UpdateBuffer {
         self.key_hashes.contains(&FxBuildHasher.hash_one(key))
     }
 
+    pub fn is_nearly_full(&self) -> bool {
+        self.updates.len() >= MAX_BUFFERED_UPDATES / 8 * 7
+    }
+
     pub fn is_full(&self) -> bool {
         self.updates.len() >= MAX_BUFFERED_UPDATES
     }

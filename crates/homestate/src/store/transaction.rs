@@ -126,6 +126,11 @@ impl<'a> StoreTransaction<'a> {
         self.run_mutation(|this| this.updates.flush(this.connection, &mut this.state))
     }
 
+    /// Reports whether the index updates of another log chunk are likely to need no flush of their own.
+    pub(crate) fn can_buffer_chunk(&self) -> bool {
+        !self.updates.is_nearly_full()
+    }
+
     /// Records in the index what happened to a write.
     pub(super) fn update_index(
         &mut self,

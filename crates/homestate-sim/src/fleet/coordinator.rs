@@ -38,6 +38,7 @@ const CORES_PER_WORKER: usize = 2;
 const CONNECT_CORE_S: f64 = 0.008;
 /// Lets the workers report their own timeout, which names the unfinished households.
 const TIMEOUT_GRACE_S: f64 = 10.0;
+const MAX_UNREPORTED_STOLEN_CORES: f64 = 0.25;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 
 struct Worker {
@@ -224,7 +225,14 @@ async fn run_phases(
     servers.set_clocks(timeline.get_time_s()).await?;
     release_barrier(workers, start_unix_s).await?;
     let drained = async {
+        timeline.sleep_until(0.0).await;
+        let initial_steal_s = os::read_steal_time_s().unwrap_or(0.0);
         timeline.sleep_until(run.measured_duration_s).await;
+        let stolen_cores = (os::read_steal_time_s().unwrap_or(0.0) - initial_steal_s) / run.measured_duration_s;
+        if stolen_cores > MAX_UNREPORTED_STOLEN_CORES {
+            let note = format!("steal time averaged {stolen_cores:.1} cores, which inflates latencies and CPU times");
+            servers.result.lock().notes.push(note);
+        }
         record_phase("3_measured", run.measured_duration_s);
         let drain =
             timeout(Duration::from_secs_f64(run.drain_timeout_s + TIMEOUT_GRACE_S), wait_for_barrier(servers, workers));

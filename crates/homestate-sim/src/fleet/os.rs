@@ -81,6 +81,13 @@ pub fn read_cpu_time_s(pid: u32) -> Option<f64> {
     is_read.then_some(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
 }
 
+/// Returns the time for which a hypervisor has kept this machine's cores waiting, summed over the cores.
+pub fn read_steal_time_s() -> Option<f64> {
+    let tick_count: f64 = fs::read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?;
+    // SAFETY: sysconf has no memory preconditions.
+    Some(tick_count / unsafe { libc::sysconf(libc::_SC_CLK_TCK) } as f64)
+}
+
 pub fn read_peak_resident_bytes(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?;

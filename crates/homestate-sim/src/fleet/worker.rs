@@ -33,6 +33,8 @@ const BLOCKING_THREADS_PER_THREAD: usize = 8;
 /// which one device grows them in a measured phase.
 const HEAP_RESERVES: [(usize, usize); 4] =
     [(4 << 10, 128 << 10), (32 << 10, 96 << 10), (256 << 10, 192 << 10), (1 << 20, 16 << 10)];
+/// Each thread has its own pages for every block size.
+const DEVICE_RESERVES_PER_THREAD: usize = 128;
 
 struct Worker<'a> {
     arguments: &'a WorkerArguments,
@@ -141,7 +143,8 @@ impl Worker<'_> {
     async fn run_phases(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
         let setup_start = Instant::now();
         self.run_setup(plans).await.context("setup")?;
-        prefault_heap(self.households.iter().map(|household| household.plan.devices.len()).sum());
+        let device_count: usize = self.households.iter().map(|household| household.plan.devices.len()).sum();
+        prefault_heap(device_count + self.thread_count * DEVICE_RESERVES_PER_THREAD);
         self.record_phase("1_history", setup_start);
         let timeline = Timeline::start_at(self.pass_barrier(Barrier::SetupDone).await?);
         let (context, households) = (self.context.clone(), self.households.clone());

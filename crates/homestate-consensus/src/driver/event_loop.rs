@@ -11,7 +11,7 @@ use std::{
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
-    time::{MissedTickBehavior, sleep_until},
+    time::MissedTickBehavior,
 };
 
 use super::{
@@ -47,13 +47,10 @@ struct EventLoop {
     state_machine: Arc<dyn StateMachine>,
     transport: Transport,
     batch_timer: BatchTimer,
-    /// From the handles. It is not polled between batches, so that a request does not wake the thread.
-    requests: mpsc::UnboundedReceiver<Event>,
     /// Before `workers`, so that a worker which is retrying sees the channel close.
     events: mpsc::UnboundedReceiver<Event>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply>>>,
     next_request_id: RequestId,
-    is_stopping: bool,
     workers: Workers,
 }
 
@@ -94,7 +91,6 @@ pub(super) fn start(
     let convert_error = |error: std::io::Error| Error::Transport(error.to_string());
     config.listener.set_nonblocking(true).map_err(convert_error)?;
     let (sender, events) = mpsc::unbounded_channel();
-    let (request_sender, requests) = mpsc::unbounded_channel();
     let event_loop = EventLoop {
         workers: Workers::start(wal, &state_machine, &shared, &sender)?,
         node,
@@ -102,11 +98,9 @@ pub(super) fn start(
         state_machine,
         transport,
         batch_timer,
-        requests,
         events,
         replies: HashMap::new(),
         next_request_id: 0,
-        is_stopping: false,
     };
     let guard = StopGuard(shared.clone());
     let run_thread = move || {
@@ -122,7 +116,7 @@ pub(super) fn start(
         }
     };
     thread::Builder::new().name("raft".to_owned()).spawn(run_thread).map_err(convert_error)?;
-    Ok((shared, request_sender))
+    Ok((shared, sender))
 }
 
 impl EventLoop {
@@ -134,68 +128,46 @@ impl EventLoop {
         let first_tick = Instant::now() + tick_interval - Duration::from_nanos(phase_ns as u64);
         let mut ticks = tokio::time::interval_at(first_tick.into(), tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        while !self.is_stopping {
-            self.handle_outputs(Node::flush);
-            if !self.events.is_empty() || !self.requests.is_empty() && self.get_next_batch_time(false).is_none() {
+        loop {
+            self.handle_outputs();
+            self.wait_for_next_cycle().await;
+            let first = tokio::select! {
+                biased;
+                _ = ticks.tick() => None,
+                event = self.events.recv() => Some(event.unwrap_or(Event::Stop)),
+                event = packets.recv() => Some(event.unwrap_or(Event::Stop)),
+            };
+            let time = self.shared.get_time();
+            self.node.set_time(time);
+            let is_tick = first.is_none();
+            let mut next = first;
+            for _ in 0..MAX_BATCH_EVENT_COUNT {
+                let event = next.take().or_else(|| packets.try_recv().or_else(|_| self.events.try_recv()).ok());
+                match event {
+                    Some(Event::Stop) => return Ok(()),
+                    Some(event) => self.handle_event(event),
+                    None => break,
+                }
+            }
+            if is_tick {
+                self.batch_timer.update_cycle(Instant::now());
+                self.node.tick(&*self.state_machine);
+                self.transport.close_idle_connections(time.monotonic_ms);
+            }
+            if !self.events.is_empty() {
                 // The socket tasks share this thread, and must run between batches.
+                self.handle_outputs();
                 tokio::task::yield_now().await;
             }
-            let batch_time = self.get_next_batch_time(false);
-            let (first, is_tick) = tokio::select! {
-                biased;
-                _ = ticks.tick() => (None, true),
-                event = self.events.recv() => (event.or(Some(Event::Stop)), false),
-                event = self.requests.recv(), if batch_time.is_none() => (event.or(Some(Event::Stop)), false),
-                event = packets.recv() => (event.or(Some(Event::Stop)), false),
-                () = sleep_until(batch_time.unwrap_or(first_tick).into()), if batch_time.is_some() => (None, false),
-            };
-            let has_request = matches!(first, Some(Event::Request(..)));
-            let has_peer_entries = self.handle_inputs(first, &mut packets);
-            if is_tick {
-                self.batch_timer.update_interval(Instant::now());
-                self.node.tick(&*self.state_machine);
-                self.transport.close_idle_connections(self.shared.get_time().monotonic_ms);
-            }
-            if (has_request || has_peer_entries || !self.requests.is_empty())
-                && self.get_next_batch_time(has_peer_entries).is_none()
-            {
-                self.run_batch(&mut packets).await;
-            }
         }
-        Ok(())
     }
 
-    fn get_next_batch_time(&self, has_peer_entries: bool) -> Option<Instant> {
-        self.batch_timer.get_next_batch_time(Instant::now(), has_peer_entries)
-    }
-
-    /// Handles `first` and the queued packets and completions. Returns whether a packet had entries.
-    fn handle_inputs(&mut self, mut first: Option<Event>, packets: &mut mpsc::Receiver<Event>) -> bool {
-        self.node.set_time(self.shared.get_time());
-        let mut has_peer_entries = false;
-        for _ in 0..MAX_BATCH_EVENT_COUNT {
-            let event = first.take().or_else(|| packets.try_recv().or_else(|_| self.events.try_recv()).ok());
-            let Some(event) = event else { break };
-            has_peer_entries |= matches!(&event, Event::Packet(_, packet) if packet.get_payload_bytes() > 0);
-            self.handle_event(event);
-        }
-        has_peer_entries
-    }
-
-    /// Takes the queued requests. On a busy node it sends their appends, and then collects those of the peers.
-    async fn run_batch(&mut self, packets: &mut mpsc::Receiver<Event>) {
-        let write_delay = self.batch_timer.start_batch(Instant::now());
-        for _ in 0..self.requests.len() {
-            let Ok(event) = self.requests.try_recv() else { break };
-            self.handle_event(event);
-        }
-        if let Some(write_delay) = write_delay.filter(|_| !self.is_stopping) {
-            self.handle_outputs(Node::flush_without_write);
-            // The sleep blocks the thread, so no input wakes it. The socket tasks send before it, and receive after it.
+    /// Blocks the thread, so that no input wakes it. The socket tasks send before that, and receive after it.
+    async fn wait_for_next_cycle(&mut self) {
+        if let Some(start) = self.batch_timer.start_next_cycle(Instant::now()) {
             tokio::task::yield_now().await;
-            thread::sleep(write_delay);
+            thread::sleep(start.saturating_duration_since(Instant::now()));
             tokio::task::yield_now().await;
-            self.handle_inputs(None, packets);
         }
     }
 
@@ -210,14 +182,14 @@ impl EventLoop {
             Event::Disconnected(from) => self.node.handle_disconnect(from),
             Event::WriteCompleted => self.node.complete_write(),
             Event::TaskCompleted(result) => self.node.complete_task(result),
-            Event::Stop => self.is_stopping = true,
+            Event::Stop => {}
         }
     }
 
-    fn handle_outputs(&mut self, flush: fn(&mut Node) -> Vec<Output>) {
+    fn handle_outputs(&mut self) {
         let mut failed_shards = BTreeSet::new();
         let now_ms = self.shared.get_time().monotonic_ms;
-        for output in flush(&mut self.node) {
+        for output in self.node.flush() {
             match output {
                 Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
                 Output::Reconnect(node) => self.transport.reconnect(node),
@@ -251,7 +223,7 @@ impl EventLoop {
         }
         if !failed_shards.is_empty() {
             failed_shards.into_iter().for_each(|shard| self.node.report_corruption(shard));
-            self.handle_outputs(flush);
+            self.handle_outputs();
         }
     }
 }

@@ -38,7 +38,7 @@ impl WalQueue {
         self.durable_sequence + 1 + u64::from(self.outstanding_since_ms.is_some())
     }
 
-    pub fn start_write(&mut self, now_ms: u64) -> Option<Vec<WalOperation>> {
+    fn start_write(&mut self, now_ms: u64) -> Option<Vec<WalOperation>> {
         if self.outstanding_since_ms.is_some() || self.operations.is_empty() {
             return None;
         }
@@ -168,9 +168,10 @@ impl Context {
         }
     }
 
-    /// Turns the outbox into outputs.
-    pub fn emit_packets(&mut self) {
+    /// Turns the WAL queue and the outbox into outputs.
+    pub fn emit_io(&mut self) {
         let now_ms = self.get_now_ms();
+        self.outputs.extend(self.wal.start_write(now_ms).map(Output::Write));
         let header = Header {
             boot_id: self.boot_id,
             map_version: self.map.version,

@@ -252,13 +252,6 @@ impl Node {
 
     /// Processes the inputs so far. More inputs per flush mean larger WAL writes and packets.
     pub fn flush(&mut self) -> Vec<Output> {
-        let mut outputs = self.flush_without_write();
-        outputs.extend(self.context.wal.start_write(self.context.get_now_ms()).map(Output::Write));
-        outputs
-    }
-
-    /// As [`flush`](Self::flush), but the WAL operations stay queued for the next call of that.
-    pub fn flush_without_write(&mut self) -> Vec<Output> {
         self.process_pending_work();
         std::mem::take(&mut self.context.outputs)
     }
@@ -294,7 +287,7 @@ impl Node {
         if has_leadership_change {
             self.broadcast_leader_list();
         }
-        self.context.emit_packets();
+        self.context.emit_io();
     }
 
     fn process_replica(&mut self, shard: ShardId) {

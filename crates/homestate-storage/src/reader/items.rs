@@ -19,7 +19,7 @@ impl LogCache {
         let (changes, mut cursor, files) = self.open_keys(KeyFilter::Key(key), BlockCaching::Enabled)?;
         cursor.find_key(files, key.as_bytes())?;
         let mut versions = cursor.read_versions(files)?;
-        if let Some(change) = changes.get(key) {
+        if let Some(change) = changes.get(key.as_bytes()) {
             change.apply_to(&mut versions);
         }
         self.load_payloads(versions.iter_mut())?;
@@ -36,12 +36,9 @@ impl LogCache {
         let mut items = Vec::new();
         while items.len() < limit {
             let indexed_key = cursor.get_key().filter(|key| is_under_prefix(key, prefix));
-            let change = changes.next_if(|(key, _)| indexed_key.is_none_or(|indexed| key.as_bytes() <= indexed));
-            let key = match (&change, indexed_key) {
-                (Some((key, _)), _) => key.to_string(),
-                (None, Some(key)) => String::from_utf8_lossy(key).into_owned(),
-                (None, None) => break,
-            };
+            let change = changes.next_if(|(key, _)| indexed_key.is_none_or(|indexed| key.as_slice() <= indexed));
+            let Some(key) = change.map(|(key, _)| key.as_slice()).or(indexed_key) else { break };
+            let key = String::from_utf8_lossy(key).into_owned();
             let mut versions = Versions::new();
             if indexed_key == Some(key.as_bytes()) {
                 versions = cursor.read_versions(files)?;

@@ -7,6 +7,7 @@
 use std::{borrow::Cow, collections::BTreeMap, ops::Bound};
 
 use homestate_core::token::is_under_prefix;
+use smallvec::SmallVec;
 
 use super::LogCache;
 use crate::{
@@ -19,9 +20,11 @@ use crate::{
 const SCAN_COST_PER_RECORD: usize = 40;
 const SCAN_COST_PER_WRITE: usize = 3;
 const FOLD_COST_PER_WRITE: usize = 400;
-const ENTRY_MEMORY_BYTES: usize = 192;
+const ENTRY_MEMORY_BYTES: usize = 224;
 
-pub type KeyChanges = BTreeMap<String, KeyChange>;
+/// Most keys are inline, so that a search does not miss the processor's cache at each comparison.
+type Key = SmallVec<[u8; 64]>;
+pub type KeyChanges = BTreeMap<Key, KeyChange>;
 
 #[derive(Default)]
 pub struct Overlay {
@@ -50,10 +53,10 @@ pub enum KeyFilter<'a> {
 }
 
 impl<'a> KeyFilter<'a> {
-    pub fn iter_matches(self, changes: &'a KeyChanges) -> impl Iterator<Item = (&'a String, &'a KeyChange)> {
+    pub fn iter_matches(self, changes: &'a KeyChanges) -> impl Iterator<Item = (&'a Key, &'a KeyChange)> {
         let (Self::Key(start) | Self::Prefix { start, .. }) = self;
-        let range = changes.range::<str, _>((Bound::Included(start), Bound::Unbounded));
-        range.take_while(move |(key, _)| self.matches(key.as_bytes()))
+        let range = changes.range::<[u8], _>((Bound::Included(start.as_bytes()), Bound::Unbounded));
+        range.take_while(move |(key, _)| self.matches(key))
     }
 
     fn matches(self, key: &[u8]) -> bool {
@@ -123,5 +126,5 @@ impl LogCache {
 }
 
 fn get_or_insert_change<'a>(changes: &'a mut KeyChanges, key: &str) -> &'a mut KeyChange {
-    changes.entry(key.into()).or_default()
+    changes.entry(Key::from_slice(key.as_bytes())).or_default()
 }

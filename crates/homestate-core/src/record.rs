@@ -1,6 +1,7 @@
 //! Batches with their positions in the household log.
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -90,14 +91,23 @@ impl Record {
         self.batch.visit_writes(|entry, value| visit(positions.next().unwrap_or(self.positions.last), entry, value))
     }
 
-    /// Applies this record's writes to `key` to the live versions of that key.
-    pub fn apply_to_item(&self, key: &str, versions: &mut Vec<LiveVersion>) -> Result<()> {
+    /// Applies this record's writes to `key` to the live versions of that key. The values are
+    /// decompressed only if `known_values` lacks one.
+    pub fn apply_to_item(
+        &self,
+        key: &str,
+        versions: &mut Vec<LiveVersion>,
+        known_values: &FxHashMap<Version, Bytes>,
+    ) -> Result<()> {
         if !self.batch.keys.may_contain(key) {
             return Ok(());
         }
         let mut values = None;
         for entry in find_entries(&self.batch.versions, &self.batch.keys, |other| other == key.as_bytes()) {
             entry.header.apply_to(versions, self.positions.get_position(entry.index), || {
+                if let Some(value) = known_values.get(&entry.header.version) {
+                    return Ok(value.clone());
+                }
                 let values: &Bytes = match &values {
                     Some(values) => values,
                     None => values.insert(self.batch.values.decompress()?),

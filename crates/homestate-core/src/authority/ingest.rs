@@ -3,6 +3,7 @@
 //! A saved write is never rejected. One that must not take effect silently gets a marker: a
 //! concurrent write by the authority, placed just before it, so that the item is in conflict.
 
+use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::overlay::Overlay;
@@ -39,12 +40,13 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
     let batch = if has_duplicates { batch.filter(|entry| !seen.contains(entry.header.version))? } else { Some(batch) };
     let Some(batch) = batch else { return Ok(Vec::new()) };
 
-    let (mut system_keys, mut candidates) = (Vec::new(), Vec::new());
-    batch.visit_writes(|entry, _| {
+    let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
+    batch.visit_writes(|entry, value| {
         let header = entry.header;
         let is_from_removed_device = rules.removed_devices.contains(&header.device);
         if is_system_key(header.key) {
             system_keys.push(header.key.to_owned());
+            system_values.push((header.version, Bytes::copy_from_slice(value)));
         } else if is_from_removed_device
             || (header.operation != Operation::Delete && header.read_position < rules.purge_horizon)
         {
@@ -55,6 +57,7 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
     })?;
     overlay.run_transaction(DeviceId::CLOUD, |overlay| add_markers(overlay, &candidates))?;
     overlay.append_batch(batch);
+    overlay.system_values.extend(system_values);
     system_keys.sort_unstable();
     system_keys.dedup();
     Ok(system_keys)

@@ -172,7 +172,7 @@ impl Authority {
         }
         if self.is_recovery_running() {
             let household = self.household.as_mut().expect("loaded above");
-            let mut evaluator = Evaluator { overlay, household, connected_devices: Vec::new(), upload_bytes: 0 };
+            let mut evaluator = Evaluator::new(overlay, household, Vec::new());
             evaluator.continue_recovery(&mut self.repair)?;
             self.sessions.values_mut().for_each(Session::queue_keepalive);
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
@@ -186,7 +186,7 @@ impl Authority {
         let rules = &mut household.marker_rules;
         rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
 
-        let mut evaluator = Evaluator { overlay, household, connected_devices, upload_bytes: 0 };
+        let mut evaluator = Evaluator::new(overlay, household, connected_devices);
         if is_timer_due {
             evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;
         }
@@ -205,7 +205,7 @@ impl Authority {
             evaluator.mark_contested_actions()?;
         }
 
-        let Evaluator { mut overlay, household, upload_bytes, .. } = evaluator;
+        let Evaluator { mut overlay, household, upload_bytes, decision_write_count, .. } = evaluator;
         download::queue_early_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
             session.acknowledge_writes(&mut overlay)?;
@@ -214,7 +214,8 @@ impl Authority {
                 session.close(CloseReason::DeviceRemoved);
             }
         }
-        if is_timer_due || overlay.has_system_writes() {
+        // A decision can only postpone the deadline, and a timer that is early does no harm.
+        if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
         }
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());

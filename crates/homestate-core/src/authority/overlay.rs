@@ -53,6 +53,8 @@ pub(super) struct Overlay<'a> {
     pub shared_scan: Option<SharedScan>,
     /// A put through [`Transaction::write`] from below this position may get a marker, as an uploaded one does.
     pub purge_horizon: Position,
+    /// The values of the system writes that this round has ingested, so that no read decompresses an upload again.
+    pub system_values: FxHashMap<Version, Bytes>,
     epoch: EpochId,
     committed_head: Cursor,
     records: Vec<Record>,
@@ -72,6 +74,7 @@ impl<'a> Overlay<'a> {
             now_ms,
             shared_scan: None,
             purge_horizon: 0,
+            system_values: FxHashMap::default(),
             epoch,
             committed_head,
             records: Vec::new(),
@@ -86,8 +89,8 @@ impl<'a> Overlay<'a> {
         self.record_head + self.writes.len() as u64
     }
 
-    pub fn has_writes(&self) -> bool {
-        self.get_head_position() > self.committed_head.position
+    pub fn get_write_count(&self) -> u64 {
+        self.get_head_position() - self.committed_head.position
     }
 
     /// Calls `visit` for the writes of this round that match `selectors`.
@@ -210,7 +213,7 @@ impl<'a> Overlay<'a> {
 
     fn apply_pending(&self, Item { key, mut versions }: Item) -> Result<Item> {
         for record in &self.records {
-            record.apply_to_item(&key, &mut versions)?;
+            record.apply_to_item(&key, &mut versions, &self.system_values)?;
         }
         for (position, write) in (self.record_head + 1..).zip(&self.writes).filter(|(_, write)| write.key == key) {
             write.get_header(self.now_ms).apply_to(&mut versions, Some(position), || Ok(write.value.clone()))?;

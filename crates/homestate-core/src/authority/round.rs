@@ -25,9 +25,15 @@ pub(super) struct Evaluator<'a> {
     pub household: &'a mut Household,
     pub connected_devices: Vec<DeviceId>,
     pub upload_bytes: usize,
+    /// The writes of the requests that decided an action.
+    pub decision_write_count: u64,
 }
 
-impl Evaluator<'_> {
+impl<'a> Evaluator<'a> {
+    pub fn new(overlay: Overlay<'a>, household: &'a mut Household, connected_devices: Vec<DeviceId>) -> Self {
+        Self { overlay, household, connected_devices, upload_bytes: 0, decision_write_count: 0 }
+    }
+
     /// Evaluates the session's messages in order, as far as the round has room. Only a storage
     /// failure is an error; any other failure closes the session.
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
@@ -61,7 +67,7 @@ impl Evaluator<'_> {
     pub fn mark_contested_actions(&mut self) -> Result<()> {
         let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
         let now_ms = overlay.now_ms;
-        if !overlay.has_writes() || !watches.refresh(overlay, now_ms)? {
+        if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
             return Ok(());
         }
         let mut request_ids = std::collections::BTreeSet::new();
@@ -183,7 +189,12 @@ impl Evaluator<'_> {
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
             Request::Contract(request) => {
-                self.run_step(principal, |context| contract::handle_request(context, request)).map(Response::Contract)
+                let previous_count = self.overlay.get_write_count();
+                let response = self.run_step(principal, |context| contract::handle_request(context, request))?;
+                if response.is_decision() {
+                    self.decision_write_count += self.overlay.get_write_count() - previous_count;
+                }
+                Ok(Response::Contract(response))
             }
             Request::Write(writes) => {
                 self.run_step(principal, |context| contract::save_writes(context, None, writes)).map(Response::Written)

@@ -159,6 +159,16 @@ pub enum Response {
     Outbox(Outbox),
 }
 
+impl Response {
+    pub(crate) fn is_decision(&self) -> bool {
+        match self {
+            Self::Verdict { verdict, .. } => matches!(verdict, Verdict::Decided { .. }),
+            Self::Status(status) => status.state != ActionState::Held,
+            _ => false,
+        }
+    }
+}
+
 /// A change in the household that held actions, budgets or effects may be waiting for.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -320,7 +330,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
     }
 }
 
-/// Returns when [`Event::Timer`] is next needed. Called after each round that wrote system items.
+/// Returns when [`Event::Timer`] is next needed.
 pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
     let barriers = Barriers::load(view)?;
     if barriers.get_restore_devices().is_some() {

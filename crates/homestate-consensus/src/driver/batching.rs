@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 /// Below this rate a cycle would collect too few entries to be worth its delay.
 const MIN_ENTRIES_PER_SECOND: f64 = 2_000.0;
 /// From this rate on a cycle has its maximum length.
-const FULL_ENTRIES_PER_SECOND: f64 = 4_000.0;
+const FULL_ENTRIES_PER_SECOND: f64 = 6_000.0;
 
 pub(super) struct BatchTimer {
     max_cycle: Duration,
@@ -52,7 +52,7 @@ mod tests {
     fn cycle_follows_the_entry_rate() {
         let mut now = Instant::now();
         let mut timer = BatchTimer::new(Duration::from_millis(2), now);
-        for (entry_count, expected_us) in [(1_000, 0), (3_000, 1_000), (50_000, 2_000), (0, 0)] {
+        for (entry_count, expected_us) in [(1_000, 0), (4_000, 1_000), (50_000, 2_000), (0, 0)] {
             now += Duration::from_secs(1);
             timer.count_entries(entry_count);
             timer.update_cycle(now);

@@ -159,6 +159,12 @@ impl Authority {
                 || self.sessions.values().any(|session| !session.inbox.is_empty()))
     }
 
+    /// Reports whether every queued message is an upload of system writes alone.
+    pub fn has_only_system_uploads(&self) -> bool {
+        let mut messages = self.sessions.values().flat_map(|session| &session.inbox);
+        messages.all(|message| matches!(message, Message::Writes(writes) if writes.batch.count_user_writes() == 0))
+    }
+
     /// Evaluates the queued messages. Returns `None` if there is no work, a round is in flight, or
     /// the replies needed no quorum and can be polled now.
     pub fn prepare_round(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Round>> {

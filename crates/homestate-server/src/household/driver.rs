@@ -46,6 +46,9 @@ const MAX_SESSIONS_PER_DEVICE: usize = 4;
 /// transactions, so one slow device delays no other, and it is a small part of the node's limit.
 const MAX_HOUSEHOLD_OUTPUT_BYTES: usize = 32 << 20;
 const MAX_PENDING_CALLS: usize = 1024;
+/// After a fleet-wide revocation every device releases its share. For this long those uploads wait,
+/// so that they share one round. It is shorter than the time after which a device probes its node.
+const RELEASE_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// After this many steps the task yields to other households.
 const MAX_STEPS_PER_POLL: usize = 4;
 
@@ -79,6 +82,8 @@ pub(super) struct Driver {
     is_directive_pending: bool,
     /// Armed only for the authority's deadline.
     deadline_timer: Option<(i64, Pin<Box<Sleep>>)>,
+    /// Armed only for [`RELEASE_BATCH_DELAY`].
+    release_timer: Option<Pin<Box<Sleep>>>,
     /// Armed only while there is no session.
     idle_timer: Option<Pin<Box<Sleep>>>,
 }
@@ -106,6 +111,7 @@ impl Driver {
             permit_request: None,
             is_directive_pending: true,
             deadline_timer: None,
+            release_timer: None,
             idle_timer: None,
         }
     }
@@ -207,6 +213,8 @@ impl Driver {
         }
         self.is_directive_pending = false;
         if let Some(directive) = self.node.get_directive().filter(|_| !is_directory(self.household)) {
+            let expects_releases = directive.is_escrow_revoked && self.sessions.len() > 1;
+            self.release_timer = expects_releases.then(|| Box::pin(tokio::time::sleep(RELEASE_BATCH_DELAY)));
             let request = Request::Contract(contract::Request::ApplyDirective(directive));
             self.start_call(Principal::for_cloud(Role::Owner), request, oneshot::channel().0);
         }
@@ -345,7 +353,8 @@ impl Driver {
 
     /// Starts a round if none is in flight and the authority has work. Returns whether it did.
     fn start_round(&mut self, context: &mut Context<'_>) -> NodeResult<bool> {
-        if self.round.is_some() {
+        self.release_timer.take_if(|timer| timer.poll_unpin(context).is_ready());
+        if self.round.is_some() || (self.release_timer.is_some() && self.authority.has_only_system_uploads()) {
             return Ok(false);
         }
         let now_ms = self.node.get_time_ms(self.household.shard)?;

@@ -63,3 +63,62 @@ storage; the device's test defaults to 40,000.
 - A failed `join` leaves an empty store, which a retry reuses.
 - Not done here: wrong wall clocks, partitions, power loss, a real webhook target, several machines, and a reading of
   consensus and server storage. See `checker.md` and `simulator.md`.
+
+## Second review: changed tests, field failures and first use
+
+By a language model that wrote none of the reviewed code, so these verdicts are model-labelled too.
+
+### Changed tests
+
+| Commit | Verdict |
+|---|---|
+| `a7926ac` | Stricter. It only adds a case, before the unchanged assertion on the number of effects |
+| `210ebf9` | Stricter: it only adds two tests. The relay test is as strict as the relay case that an earlier commit dropped. It reads the head after two retries and not after the first attempt, but one more retry follows that read, so a gate that commits a retry still fails it |
+| `f5470e7` | **Weaker.** Its new sessions resent every held action |
+| `c9dad44` | This commit, and not the two above, replaces that drain. It is stricter than `f5470e7`, and was slightly **weaker** than the test before it: in a third of the schedules every assertion came after a ping, which could have decided a stuck action. The test now requires that the replicas agree before the ping, and that the ping changes nothing except a missing outcome to `unknown`. That remaining delay is what `docs/contracts.md` promises |
+
+### Field failures
+
+Each test was read. Two rows had only a related test, and now have their own.
+
+| Situation | Test, and what it asserts |
+|---|---|
+| A million create and delete cycles | `disk_use_follows_live_data_over_…`: peak file bytes. A million on the server; 40,000 on the device by default |
+| A compacted delete, a stale and a new device | `a_purged_delete_stays_deleted_…`: the tombstone is gone, and no replica has a version |
+| Unsent writes behind the horizon | `a_catch_up_from_behind_the_horizon_…`: kept at every interruption |
+| A failover during a sync | `a_failover_during_a_download_…`: 1.1 MB for 1 MB missing of 4 MB. No test bounds the bytes of an interrupted upload |
+| Hub and cloud in turn | `alternating_between_hub_and_cloud_…`: all 36 writes everywhere |
+| A restored or copied directory | `copied_and_restored_directories_lose_no_write`: three versions on every device |
+| A restored cloud | `devices_upload_what_a_restored_cloud_lost_…`: the items on every node, and one effect |
+| A clock wrong by a year | `a_clock_that_is_wrong_by_a_year_…` covers only the order of writes. `expiry_ignores_the_device_wall_clock_…` and the simulator cover actions and budgets |
+| Five writers on one key | `five_writers_retrying_…`: exactly five versions in each round, across restarts |
+| A backlog above every limit | `a_backlog_above_every_limit_…`: 40 MB pass a frame limit of 32 MiB |
+| A one-way partition | `sync_resumes_after_refused_connections_…`: a write is confirmed with no call |
+| Refused connections | The same test bounds the attempts, and `delays_grow_to_the_limit_with_jitter_…` the delays |
+| A large catch-up | **Was missing**: only `a_read_does_not_wait_for_a_write_transaction_…` existed. `a_large_catch_up_is_applied_in_small_steps_…` bounds the bytes for which a write waits. The last step of a staged catch-up still scans the whole index |
+| A server has touched every household | `memory_and_descriptors_stay_bounded_…`: the cache's own count, not RSS. `every_node_serves_a_session_…`: an idle household is freed |
+| A second process | `a_second_process_is_refused_and_sigkill_…`: `Error::Locked`, and an open after SIGKILL |
+| A full disk | `a_full_disk_fails_writes_…` and `spend_that_does_not_fit_on_the_disk_…`: the error, the reads and the share |
+| A newer format | `a_newer_format_is_refused_and_left_unchanged` compares the store's bytes. The peer **was missing**: `a_peer_with_a_newer_protocol_version_…` |
+| A removed device | `a_removed_device_cannot_sync_…` and `removed_device_commits_nothing_…`: both refusals, and the export |
+
+### Test gaps and what they revealed
+
+| Gap | Result |
+|---|---|
+| A full disk under a server process | **Bug.** A node whose log was on that disk exited with a panic: `tracing-subscriber` reports a failed write with `eprintln!`. The first audit's full-disk run did not show it. A file size limit also killed the node with SIGXFSZ |
+| Fuzzing of downloads, packed uploads and Raft frames | Nothing, in at least 680,000 cases each |
+| The limits on replica digests and on a backlog's small frames | Nothing. Each test fails with its limit removed. The race that had prevented the second is avoided by sending the backlog in one TLS record |
+| `scripts/run-fleet` | `provision` took no options, although its page says to pass one |
+
+### Files that users write
+
+154 variants (encodings, line ends, quoting, number formats and the like) of a node configuration, a workload, a policy,
+an action, an import file and a hosts file.
+
+| File | Finding |
+|---|---|
+| Hosts | With mixed line ends a zone silently became `"a\r"`, and CRLF was rejected. Fixed |
+| Import | A JSON array gave only "EOF while parsing a list". The message now names the format. Reading that code showed that a value that is not a string was parsed and printed again, which rounded an integer above 64 bits. Its text is now kept |
+| Action | A request id in decomposed Unicode is another id. Left, and documented |
+| The others | The clean file's result, or a message with the line or the field |

@@ -144,9 +144,18 @@ impl Schedule {
         // A restored store ends a forgotten effect at the first ping after its record arrives. A new
         // session here would hide an action that is stuck in the open one.
         if self.restores == Restores::Devices {
+            let mut expected = self.list_agreed_statuses();
+            for status in expected.iter_mut().filter(|status| status.state == ActionState::Committed) {
+                status.outcome.get_or_insert(Outcome::Unknown);
+            }
             self.world.ping_cloud();
+            assert_eq!(self.list_agreed_statuses(), expected, "the ping did more than end forgotten effects");
         }
         self.record_effects();
+        self.list_agreed_statuses()
+    }
+
+    fn list_agreed_statuses(&self) -> Vec<ActionStatus> {
         let statuses = self.world.get_store(0).list_actions().unwrap();
         self.world.devices.iter().for_each(|device| assert_eq!(device.store.list_actions().unwrap(), statuses));
         statuses

@@ -75,6 +75,44 @@ is written six times and crosses a socket seven times, and the kernel zeroes and
 An idle cluster's heartbeats are about 0.2 ms of the capacity workload's figure, because it divides 20 s of CPU time by
 1,000 reconnects. That workload stays below the indexing threshold; `storage.md` has the amortized cost.
 
+### A fix that tripled the cost
+
+4f106b3 corrected a needless refusal after a cloud restore, by comparing the versions of every key that the scan had
+found changed. That lookup decompresses the records that hold the key's values, and a held action's keys have nearly
+always changed. No test counts such work, and the workload was not run after the fix.
+
+The figures below are from 350 capacity reconnects on a 32-core VM whose host was busy. One binary gave 5.9 and 7.1 ms
+a quarter of an hour apart, so the small gains are read from the profile, which inflates them by about a fifth.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Compare versions only for a read that precedes a recovery | 20.0 ms | 6.3 ms | yes |
+| Queue payloads for a socket by reference | 232 us in the copy | under 60 us; the encryption now takes the cache misses | yes |
+| No keepalive timer for a permit that is granted at once | 69 us, nearly all in waking the other worker | not in the profile | yes |
+| The last two, the time slices and the devices' early upload together | 6.35 ms | 5.90 ms | |
+| A checkpoint at every 8 MiB, so that the WAL reuses its files in a burst | 6.57, 7.48 ms | 6.98, 7.04 ms | no |
+| `fallocate` for a new WAL file | 6.57, 7.48 ms | 6.75, 7.47 ms | no |
+
+**Wrong guess: the last two would save 0.3 to 0.4 ms.** In isolation a synced 112 KB append cost 330 us of CPU to a
+growing file, 226 us after `fallocate`, 191 us to a reused file and 166 us with `O_DIRECT`.
+
+What remains, in us per reconnect under the profiler:
+
+| Work | us |
+|---|---|
+| WAL on three nodes: write and sync | 1,055 |
+| Raft's sockets and TLS | 670 |
+| The Raft threads' other work, mostly wakeups | 790 |
+| Sending the download | 520 |
+| Accepting the connection, and its handshake | 500 |
+| Household files on three nodes | 370 to 600 |
+| Receiving, validating and encoding the upload | 540 |
+| Gate | 220 |
+| The workers' other work: wakeups, the allocator, and stacks that the profiler could not attribute | 1,370 |
+
+With 2.7 times the writes, deletes, prefix reads and smaller households, a reconnect cost 15.5 ms, of which 3.9 ms was
+indexing.
+
 ## The tail of the storm
 
 | Storm, VM 2 | Before | Adaptive window and packed keys |

@@ -79,6 +79,28 @@ The target of a 50 ms gate p99 at five times capacity is missed: the median alon
 the one core, on which a gate request waits for the worker's queue twice and for three Raft threads. Halving the
 permits did not clearly help.
 
+## Hedges against a busy node
+
+A profile of such a wave put a fifth of the servers' time in hedges: second handshakes, their closing, and relays for the
+ones that won. A device could not tell a queued handshake from a paused node, because keepalives start only after TLS.
+
+| Option | |
+|---|---|
+| A longer hedge delay | It delays every failover |
+| A byte of our own before TLS | Middleboxes that parse TLS may close the connection |
+| A `change_cipher_spec` record, which TLS 1.3 ignores | The device would have to strip it, since no version is negotiated yet |
+| The first byte of the server's answer, sent early (chosen) | It is always 22, so the stream is unchanged |
+
+A node sends it when 16 handshakes wait, and the device then hedges after 5 s. Only the chosen option was built. With
+3,500 devices in 1.2 s on three one-core servers, and the machine otherwise idle:
+
+| | Reconnects per second, until 90% had finished | Server CPU per reconnect, ms | Online gate p50 and p99, ms | Peak RSS, MB |
+|---|---|---|---|---|
+| Before, two runs | 571, 518 | 5.9, 8.0 | 13 and 97, 15 and 123 | 209, 209 |
+| After, one run | 670 | 5.2 | 11 and 43 | 163 |
+
+The later binary also has the devices' early upload. A third run before the change, disturbed by the host, gave 369.
+
 ## Not done
 
 - **TLS session resumption** saves only the signatures, needs a ticket key that all nodes share, and skips the check of

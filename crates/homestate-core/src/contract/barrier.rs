@@ -94,6 +94,12 @@ impl Barriers {
         self.open.push(Barrier { ticket: self.last_ticket, opened_at_ms: now_ms, subject, devices });
     }
 
+    /// Returns the time of a decision at `now_ms`. It precedes no earlier barrier even if the clock went backward,
+    /// because [`is_restored_after`] would then report the decision as lost, and its submitter would repeat its writes.
+    pub fn get_decision_time_ms(&self, now_ms: i64) -> i64 {
+        now_ms.max(self.last_ticket)
+    }
+
     /// Returns the devices for which the restore hold waits, or `None` if there is no hold.
     pub fn get_restore_devices(&self) -> Option<BTreeSet<DeviceId>> {
         let holds = self.open.iter().filter(|barrier| barrier.subject.is_restore_hold());

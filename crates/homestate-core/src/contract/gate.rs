@@ -125,7 +125,8 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
         }
     };
     let is_permitted = matches!(&decision, Decision::Committed(commit) if commit.process.is_some());
-    let (content_hash, kind, decided_at_ms) = (submission.content_hash, submission.kind, Some(context.now_ms));
+    let (content_hash, kind) = (submission.content_hash, submission.kind);
+    let decided_at_ms = Some(barriers.get_decision_time_ms(context.now_ms));
     let record = ActionRecord { content_hash, kind, position, decided_at_ms, decision };
     insert_record(context.transaction, &id, &record)?;
     barriers.remove_action(context, &id)?;

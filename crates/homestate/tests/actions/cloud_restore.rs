@@ -138,3 +138,25 @@ fn action_write_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_log_
         assert!(world.log.get_item("trip/17").unwrap().is_conflict(), "{is_submitted_before_restore}");
     }
 }
+
+#[test]
+fn commit_after_the_hold_applies_its_writes_once_although_the_clock_went_backward() {
+    let mut world = World::create();
+    let build_trip = |key: &str| Action {
+        writes: vec![ActionWrite { key: key.into(), value: Some("booked".into()) }],
+        ..Action::new(key, "book")
+    };
+    let backup = world.log.clone();
+    world.connect(LAPTOP);
+    world.get_store(LAPTOP).submit_action(build_trip("lost")).unwrap();
+    world.step_device(LAPTOP, Vec::new());
+    deliver_only_replies(&mut world);
+    world.restore_cloud(backup);
+    world.send_request(Request::HoldForRestore).unwrap();
+    [LAPTOP, PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    // The hold has ended, and the watch still sees the phase in which submitters repeat lost writes.
+    assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), Some(vec![get_device_id(LAPTOP)]));
+    world.now_ms -= 2_000;
+    assert_committed(&world.submit_and_sync(WATCH, build_trip("later")));
+    assert_eq!(world.get_store(WATCH).get("later").unwrap().item.versions.len(), 1);
+}

@@ -1,15 +1,16 @@
 //! The authority's handling of sessions, driven message by message over an in-memory log.
 
 use homestate_core::{
-    ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Principal, Role, Version,
+    ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Principal, Result, Role, Version,
     authority::{Authority, Round, SessionId},
     batch::{BatchBuilder, Operation, WriteHeader},
-    item::{Basis, PreparedWrite},
+    item::{Basis, Item, PreparedWrite},
     log::LogSource,
     membership,
     memory_log::MemoryLog,
     request::Request,
-    token::{ReadSet, ReadToken},
+    system::is_system_key,
+    token::{ReadSet, ReadToken, SelectorSet},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Writes},
 };
@@ -304,4 +305,50 @@ fn round_that_the_next_leader_has_appended_to_reports_a_leader_change_and_sends_
     successor.upload(PHONE, &[build_put(PHONE, 1, "second")]);
     assert!(matches!(cloud.authority.finish_round(&mut successor.log), Err(Error::LeaderChanged(_))));
     assert_eq!(cloud.authority.poll_reply(LAPTOP), None);
+}
+
+/// Fails every lookup of a user item, which on a node decompresses values.
+struct ScanOnlyView(MemoryLog);
+
+impl ItemView for ScanOnlyView {
+    fn get_knowledge(&mut self) -> Result<Knowledge> {
+        self.0.get_knowledge()
+    }
+
+    fn contains_cursor(&mut self, cursor: Cursor) -> Result<bool> {
+        self.0.contains_cursor(cursor)
+    }
+
+    fn get_highest_sequence(&mut self, actor: ActorId) -> Result<u64> {
+        self.0.get_highest_sequence(actor)
+    }
+
+    fn get_item(&mut self, key: &str) -> Result<Item> {
+        assert!(is_system_key(key), "unexpected lookup of {key:?}");
+        self.0.get_item(key)
+    }
+
+    fn list_items(&mut self, prefix: &str, _: Option<&str>, _: usize) -> Result<Vec<Item>> {
+        panic!("unexpected listing of {prefix:?}")
+    }
+
+    fn scan_changes(
+        &mut self,
+        after: u64,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version),
+    ) -> Result<()> {
+        self.0.scan_changes(after, selectors, visit)
+    }
+}
+
+#[test]
+fn reads_of_present_keys_are_checked_without_a_lookup() {
+    let mut cloud = Cloud::new();
+    let writes = [build_put(PHONE, 1, "changed"), build_put(PHONE, 2, "unchanged")];
+    cloud.upload(PHONE, &writes);
+    let knowledge = cloud.log.get_knowledge().unwrap();
+    let tokens = writes.map(|write| ReadToken::for_item(&cloud.log.get_item(write.key).unwrap(), knowledge.clone()));
+    cloud.upload(PHONE, &[build_successor(PHONE, 3, writes[0], Some("new"))]);
+    assert_eq!(ReadSet::from_iter(tokens).find_stale_keys(&mut ScanOnlyView(cloud.log)).unwrap(), ["changed"]);
 }

@@ -13,6 +13,7 @@ mod admission;
 pub mod config;
 mod connection;
 pub mod credentials;
+mod descriptors;
 mod enrollment;
 mod error;
 mod files;
@@ -34,6 +35,7 @@ pub mod test_controls;
 pub use homestate_consensus::NodeId;
 
 pub use self::{
+    descriptors::raise_descriptor_limit,
     error::{NodeError, NodeResult},
     node::Node,
     server::run_server,

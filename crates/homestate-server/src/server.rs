@@ -35,7 +35,9 @@ const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
 pub fn run_server(config: Config) -> Result<()> {
-    raise_descriptor_limit();
+    if let Err(error) = crate::raise_descriptor_limit() {
+        tracing::warn!(%error, "cannot raise the descriptor limit");
+    }
     let worker_count =
         config.worker_thread_count.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -145,12 +147,5 @@ async fn release_lost_shards(node: Arc<Node>) {
     let mut led_shards = node.consensus.watch_led_shards();
     while led_shards.changed().await.is_ok() {
         node.households.retain_shards(&led_shards);
-    }
-}
-
-/// Each connection needs a descriptor, and the usual soft limit is 1,024.
-fn raise_descriptor_limit() {
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-        tracing::warn!(%error, "cannot raise the descriptor limit");
     }
 }

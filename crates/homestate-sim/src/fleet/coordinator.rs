@@ -150,7 +150,7 @@ fn start_workers(
     assignment: &CoreAssignment,
 ) -> Result<Vec<Worker>> {
     let cores = &assignment.devices;
-    let max_device_count = os::raise_descriptor_limit()? as usize / DESCRIPTORS_PER_DEVICE;
+    let max_device_count = homestate_server::raise_descriptor_limit()? as usize / DESCRIPTORS_PER_DEVICE;
     let default_count = count_workers(&plan_households(workload), cores.len() / CORES_PER_WORKER, max_device_count);
     let worker_count = arguments.worker_count.unwrap_or(default_count).min(workload.count_households()).max(1);
     // Workers are unevenly loaded, so each can use more than its share of the cores.

@@ -40,7 +40,7 @@ pub enum Command {
 
 impl Command {
     pub fn execute(&self, is_json: bool) -> Result<ExitCode> {
-        os::raise_descriptor_limit()?;
+        homestate_server::raise_descriptor_limit()?;
         let build_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
         let report = match self {
             Self::Run(arguments) => Some(build_runtime()?.block_on(coordinator::run_workload(arguments))?),

@@ -94,18 +94,6 @@ pub fn read_peak_resident_bytes(pid: u32) -> Option<u64> {
     Some(kibibytes.parse::<u64>().ok()? * 1024)
 }
 
-/// Raises the soft limit on file descriptors to the hard limit, and returns it.
-pub fn raise_descriptor_limit() -> io::Result<u64> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: `limit` is a live local variable.
-    unsafe {
-        check_status(libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit))?;
-        limit.rlim_cur = limit.rlim_max;
-        check_status(libc::setrlimit(libc::RLIMIT_NOFILE, &limit))?;
-    }
-    Ok(limit.rlim_cur)
-}
-
 /// Returns the free bytes of the file system that holds `path`.
 pub fn read_available_bytes(path: &Path) -> io::Result<u64> {
     let directory = fs::File::open(path)?;

@@ -1,0 +1,40 @@
+//! The process's file descriptor limit and table.
+
+use std::{
+    fs::File,
+    io,
+    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+};
+
+/// Takes 2 MB of kernel memory.
+const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 18;
+
+/// Raises the soft limit, which is usually 1,024, to the hard limit and returns it.
+///
+/// It also grows the descriptor table now. Linux doubles it on demand, and in a process with several
+/// threads each doubling blocks every `open` and `accept` for an RCU grace period.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    let (limit, file) = (rlimit::increase_nofile_limit(u64::MAX)?, File::open("/dev/null")?);
+    let last_descriptor = limit.min(MAX_RESERVED_DESCRIPTORS) as libc::c_int - 1;
+    // SAFETY: `file` is open, and nothing else owns its duplicate.
+    unsafe {
+        match libc::fcntl(file.as_raw_fd(), libc::F_DUPFD_CLOEXEC, last_descriptor) {
+            -1 => return Err(io::Error::last_os_error()),
+            duplicate => drop(OwnedFd::from_raw_fd(duplicate)),
+        }
+    }
+    Ok(limit)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_descriptor_table_covers_the_limit() {
+        let limit = raise_descriptor_limit().unwrap();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+        assert!(table_size.trim().parse::<u64>().unwrap() >= limit.min(MAX_RESERVED_DESCRIPTORS));
+    }
+}

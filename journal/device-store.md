@@ -135,7 +135,8 @@ Smaller frames would make a first read cheaper still, but 5% more bytes is over 
   more memory. Not kept, because memory also misses its target.
 - The index is 37% of a catch-up's CPU, and commits and checkpoints another 34%. Reaching 200,000 writes a second within
   16 MB needs a transaction that keeps reading from the socket, so that one pass over the index covers 16,000 writes
-  without holding their messages. It would help only on links above about 100 Mbit/s, and was not built.
+  without holding their messages. It would help only on links above about 100 Mbit/s, and was built later:
+  see `storm-tail.md`.
 
 ## Silent nodes
 

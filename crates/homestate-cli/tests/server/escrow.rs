@@ -53,6 +53,24 @@ async fn fleet_wide_revocation_reaches_connected_devices_now_and_the_others_at_t
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batched_releases_of_several_devices_are_committed() {
+    let cluster = Cluster::start().await;
+    let hub = join_device(&cluster, "hub").await;
+    let household = hub.get_household_id();
+    let phone = crate::effects::join_device(&cluster.admin, household, &cluster.get_path().join("phone")).await;
+    phone.sync().await.unwrap();
+    hub.start_background_sync();
+    phone.start_background_sync();
+    wait_until("both devices have a share", async || [&hub, &phone].map(get_share) == [ESCROW / 2; 2]).await;
+
+    assert_eq!(cluster.run_command("cluster revoke-escrow").await.0, 0);
+    wait_until("both devices have released their shares", async || {
+        cluster.inspect_household(household).await.budgets[0].escrowed == 0
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn period_follows_the_median_clock_and_the_offset_survives_a_restart() {
     const WEEK_MS: i64 = 7 * 86_400_000;
     let mut cluster = Cluster::start().await;

@@ -148,6 +148,29 @@ No run overspent. Each command added one entry to the metadata group's log, with
 By arithmetic, 10 million devices are 2 million households and still one entry. With all of them active, 300 nodes of 16
 threads each push to 6,700 in 1.7 s, and 100 such nodes need 5 s.
 
+### On an idle machine
+
+One run of three cycles each, 20,500 devices. The small run had pointed the right way: the seconds of delay were the
+machine's. Both commands take the 1.62 s that the fan-out rate sets (once 1.71 s).
+
+| Gate, ms | Quiet p50 | Revocation p50 | Quiet p99 | Revocation p99 | Ratio of the p99s | The same with no store |
+|---|---|---|---|---|---|---|
+| Start | 3.1, 3.2, 3.9 | 7.1, 7.2, 7.9 | 4.1, 4.3, 4.9 | 10.7, 11.5, 11.5 | 2.6, 2.7, 2.3 | 2.6, 3.0, 2.6 |
+| Batched releases, later cycles | 3.8, 4.2, 4.1 | 4.0, 4.7, 5.8 | 5.1, 6.0, 5.5 | 13.8, 7.6, 10.2 | 2.7, 1.3, 1.9 | 1.4, 1.6, 2.3 |
+
+At the start the median rose by 4 ms while the servers used under half of their cores, and a re-split, which is one entry
+per household, added nothing. That pointed to the Raft thread's cycles (`gate-cost.md`): at 3.8 rounds per household a
+node applies 5,700 entries a second, where a cycle had its full 2 ms. Two changes followed, measured only together:
+
+- For 50 ms after a revocation, a household starts no round for uploads of system writes alone. By arithmetic that is two
+  entries per household, 3,000 a second, and a cycle of 1 ms. 100 ms would include slower links, but a device then probes its node.
+- A cycle reaches its full length at 6,000 entries a second instead of 4,000, which halves it again.
+
+**The aim is still missed in one cycle of three.** The 13.8 ms arose in the timed devices' process, since the clients
+with no store saw 5.6 ms. The 9.0 ms was not explained. The servers' CPU time in a revocation's 5 s did not fall
+(10.5 to 13.0 s before and 12.4 to 14.9 s after, against 3.3 to 4.4 s and 4.0 to 4.9 s when quiet): shorter cycles spend
+what the fewer entries save.
+
 ## Prior art
 
 - Bounded counters, as search excerpts of [a lesson on escrow and rights transfer](https://jepemo.github.io/lessons/crdts-and-coordination-avoidance/011.html)

@@ -44,8 +44,63 @@ The profile showed HTTP/2 symbols, which only a relayed session uses. A new devi
 session moved to the leader only when it was idle, which a closed-loop client never is. So every row above pays for a
 relay on two thirds of its commits. The enrollment reply now names the leader.
 
+## Without the relay
+
+4,670 commits per CPU second in a 10 s run, at 9,000 commits a second. That is 214 µs:
+
+| Threads | µs | Of which |
+|---|---|---|
+| Request workers | 104 | System calls and wakeups 37 (the reply's `writev` alone 20), evaluation about 28 |
+| Raft | 56 | Sockets 11, apply about 5 |
+| WAL | 30 | `fdatasync` 16, at about 18 commits per sync |
+| Household files | 24 | |
+
+`malloc` and `free` are about 24 µs of these. Otherwise the profile is flat, with no function of ours above 2%.
+
+The VM's host then got busier: the same server later gave 4,050 and 4,170, and `gate_cost` switches between two speeds
+that differ by a factor of 1.7. So each row has its own baseline, run just before it, and a difference under 10% means
+little. Runs are of 4 s, with nothing else on the VM, and stay below the indexing threshold.
+
+| Option | Baseline | With it | Kept |
+|---|---|---|---|
+| No deadline computation after a round of decisions (`gate_cost`, 8 keys, best of six) | 22.3 µs | 19.8 µs | yes |
+| The tail's sorted map stores its keys inline (the lookups' share of the profile, which also lost the deadline's) | 3.1% | 2.1% | yes; no gain in `gate_cost`, whose cache is warm |
+| Both, in the whole benchmark | 4,054, 4,174 | 3,886, 3,914 | |
+| Aligned batches every 4 ms instead of cycles (bff25f6) | 4,807 | 4,598; 4,284 with twice the write delay | no |
+| The same every 6 ms | 4,807 | 4,867; 4,800 with two thirds of the write delay | no: p99 16 ms against 12 ms |
+| Preloaded mimalloc, jemalloc and tcmalloc, on the aligned batches | 4,598 | 4,812, 4,903 and 4,110 | no |
+| mimalloc as the global allocator, without huge pages | 3,588, 4,107 | 3,493, 3,641 | no |
+| Fat link-time optimization with one codegen unit | 4,991, 3,937 | 4,673, 4,579 | no: within the noise |
+| A worker sleeps 1 ms before it polls the sockets (a preloaded `epoll_wait`) | 3,871 | 3,509 | no |
+
+The two kept changes are too small for the whole benchmark to show. In that row the clients were a newer build too, and
+ran 4 to 7% slower while the servers used the same CPU time per second.
+
+One 10 s run beside PostgreSQL gave 3,749 against 2,175, a ratio of 1.7. **The target of 4 is missed.** It allows about
+115 µs, and the workers alone take nearly that. The likely cause, which this VM has no counters to confirm, is cache misses:
+the servers use a third of their six cores, and the roofline above assumes warm caches.
+
+With cycles, a commit takes about three and a half of them, so 64 closed-loop clients put about 18 commits into a sync
+whatever the cycle's length. Aligned batches were meant to reach 50: only requests wait, a peer's append starts a node's
+own batch, and the WAL write waits an eighth of the interval for the other peers' appends. A trace showed the nodes
+aligned most of the time, but one that missed a batch started another for all three. A node made about 780 syncs a second
+instead of 480, and acknowledgements no longer shared packets with appends. A stricter alignment was not tried.
+
+## The authority's share of a reconnect
+
+In a profile of `storm-capacity.toml` at scale 0.3, scaled to 6 ms per reconnect, evaluation takes 0.64 ms: 0.30 ms to
+validate the upload, 0.22 ms for the three held actions with their scans, and 0.04 ms for `Hello`. Loading the cold
+household adds 0.03 ms. A trace of the WAL over 20 reconnects showed one entry for the upload and its decisions together,
+and for 6 of them a second, small entry with one action record. So there was no round to save but that one.
+
+With escrow, each read of an uploaded system item decompressed the whole upload again, 0.25 ms per reconnect in a storm's
+profile. The round now keeps those values from the validation. That was not timed again.
+
 ## Wrong guesses
 
+- The workers made one context switch per commit, so I expected their wakeups to be the cost. The 1 ms sleep removed 40%
+  of the switches and none of the CPU time.
+- With `malloc` at a ninth of the profile, another allocator should have gained most of that. None gained more than the noise.
 - I planned to hold proposals while a round is in flight, as Nagle's algorithm does. That batches a leader's own
   entries, but each node also follows two others, so its WAL would still sync continuously.
 - Callgrind on the whole server first showed 73% of the instructions in TLS handshakes. The slowed servers had made the

@@ -48,7 +48,8 @@ pub fn evaluate_locally(
     let terms = Terms::evaluate(view, context.principal, submission)?;
     let hold = |cause| Ok(LocalVerdict::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
     // This copy of the policy or the grant may be outdated, so a reachable gate has the last word.
-    let refuse_unless_connected = |cause: Cause| match context.is_connected {
+    // After a restore, the gate may already have committed the action.
+    let refuse_unless_connected = |cause: Cause| match context.is_connected || context.is_restored {
         true => hold(Cause { reason: Reason::NeedsGate, ..cause }),
         false => Ok(LocalVerdict::Refuse(cause)),
     };

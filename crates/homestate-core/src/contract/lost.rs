@@ -54,6 +54,12 @@ pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<
     system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |left, _| left)
 }
 
+/// Reports whether `device` cancelled `submission` before a restore of its store.
+pub fn has_lost_cancellation(view: &mut dyn ItemView, device: DeviceId, submission: &Submission) -> Result<bool> {
+    let expected = Fingerprint::for_cancellation(submission);
+    Ok(system::read_value(view, &build_key(device, expected.request_hash), |left, _| left)? == Some(expected))
+}
+
 /// Writes a duplicate record for each of the `guarded` commits of `device` that has none.
 pub fn record_lost_commits<'a>(
     transaction: &mut dyn Transaction,

@@ -42,7 +42,7 @@ pub use self::{
     checks::find_refusal,
     gate::{Attempt, Permit, Verdict, has_hold_changed},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
-    lost::{Fingerprint, get_lost_commit, record_lost_commits},
+    lost::{Fingerprint, get_lost_commit, has_lost_cancellation, record_lost_commits},
     outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome, update_commit},
     policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},

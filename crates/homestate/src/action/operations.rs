@@ -69,6 +69,14 @@ impl Store {
                     let entry = insert_entry(step, entries, submission, Stage::Held(cause), expiry_ms)?;
                     return step.publish_status(entry);
                 }
+                // A refusal would tell the caller that no effect ran.
+                LocalVerdict::Refuse(cause) if cause.reason == Reason::Unavailable && step.holder.is_restored => {
+                    return Err(Error::from_invalid_input(format!(
+                        "the store is a restore or a copy, so action {:?} may already be committed; synchronize, then \
+                         submit it again",
+                        action.request_id
+                    )));
+                }
                 LocalVerdict::Refuse(cause) => {
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
                 }
@@ -288,6 +296,10 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     }
     let verdict = if step.is_removed()? {
         LocalVerdict::Refuse(contract::build_removal_cause())
+    } else if step.holder.has_cancelled(&submission)
+        || contract::has_lost_cancellation(step.transaction, id.device, &submission)?
+    {
+        LocalVerdict::Refuse(Cause::new(Reason::Cancelled, ""))
     } else {
         step.holder.drop_confirmed_commits(step.transaction)?;
         let context = step.get_local_context(&submission);
@@ -334,7 +346,8 @@ fn insert_entry<'a>(
         submitted_at: step.now,
         not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
         expiry_ms,
-        is_sent,
+        // Another instance of a restored store may have sent it.
+        is_sent: is_sent || step.holder.is_restored,
         senders: is_sent.then_some(step.process.nonce).into_iter().collect(),
         is_cancel_requested: false,
         started_by: None,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use homestate::{
-    action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, Outcome, Reason},
+    action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, OnUnavailable, Outcome, Reason},
     core::{contract::Request, escrow::MAX_GUARDED_COMMITS, wire::Message},
 };
 
@@ -99,6 +99,49 @@ fn cancellation_that_a_restore_has_lost_still_applies() {
     world.reopen_device(LAPTOP, Some(&backup));
     world.sync(LAPTOP);
     assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Cancelled);
+}
+
+#[test]
+fn cancelled_action_stays_cancelled_when_resubmitted_to_an_earlier_backup() {
+    for is_synchronized in [false, true] {
+        let mut world = World::create_with_shares([0; 3]);
+        let backup = world.take_backup(LAPTOP);
+        world.submit(LAPTOP, build_trip("trip", 300));
+        assert_refused(&world.get_store(LAPTOP).cancel_action("trip").unwrap(), Reason::Cancelled);
+        world.reopen_device(LAPTOP, Some(&backup));
+        if is_synchronized {
+            world.sync(LAPTOP);
+            // These commits evict the cancellation from the guard.
+            (0..1200).for_each(|index| _ = world.submit(LAPTOP, Action::new(index.to_string(), "timer")));
+        }
+        assert_refused(&world.submit_and_sync(LAPTOP, build_trip("trip", 300)), Reason::Cancelled);
+        assert!(world.effects.is_empty());
+    }
+}
+
+#[test]
+fn restored_store_does_not_refuse_an_action_that_the_gate_has_committed() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.set_policy(r#"{"kinds": {"book": {"consistency": "gated", "max_amount": 10}}}"#);
+    world.sync(LAPTOP);
+    let backup = world.take_backup(LAPTOP);
+    world.set_policy("{}");
+    world.sync(LAPTOP);
+    let immediate = Action { on_unavailable: OnUnavailable::Refuse, ..build_trip("immediate", 10) };
+    for action in [build_trip("cancelled", 10), build_trip("large", 20), immediate.clone()] {
+        world.connect(LAPTOP);
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+    }
+    world.reopen_device(LAPTOP, Some(&backup));
+    world.submit(LAPTOP, build_trip("cancelled", 10));
+    assert_held(&world.get_store(LAPTOP).cancel_action("cancelled").unwrap(), Reason::Cancelling);
+    assert_held(&world.submit(LAPTOP, build_trip("large", 20)), Reason::NeedsGate);
+    assert!(world.get_store(LAPTOP).submit_action(immediate).is_err());
+    world.sync(LAPTOP);
+    for request_id in ["cancelled", "large", "immediate"] {
+        assert_eq!(world.get_status(LAPTOP, request_id).outcome, Some(Outcome::Succeeded));
+    }
+    assert_eq!(world.effects.len(), 3);
 }
 
 #[test]

@@ -52,6 +52,8 @@ pub(super) struct Holder {
     pub is_restored: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
+    /// The guard is ahead of every backup from before this open.
+    has_advanced_guard: bool,
 }
 
 impl Holder {
@@ -72,7 +74,7 @@ impl Holder {
             guarded = GuardState { commits: guarded.commits, ..stored };
             guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
         }
-        let mut holder = Self { document, saved, guarded, is_restored, is_guard_due };
+        let mut holder = Self { document, saved, guarded, is_restored, is_guard_due, has_advanced_guard: is_restored };
         holder.save(transaction)?;
         Ok(holder)
     }
@@ -101,13 +103,19 @@ impl Holder {
 
     /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
     pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        self.is_guard_due = true;
+        (self.is_guard_due, self.has_advanced_guard) = (true, true);
         self.guarded.advance(GuardState::read(transaction, self.document.id, self.document.sequence)?);
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
             self.document.sequence = self.guarded.sequence;
         }
         self.save(transaction)
+    }
+
+    /// Call it before an action is sent, so that a restored backup does not take that action for unsent. It costs one
+    /// guard write per open, which suffices because a store is copied only while it is closed.
+    pub fn record_send(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        if self.has_advanced_guard { Ok(()) } else { self.record_guarded_change(transaction) }
     }
 
     /// Makes room in the guard, before a submission is evaluated.

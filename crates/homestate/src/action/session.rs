@@ -266,6 +266,7 @@ impl ActionSession {
                 self.first_sent.push(request_id.clone());
             }
             entry.update(step.transaction, |progress| progress.record_sender(step.process.nonce))?;
+            step.holder.record_send(step.transaction)?;
             let is_cancellation = entry.progress.is_cancel_requested;
             let sent = SentRequest { request_id: Some(request_id), is_cancellation, sent_at, cursor_position };
             requests.push((build_request(step, entry), sent));

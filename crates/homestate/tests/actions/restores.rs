@@ -145,6 +145,20 @@ fn restored_store_does_not_refuse_an_action_that_the_gate_has_committed() {
 }
 
 #[test]
+fn guard_detects_a_restore_that_lost_only_the_sending_of_an_action() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.submit(LAPTOP, build_booking("trip", 10));
+    let backup = world.take_backup(LAPTOP);
+    world.restart_device(LAPTOP);
+    world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+    world.reopen_device(LAPTOP, Some(&backup));
+    assert_held(&world.get_store(LAPTOP).cancel_action("trip").unwrap(), Reason::Cancelling);
+    world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+}
+
+#[test]
 fn full_guard_holds_local_actions_and_cancellations_until_a_sync() {
     let mut world = World::create();
     for index in 0..MAX_GUARDED_COMMITS {

@@ -75,7 +75,7 @@ By a language model that wrote none of the reviewed code, so these verdicts are 
 | `a7926ac` | Stricter. It only adds a case, before the unchanged assertion on the number of effects |
 | `210ebf9` | Stricter: it only adds two tests. The relay test is as strict as the relay case that an earlier commit dropped. It reads the head after two retries and not after the first attempt, but one more retry follows that read, so a gate that commits a retry still fails it |
 | `f5470e7` | **Weaker.** Its new sessions resent every held action |
-| `c9dad44` | This commit, and not the two above, replaces that drain. It is stricter than `f5470e7`, and was slightly **weaker** than the test before it: in a third of the schedules every assertion came after a ping, which could have decided a stuck action. The test now requires that the replicas agree before the ping, and that the ping changes nothing except a missing outcome to `unknown`. That remaining delay is what `docs/contracts.md` promises |
+| `c9dad44` | This commit, and not the two above, replaces that drain. It is stricter than `f5470e7`, and was slightly **weaker** than the test before it: in a third of the schedules every assertion came after a ping, which could have decided a stuck action. The test now requires that the replicas agree before the ping, and that the ping changes nothing except a missing outcome to `unknown`. That remaining delay is what `docs/contracts.md` promises. Seeds 0 to 4,199 pass |
 
 ### Field failures
 
@@ -122,3 +122,5 @@ an action, an import file and a hosts file.
 | Import | A JSON array gave only "EOF while parsing a list". The message now names the format. Reading that code showed that a value that is not a string was parsed and printed again, which rounded an integer above 64 bits. Its text is now kept |
 | Action | A request id in decomposed Unicode is another id. Left, and documented |
 | The others | The clean file's result, or a message with the line or the field |
+
+In a clean clone of `98b093a` the README's demo ran as written. The first example of `docs/cli.md` did too, on `774bd1d`.

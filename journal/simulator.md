@@ -91,3 +91,37 @@ The last was missed because the model sent a webhook and its outcome in one step
 Options for the write that existed twice: the submitter could upload the values for the authority to apply at the end of the hold, but they would be attributed to whichever device ended it. Writing them after the hold would let the gate decide without them. The second phase costs one more sync of the submitter, and only if no device has the writes.
 
 For the lost webhook, a device could mark each action whose request was unanswered at the restore, and the gate could then commit it as `unknown`. That would not prevent the refusal, and the cloud service has no replica to keep such a mark, so it was not built.
+
+## Four runs of 1,000,000 seeds with the full scenario
+
+Each ran once, in the release profile, on 16 to 25 machines of 8 cores. A seed took 19 to 50 ms of CPU, depending on the machine.
+
+| First seed | Commit | Failed | Cause, by its number below |
+|---|---|---|---|
+| 3,000,000 | 774bd1d | 14 | 1 (8 seeds), 2 (1), 3 (3), 4 (2) |
+| 4,000,000 | 529c8b4 | 2 | 5 |
+| 5,000,000 | 98b093a | 1 | 6 |
+| 6,000,000 | 8d2fd93 | 4 | 7 (3), 8 (1) |
+
+| | First seed | Finding | Cause | Fix and test |
+|---|---|---|---|---|
+| 1 | 3,109,858 | P1: an action's put was not flagged for a concurrent delete | **Store.** Its read position belonged to the log that a restore had lost, and was above the restored log's purge horizon. | A submission carries its cursor. `action_write_from_the_lost_log_is_flagged_…` |
+| 2 | 3,807,273 | P3: two commits with one idempotency key | **Store.** The submitter of a lost commit wrote the key again only if it was absent. In the backup it still named an earlier action that had failed. | The key is written unless it names this action. `lost_commit_keeps_an_idempotency_key_…` |
+| 3 | 3,008,269 | A new shard never had a leader | **Store.** A node with an empty disk gave up creating its replica when it heard a term above 0. A power loss can undo that term, and the others then wait for the replica. | It keeps asking. `empty_disk_creates_a_new_shard_although_…` |
+| 4 | 3,557,960 | P6: a needless `duplicate` | **Checker.** The other action can have committed, unknown to every device, before a restore lost that. | Accepted only between that backup and its restore. `commit_that_a_restore_lost_justifies_only_…` |
+| 5 | 4,213,769 | A shard stalled forever | **Store.** A new leader did not know that a removal was committed, and only followers learned that from the removed replica's tombstone. Another voter lost its disk, which left 2 of 4. | A leader learns it too. `new_leader_learns_from_a_tombstone_…` |
+| 6 | 5,669,512 | P1: an action's write existed twice | **Store.** The shard's clock went backward after a restore hold. The submitter compared the two times, took the commit for a lost one, and repeated its writes. | A decision is dated no earlier than the last barrier. `commit_after_the_hold_applies_its_writes_once_…` |
+| 7 | 6,110,088 | An action committed after its expiry | **Store.** The fix for 6 raised only the recorded time, and expiry still used the clock that had gone backward. Before that fix the record had the lower time too, which hid this from the check. | The gate uses the raised time throughout. `action_that_expired_before_the_hold_is_refused_…` |
+| 8 | 6,003,531 | P1: a marker that no client wrote | **Simulator.** It told the checker that one tombstone is kept. The seed has one delete, but an outbox entry's tombstone displaced it, so the marker was right. | It subtracts the outbox's entries. That changes the check only for a history with exactly one delete. |
+
+Each test fails without its fix, except that the one for cause 7 was not tried. Causes 1 and 3 were found by reading the code for the final state, and not by tracing the seeds. For cause 1, seven of the eight histories are identical after the fix up to their final states, which then pass. For cause 3 the test stalls as the seeds did. Cause 4 was inferred from the histories, and the changes for 4 and 8 have had no second review.
+
+Wrong guesses: cause 2 appeared in a seed with three restores, and needs only one. The first test for cause 6 passed without the fix, because a submitter repeats writes only in the hold's second phase.
+
+Options for cause 1: the device could lower its held actions' positions at a rewind, with no format change. But the session resends its own copy of each request, and a crash between the two steps would keep the old positions. The cursor makes the gate check it.
+
+Cause 6 leaves its mirror image. A lost commit that only its submitter knows is found by position, or by a hold that is dated after it. If the restored log is shorter and the restoring cluster's median clock is still behind the commit's time, neither finds it before the hold ends. The simulator dates the hold with the true time, so it cannot reach this. Storing the last ticket in each record would narrow it further, and changes the format.
+
+The simulator's clock is harsher than a server's, which never decreases on one node. A server shows cause 6 only across a change of leader.
+
+After the two changes to Raft, its own simulation passed seeds 9,000,000 to 9,041,999.

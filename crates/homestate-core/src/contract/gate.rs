@@ -74,6 +74,7 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
     let id = ActionId::new(&submission.request_id, context.principal.device);
     let existing = get_record(context.transaction, &id)?;
     let mut barriers = Barriers::load(context.transaction)?;
+    context.now_ms = barriers.get_decision_time_ms(context.now_ms);
     let terms = Terms::evaluate(context.transaction, context.principal, &submission)?;
     let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
     let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
@@ -125,8 +126,7 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
         }
     };
     let is_permitted = matches!(&decision, Decision::Committed(commit) if commit.process.is_some());
-    let (content_hash, kind) = (submission.content_hash, submission.kind);
-    let decided_at_ms = Some(barriers.get_decision_time_ms(context.now_ms));
+    let (content_hash, kind, decided_at_ms) = (submission.content_hash, submission.kind, Some(context.now_ms));
     let record = ActionRecord { content_hash, kind, position, decided_at_ms, decision };
     insert_record(context.transaction, &id, &record)?;
     barriers.remove_action(context, &id)?;

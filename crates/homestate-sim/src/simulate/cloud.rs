@@ -108,6 +108,10 @@ impl Cloud {
         Ok(())
     }
 
+    pub fn get_retained_tombstone_count(&self) -> Option<usize> {
+        self.initial_log.retained_tombstone_count
+    }
+
     pub fn was_restored(&self) -> bool {
         self.generation > 0
     }

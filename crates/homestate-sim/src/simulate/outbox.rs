@@ -39,6 +39,8 @@ struct Dispatcher {
 #[derive(Default)]
 pub struct Dispatchers {
     running: Vec<Dispatcher>,
+    /// Every action that has been in the outbox.
+    pub enqueued: BTreeSet<ActionId>,
     /// The actions whose webhook has reached its target.
     pub delivered: BTreeSet<ActionId>,
     /// What the idempotent target did with each action.
@@ -62,6 +64,7 @@ impl Dispatchers {
         history: &mut History,
     ) -> Result<()> {
         for (action, entry) in cloud.list_pending_effects()? {
+            self.enqueued.insert(action.clone());
             let is_running = self.running.iter().any(|dispatcher| dispatcher.action == action);
             let start_share = match (is_running, has_faults) {
                 (false, false) => 1.0,

@@ -81,15 +81,12 @@ pub fn run_scenario(seed: u64, is_tracing: bool) -> Result<(u64, Counts)> {
 
 impl Scenario {
     fn new(seed: u64, is_tracing: bool) -> Self {
-        let (mut random, mut history) = (SmallRng::seed_from_u64(seed), History::new(is_tracing));
+        let (mut random, history) = (SmallRng::seed_from_u64(seed), History::new(is_tracing));
         let world = simulation::generate_world(random.random());
         let mut log = MemoryLog::default();
         log.retained_tombstone_count = choose(&mut random, &[None, None, None, Some(1)]);
         log.max_read_bytes = choose(&mut random, &[None, Some(1), Some(500)]);
         log.omits_superseded = random.random();
-        if let Some(count) = log.retained_tombstone_count {
-            history.record(Operation::TombstoneRetention { count: count as u64 });
-        }
         Self {
             workload: Workload::new(choose(&mut random, &[1, 3, 10]), choose(&mut random, &[0.0, 0.0, 0.0, 0.2])),
             max_delay_ms: choose(&mut random, &[0, 20, 150]),
@@ -283,6 +280,11 @@ impl Scenario {
                 let items = self.cloud.get_log(node)?.list_items("", None, usize::MAX)?;
                 self.history.record_final_state(Replica::Server(node as u32), &items);
             }
+        }
+        if let Some(count) = self.cloud.get_retained_tombstone_count() {
+            // Each outbox entry leaves a tombstone, which counts against the retention as a user's does.
+            let count = count.saturating_sub(self.dispatchers.enqueued.len()) as u64;
+            self.history.record(Operation::TombstoneRetention { count });
         }
         self.check_outcomes()
     }

@@ -160,3 +160,17 @@ fn commit_after_the_hold_applies_its_writes_once_although_the_clock_went_backwar
     assert_committed(&world.submit_and_sync(WATCH, build_trip("later")));
     assert_eq!(world.get_store(WATCH).get("later").unwrap().item.versions.len(), 1);
 }
+
+#[test]
+fn action_that_expired_before_the_hold_is_refused_although_the_clock_went_backward() {
+    let mut world = World::create();
+    // The reply gives the laptop a reading of the gate's clock.
+    world.submit_and_sync(LAPTOP, Action::new("earlier", "book"));
+    world.submit(LAPTOP, Action { expires_in_s: Some(1), ..Action::new("trip", "book") });
+    world.advance_time(2_000);
+    world.restore_cloud(world.log.clone());
+    world.send_request(Request::HoldForRestore).unwrap();
+    world.now_ms -= 2_000;
+    [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Expired);
+}

@@ -1,12 +1,100 @@
 # Release audit
 
-An independent review of the promises. The reviewer was a language model that wrote none of the code, so every verdict
-here is model-labelled. It drove the real command line against `cluster up` (three nodes, one loaded machine) with
-scripts written from the command-line contract and the design, and read the contract, escrow, gate, token, action,
-outbox, membership and HTTP authentication code. The scripts are not in the repository; each numbered bug has a test.
-The command and node-fault scripts ran again after the fixes, on a build of `d5677ed`'s changes.
+Three independent reviews of the promises, the final one first. Each reviewer was a language model that wrote none of the
+code that it reviewed, so every verdict here is model-labelled.
+
+## Method
+
+| Name | What it does |
+|---|---|
+| Fleet | `every-feature.toml` with a new seed, 3 to 5 servers, up to 25 times the history, more actions, and 18 random faults that may overlap, in 30 s: kills, power loss, pauses, partitions, slow disks, dropped replies, an empty disk and devices' power loss. The history checker judges it |
+| Commands | Five devices, two with a daemon, run the real command line against `cluster up`: puts, causal reads, gated counters, idempotency keys, offline spends, cancellations, resubmissions and peer syncs. Daemons are killed, and 15% of the submissions and syncs get SIGKILL within 40 ms. Nodes are killed, paused, and return with old or empty disks. One variant restores and copies stores, and another restores the cloud. It has its own checks, which share no code with the history checker |
+| Contracts | 23 scripted commands with expected answers, without faults |
+| Machines | [Six servers under real faults](real-machine-faults.md), judged by the history checker |
+| Simulator | [New seeds](simulator.md) |
+| Tests | Only the repository's own tests. The audit added no check |
+
+The first three are scripts outside the repository. Each bug that they found has a test in it.
+
+## Promises
+
+| Source | Promise | Checked by | Result |
+|---|---|---|---|
+| P1 | A saved write is never lost, and reaches every replica | Fleet, commands, machines, simulator | Holds |
+| P1 | Concurrent writes are both kept and flagged | Fleet, contracts, machines, simulator | Holds |
+| P2 | Causal order, atomic transactions, and a device's own writes | Fleet, commands, machines, simulator | Holds |
+| P3 | A gated action commits only on current reads | All five | Holds |
+| P3 | An effect runs at most once, and one action commits per idempotency key | Fleet, commands, machines, simulator | Holds |
+| P4 | Offline spending stays within the escrow, and all spending within the limit | All five | Holds |
+| P5 | An unmet contract is held or refused. Reads and writes work offline | All five | Holds |
+| P6 | An action whose contract is met commits | Fleet, machines, simulator | Holds |
+| Contracts | A decision is final, and a refused action has no effect | Fleet, commands, machines, simulator | **Bugs A to C**, fixed |
+| Contracts | Every held action is decided, and every effect gets an outcome | Commands, simulator | Holds |
+| Contracts | Policy, grants, `writers`, `fresh_from`, expiry, a handler's exit codes, and removal | Contracts; expiry and removal also simulator | Holds |
+| Contracts | A webhook is sent at most once | Simulator (a model of the dispatcher), tests | Holds |
+| Escrow | The ledger equals the charges, through splits, revocations and periods | Commands, simulator; periods in fleet | Holds |
+| Escrow, library | A restored or copied store repeats no effect and spends no share twice | Commands, simulator | Holds |
+| Fault model | Servers crash, lose power, pause, are partitioned, or have slow disks | Fleet, commands, machines, simulator | Holds |
+| Fault model, consensus | An old or empty disk catches up before it votes | Commands, simulator; empty also fleet and machines | Holds |
+| Fault model | Wrong clocks on devices, and on a minority of servers | Fleet, machines, simulator | Holds |
+| Fault model, storage | Full disks and damaged files | Simulator, tests | Holds |
+| Backup | After a cloud restore the gate is held, and devices upload what it lost | Commands, simulator | Holds |
+| Sync | An interrupted sync resumes, peers relay, and a purged delete never returns silently | Fleet, commands, simulator | Holds |
+| Operations | Nodes and shards are added, drained and replaced under load | Simulator, tests | Holds |
+| Guarantees, HTTP API | Households are isolated, requests need a token, and bad input changes nothing | Tests | Not audited again |
+| README, command line | Size limits, file encodings, a second process, a newer format | Tests, and the earlier reviews below | Not audited again |
+| MCP, console, bindings | A model cannot forget a read or weaken a contract. Stored text is never parsed as HTML | Tests | Not audited again |
+| Storage, library | Disk and memory follow live data, and a deleted value is erased in 7 days | Tests | Not audited again |
 
 ## Bugs found and fixed
+
+All three need a store that is restored from a backup that lacks an action's submission or sending. The simulator
+resubmits no such action, which is why millions of seeds missed them.
+
+| | Bug | Fix and test |
+|---|---|---|
+| A | An action that was cancelled offline committed and ran when it was resubmitted. The guard listed the cancellation, but it was applied only to actions that the backup held | A submission looks it up. `cancelled_action_stays_cancelled_when_resubmitted_to_an_earlier_backup` |
+| B | A restored store refused an action that the gate had committed and whose effect had run: as `cancelled`, as `unavailable`, or by its outdated policy. A caller would plan again and pay twice (found by reading the code of A) | It leaves those decisions to the gate. `restored_store_does_not_refuse_an_action_that_the_gate_has_committed` |
+| C | B remained if the store had only sent gated actions since the backup, because the guard then showed no restore | The guard advances before the first action that an open store sends. `guard_detects_a_restore_that_lost_only_the_sending_of_an_action` |
+
+Options for `on_unavailable: refuse` in B. A refusal may be false, and a hold may run days later an action that the caller
+wanted now or never. It is an error, and nothing is stored.
+
+Options for C. A guard write for every send would also cover a snapshot of an open store, but adds a disk sync to every
+gate request. One write per open covers every backup that the documentation allows.
+
+## Changes since `c5d0ed8`
+
+| Change | Verdict |
+|---|---|
+| `160b9b0`, `f65cb8b`: an upload behind `Hello`, earlier elision | Safe. After `Diverged` the authority drops everything until the next `Hello`, and a repeated batch is filtered by version |
+| `952429f`: a step takes messages while it runs | Safe. It keeps their order and stops at a response |
+| `96a2037`: the cached deadline and system values | Safe. Only a hold adds a barrier or a reservation, and the values are keyed by version and last one round |
+| `f6d3b2a`, `98b093a`: Raft membership | Safe. A new nonce discards earlier answers, and the commit index advances only to an entry with the same index and term |
+| `0e95716`, `c4ccfde`: the handshake's first byte, output by reference | Safe. The byte stream is unchanged. A node that stops just after that byte delays a hedge by 5 s |
+| `72b19b3`, `a7926ac`: restores | Safe, and their tests only add cases |
+| `c903b39` and its test | As strict. The shortcut can only refuse. The test now performs a restore, and fails when the shortcut ignores that |
+| `160b9b0`'s change to `upload_that_arrives_during_a_reconnect_…` | As strict. Its assertions are unchanged, and its race needs a backlog that waits for `Welcome`. With the old setup the catch-up ends a round trip sooner, behind no fragment |
+| `8df05b5` | **Weaker**, and justified. It accepts a `duplicate` refusal whose commit a restore may have lost, which no history can tell from a needless one. Both actions must precede the restore, and two negative cases bound it |
+| `22f591a` | Stricter |
+
+## Left as it is
+
+[What is not promised](../docs/guarantees.md#what-is-not-promised) has the limits that users need. Beyond those:
+
+- `fresh_from` counts from the gate's first receipt, which is stricter than the design's "first submitted".
+- An expired action reads as `held` until its device reaches the gate. It never runs.
+- On a restored store, `action explain` answers `unavailable` where `submit --offline` returns an error.
+- The audit's own fixes had no second reviewer.
+- Not checked: torn writes, a real webhook target or S3 under faults, a restored store together with a restored cloud,
+  platforms other than Linux, and the published timings.
+
+## First review
+
+It drove the real command line against `cluster up` with scripts written from the design, and read the contract, escrow,
+gate, token, action, outbox, membership and HTTP authentication code. The scripts ran again after the fixes, at `d5677ed`.
+
+### Bugs found and fixed
 
 | | Bug | Cause | Fix and test |
 |---|---|---|---|
@@ -22,7 +110,7 @@ Options for bug 1. Storing a placeholder record was rejected, because it could m
 sync delivers. An error was rejected, because a caller would plan again under a new id. The answer is `committed` with
 the outcome `unknown`, and is not stored, so `action list` omits it and `action report` cannot settle it.
 
-## Checked, with no violation
+### Checked, with no violation
 
 | Area | Cases |
 |---|---|
@@ -38,10 +126,7 @@ the outcome `unknown`, and is not stored, so `action list` omits it and `action 
 
 Wrong guess: a node seemed never to recover from a full disk. Its 200 MB disk was too small for the backlog.
 
-Each of the 18 field failures has a test, judged mostly by its name. The million cycles run in full only on server
-storage; the device's test defaults to 40,000.
-
-## Changed tests
+### Changed tests
 
 | Commit | Verdict |
 |---|---|
@@ -49,20 +134,6 @@ storage; the device's test defaults to 40,000.
 | `4ca3ea6` | **Weaker.** It exempts a real departure from the reference model: after a cloud restore, a delete that only the lost log had purged may not flag a concurrent put. The exemption also covered superseded deletes; it now covers only purged ones, and both restore properties pass 400 seeds. The limit is listed in `docs/guarantees.md` |
 | `7bb24d6`, `25c93ee` | Both were weaker: the simulator avoided blind action writes and restored stores' shares, and the checker accepted any superseded set for such a write. `3a7762a` removes them, with negative tests. Its exemption for a restored store's lost backlog is right |
 | `802abce`, `acaea09`, `1ea07e6` | Stricter or equivalent |
-
-## Left as it is
-
-- Bug 1 remains for a copy with no guard, and beyond 500 commits.
-- A policy's `budget` does not make a spend mandatory, so a caller that omits `spend` avoids the budget and `max_amount`.
-- `writers` is checked against the device's own copy of the policy, and `join` does not synchronize. So a new member's
-  writes before its first sync are unrestricted, except for grants.
-- The cloud service's actions are never marked `contested`. No promise depends on that flag.
-- `fresh_from` counts from the gate's first receipt, which is stricter than the design's "first submitted".
-- An expired action reads as `held` until its device reaches the gate. It never runs.
-- A command waits without a timeout while its store's daemon is stopped by SIGSTOP.
-- A failed `join` leaves an empty store, which a retry reuses.
-- Not done here: wrong wall clocks, partitions, power loss, a real webhook target, several machines, and a reading of
-  consensus and server storage. See `checker.md` and `simulator.md`.
 
 ## Second review: changed tests, field failures and first use
 

@@ -114,7 +114,7 @@ Each ran once, in the release profile, on 16 to 25 machines of 8 cores. A seed t
 | 7 | 6,110,088 | An action committed after its expiry | **Store.** The fix for 6 raised only the recorded time, and expiry still used the clock that had gone backward. Before that fix the record had the lower time too, which hid this from the check. | The gate uses the raised time throughout. `action_that_expired_before_the_hold_is_refused_…` |
 | 8 | 6,003,531 | P1: a marker that no client wrote | **Simulator.** It told the checker that one tombstone is kept. The seed has one delete, but an outbox entry's tombstone displaced it, so the marker was right. | It subtracts the outbox's entries. That changes the check only for a history with exactly one delete. |
 
-Each test fails without its fix, except that the one for cause 7 was not tried. Causes 1 and 3 were found by reading the code for the final state, and not by tracing the seeds. For cause 1, seven of the eight histories are identical after the fix up to their final states, which then pass. For cause 3 the test stalls as the seeds did. Cause 4 was inferred from the histories, and the changes for 4 and 8 have had no second review.
+Each test fails without its fix. Causes 1 and 3 were found by reading the code for the final state, and not by tracing the seeds. For cause 1, seven of the eight histories are identical after the fix up to their final states, which then pass. For cause 3 the test stalls as the seeds did. Cause 4 was inferred from the histories, and the changes for 4 and 8 have had no second review.
 
 Wrong guesses: cause 2 appeared in a seed with three restores, and needs only one. The first test for cause 6 passed without the fix, because a submitter repeats writes only in the hold's second phase.
 
@@ -123,5 +123,7 @@ Options for cause 1: the device could lower its held actions' positions at a rew
 Cause 6 leaves its mirror image. A lost commit that only its submitter knows is found by position, or by a hold that is dated after it. If the restored log is shorter and the restoring cluster's median clock is still behind the commit's time, neither finds it before the hold ends. The simulator dates the hold with the true time, so it cannot reach this. Storing the last ticket in each record would narrow it further, and changes the format.
 
 The simulator's clock is harsher than a server's, which never decreases on one node. A server shows cause 6 only across a change of leader.
+
+After the last fix, seeds 7,000,000 to 7,099,999 passed on c0ce89f, in the dev profile. That is too few to find another cause as rare as these.
 
 After the two changes to Raft, its own simulation passed seeds 9,000,000 to 9,041,999.

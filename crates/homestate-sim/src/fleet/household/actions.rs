@@ -55,6 +55,18 @@ pub fn convert_state(status: &ActionStatus) -> history::ActionState {
 }
 
 impl Session<'_> {
+    /// A new device has no share while its download has not reached the budget, which precedes its own enrollment.
+    fn read_share(&self, budget: &str) -> homestate::Result<u64> {
+        let read = || Ok(self.handle.get_budget(budget)?.local_share);
+        match read() {
+            Err(homestate::Error::Core(homestate_core::Error::NotFound(_))) => {
+                let shows_enrollment = self.handle.list_devices()?.iter().any(|record| record.device == self.device.id);
+                if shows_enrollment { read() } else { Ok(0) }
+            }
+            result => result,
+        }
+    }
+
     /// Reads up to `read_count` distinct items.
     fn draw_reads(&self, rng: &mut Rng, class: &ActionClass) -> Vec<RecordedRead> {
         self.refresh_live_keys();
@@ -209,15 +221,10 @@ impl Household {
             .map(|spend| (spend, device.escrow_spends.lock()));
         if let (Some((spend, _)), Some(Spend { budget, .. })) = (&escrow_spends, &action.spend) {
             let start_ns = read_clock_ns();
-            if let Some(status) = session.check_read(start_ns, session.handle.get_budget(budget)) {
+            if let Some(amount) = session.check_read(start_ns, session.read_share(budget)) {
                 self.record(
                     start_ns,
-                    Operation::Share {
-                        device: description.device,
-                        budget: spend.budget,
-                        amount: status.local_share,
-                        is_usable: true,
-                    },
+                    Operation::Share { device: description.device, budget: spend.budget, amount, is_usable: true },
                 );
             }
         }

@@ -34,7 +34,7 @@ impl LogReceiver {
         }
         let head = replica.get_head()?;
         if chunk.through.position <= head.position {
-            return Ok(());
+            return check_repetition(replica, chunk.through);
         }
         let Some(sender_head) = chunk.required_head else {
             check_continuation(chunk, head)?;
@@ -57,7 +57,7 @@ impl LogReceiver {
 
     pub fn receive_catch_up_end(&self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
         if end.head.position <= replica.get_head()?.position {
-            return Ok(());
+            return check_repetition(replica, end.head);
         }
         let is_complete = |StagedCatchUp { through, required_head }| {
             through == end.head
@@ -78,6 +78,12 @@ impl LogReceiver {
 
 fn build_takeover_error(head: Cursor) -> Error {
     Error::Protocol(format!("another sender took over the catch-up that ends at position {}", head.position))
+}
+
+/// Checks that the replica has a part that ends at `cursor`. Since `Hello`, another session may have delivered the same
+/// positions from the other side of a cloud restore.
+fn check_repetition(replica: &mut (impl Replica + ?Sized), cursor: Cursor) -> Result<()> {
+    if replica.contains_cursor(cursor)? { Ok(()) } else { Err(build_divergence_error()) }
 }
 
 /// Checks that `chunk` covers the position after `cursor`, in the same log.

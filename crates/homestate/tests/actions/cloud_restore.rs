@@ -1,7 +1,7 @@
 //! Decisions whose reply and whose log entry reach a device separately.
 
 use homestate::{
-    ReadToken,
+    Exchange, ReadToken,
     action::{Action, ActionWrite, Executor, Outcome, Reason},
     core::{contract::Request, view::ItemView, wire::Message},
 };
@@ -173,4 +173,21 @@ fn action_that_expired_before_the_hold_is_refused_although_the_clock_went_backwa
     world.now_ms -= 2_000;
     [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Expired);
+}
+
+#[test]
+fn peer_sync_fails_if_the_logs_diverge_after_hello() {
+    let mut world = World::create();
+    let backup = world.log.clone();
+    world.put_from_cloud("lost", "value");
+    world.sync(PHONE);
+    world.restore_cloud(backup);
+    let [mut phone, mut laptop] = [LAPTOP, PHONE].map(|peer| Exchange::for_peer(get_device_id(peer)));
+    let hello = phone.run_step(world.get_store(PHONE), Vec::new(), usize::MAX).messages;
+    let welcome = laptop.run_step(world.get_store(LAPTOP), hello, usize::MAX).messages;
+    let lost_log = phone.run_step(world.get_store(PHONE), welcome, usize::MAX).messages;
+    world.put_from_cloud("restored", "value");
+    world.sync(LAPTOP);
+    let error = laptop.run_step(world.get_store(LAPTOP), lost_log, usize::MAX).error;
+    assert!(error.is_some_and(|error| error.to_string().contains("the cloud was restored")));
 }

@@ -114,7 +114,7 @@ Each ran once, in the release profile, on 16 to 25 machines of 8 cores. A seed t
 | 7 | 6,110,088 | An action committed after its expiry | **Store.** The fix for 6 raised only the recorded time, and expiry still used the clock that had gone backward. Before that fix the record had the lower time too, which hid this from the check. | The gate uses the raised time throughout. `action_that_expired_before_the_hold_is_refused_…` |
 | 8 | 6,003,531 | P1: a marker that no client wrote | **Simulator.** It told the checker that one tombstone is kept. The seed has one delete, but an outbox entry's tombstone displaced it, so the marker was right. | It subtracts the outbox's entries. That changes the check only for a history with exactly one delete. |
 
-Each test fails without its fix. Causes 1 and 3 were found by reading the code for the final state, and not by tracing the seeds. For cause 1, seven of the eight histories are identical after the fix up to their final states, which then pass. For cause 3 the test stalls as the seeds did. Cause 4 was inferred from the histories, and the changes for 4 and 8 have had no second review.
+Each test fails without its fix. Causes 1 and 3 were found by reading the code for the final state, and not by tracing the seeds. For cause 1, seven of the eight histories are identical after the fix up to their final states, which then pass. For cause 3 the test stalls as the seeds did. Cause 4 was inferred from the histories. The [audit](audit.md) reviewed the changes for 4 and 8.
 
 Wrong guesses: cause 2 appeared in a seed with three restores, and needs only one. The first test for cause 6 passed without the fix, because a submitter repeats writes only in the hold's second phase.
 
@@ -127,3 +127,14 @@ The simulator's clock is harsher than a server's, which never decreases on one n
 After the last fix, seeds 7,000,000 to 7,099,999 passed on c0ce89f, in the dev profile. That is too few to find another cause as rare as these.
 
 After the two changes to Raft, its own simulation passed seeds 9,000,000 to 9,041,999.
+
+## The audit's two millions
+
+Each ran once, in the release profile, on 25 machines of 8 cores, in about 4 minutes.
+
+| First seed | Commit | Writes | Commits | Cloud restores | Failed |
+|---|---|---|---|---|---|
+| 20,000,000 | 8f4d4ad | 64,154,043 | 11,893,613 | 474,808 | 1 |
+| 21,000,000 | fb4c4fd | 64,190,196 | 11,895,382 | 476,852 | 0 |
+
+Seed 20,862,079 violated P2, from a bug in the store: a peer sync completed and delivered nothing. One device held the log that a restore had lost. The other received the restored log from the cloud after its `Hello`, and then ignored the peer's chunks because it had their positions. A repeated chunk must now end at a cursor that the replica contains. The cause was inferred from the history; `peer_sync_fails_if_the_logs_diverge_after_hello` reproduces it and fails without the fix. The seed passes with it. The rest of its million did not run again.

@@ -14,7 +14,23 @@ code that it reviewed, so every verdict here is model-labelled.
 | Simulator | [New seeds](simulator.md) |
 | Tests | Only the repository's own tests. The audit added no check |
 
-The first three are scripts outside the repository. Each bug that they found has a test in it.
+The first three are scripts outside the repository. Each bug in the store has a test in it.
+
+| Runs | At `8f4d4ad`, after bugs A to C | At `fb4c4fd`, after the last fix |
+|---|---|---|
+| Fleet | 7 of 9 pass | The same 9 pass, and 26 of 28 new ones. Two were aborted |
+| Commands, 40 s each | 48 of 48 | 60 of 60: 41,674 actions, 464 restored or copied stores, 103 cloud restores |
+| Contracts | Pass | Pass |
+| Machines | No finding | Not yet repeated |
+| Simulator | 1 of 1,000,000 seeds fails: bug D | 1,000,000 new seeds pass |
+
+The two fleet failures at `8f4d4ad` were the runner's. It read a new device's share before that device had received the budget, and
+recorded the correct "not found" as a failed read. `8c1cf70` records a share of 0 instead, but only while the device does
+not show its own enrollment, which follows the budget in the log. That race has no test of its own.
+
+In the two aborted runs (seeds 311303 and 312203) a server could not listen, because its port was in use. No history was
+checked, and they did not run again. The launcher takes ports from 10,000 to 31,999, below Linux's default ephemeral range,
+but those machines use 16,384 to 32,767, so an outgoing connection probably had the port.
 
 ## Promises
 
@@ -23,6 +39,7 @@ The first three are scripts outside the repository. Each bug that they found has
 | P1 | A saved write is never lost, and reaches every replica | Fleet, commands, machines, simulator | Holds |
 | P1 | Concurrent writes are both kept and flagged | Fleet, contracts, machines, simulator | Holds |
 | P2 | Causal order, atomic transactions, and a device's own writes | Fleet, commands, machines, simulator | Holds |
+| P2, library | A completed sync has delivered what the other side held | Fleet, machines, simulator | **Bug D**, fixed |
 | P3 | A gated action commits only on current reads | All five | Holds |
 | P3 | An effect runs at most once, and one action commits per idempotency key | Fleet, commands, machines, simulator | Holds |
 | P4 | Offline spending stays within the escrow, and all spending within the limit | All five | Holds |
@@ -48,14 +65,15 @@ The first three are scripts outside the repository. Each bug that they found has
 
 ## Bugs found and fixed
 
-All three need a store that is restored from a backup that lacks an action's submission or sending. The simulator
-resubmits no such action, which is why millions of seeds missed them.
+A to C need a store that is restored from a backup that lacks an action's submission or sending. The simulator
+resubmits no such action, which is why millions of seeds missed them. Each test fails without its fix.
 
 | | Bug | Fix and test |
 |---|---|---|
 | A | An action that was cancelled offline committed and ran when it was resubmitted. The guard listed the cancellation, but it was applied only to actions that the backup held | A submission looks it up. `cancelled_action_stays_cancelled_when_resubmitted_to_an_earlier_backup` |
 | B | A restored store refused an action that the gate had committed and whose effect had run: as `cancelled`, as `unavailable`, or by its outdated policy. A caller would plan again and pay twice (found by reading the code of A) | It leaves those decisions to the gate. `restored_store_does_not_refuse_an_action_that_the_gate_has_committed` |
 | C | B remained if the store had only sent gated actions since the backup, because the guard then showed no restore | The guard advances before the first action that an open store sends. `guard_detects_a_restore_that_lost_only_the_sending_of_an_action` |
+| D | After a cloud restore, a peer sync could complete without delivering anything ([one seed in a million](simulator.md#the-audits-two-millions)) | It fails, and names the restore. `peer_sync_fails_if_the_logs_diverge_after_hello` |
 
 Options for `on_unavailable: refuse` in B. A refusal may be false, and a hold may run days later an action that the caller
 wanted now or never. It is an error, and nothing is stored.
@@ -77,6 +95,8 @@ gate request. One write per open covers every backup that the documentation allo
 | `160b9b0`'s change to `upload_that_arrives_during_a_reconnect_…` | As strict. Its assertions are unchanged, and its race needs a backlog that waits for `Welcome`. With the old setup the catch-up ends a round trip sooner, behind no fragment |
 | `8df05b5` | **Weaker**, and justified. It accepts a `duplicate` refusal whose commit a restore may have lost, which no history can tell from a needless one. Both actions must precede the restore, and two negative cases bound it |
 | `22f591a` | Stricter |
+| `8d2fd93`, `c0ce89f`: a clock that goes backward | Safe. The opposite case remains, as a condition of a cloud restore in the [fault model](../docs/guarantees.md#fault-model) |
+| `c0ce89f`'s tombstone retention in the simulator | **Weaker**, and justified. The outbox's tombstones do displace a user's, so the old count was false. It affects only seeds that retain one tombstone |
 
 ## Left as it is
 
@@ -85,7 +105,9 @@ gate request. One write per open covers every backup that the documentation allo
 - `fresh_from` counts from the gate's first receipt, which is stricter than the design's "first submitted".
 - An expired action reads as `held` until its device reaches the gate. It never runs.
 - On a restored store, `action explain` answers `unavailable` where `submit --offline` returns an error.
-- The audit's own fixes had no second reviewer.
+- The automatic ports of `cluster up` and the fleet runner assume the default ephemeral port range.
+- The design says that a shard's clock never moves backward. It can, across a change of leader.
+- The audit's own fixes, and its change to the fleet runner, had no second reviewer.
 - Not checked: torn writes, a real webhook target or S3 under faults, a restored store together with a restored cloud,
   platforms other than Linux, and the published timings.
 

@@ -129,3 +129,12 @@ every commit has its effect. Load generator lag was 0.8 ms at p99.
 
 Run 4's faults were closer together and it logged every refusal, so not all of the difference is the changes' gain.
 The longest reconnect took 9.7 s and the longest propagation 16 s.
+
+## Runs 6 and 7: the release audit
+
+The same machine sizes, with the measured phase extended to 300 s, new seeds, and a different fault order in each run.
+Faults began 14 to 33 s apart. The checker had no finding, and no server exited by itself.
+
+| Run | Commit | Seed | Writes | Reads | Commits (linearized) | Refusals | Load generator lag, p99 |
+|---|---|---|---|---|---|---|---|
+| 6 | 8f4d4ad | 603118457 | 4,410,748 | 1,777,620 | 64,029 (29,260) | 55,084 | 1.6 ms |

@@ -21,7 +21,7 @@ The first three are scripts outside the repository. Each bug in the store has a 
 | Fleet | 7 of 9 pass | The same 9 pass, and 26 of 28 new ones. Two were aborted |
 | Commands, 40 s each | 48 of 48 | 60 of 60: 41,674 actions, 464 restored or copied stores, 103 cloud restores |
 | Contracts | Pass | Pass |
-| Machines | No finding | Not yet repeated |
+| Machines | No finding | No finding |
 | Simulator | 1 of 1,000,000 seeds fails: bug D | 1,000,000 new seeds pass |
 
 The two fleet failures at `8f4d4ad` were the runner's. It read a new device's share before that device had received the budget, and

@@ -138,3 +138,27 @@ Faults began 14 to 33 s apart. The checker had no finding, and no server exited 
 | Run | Commit | Seed | Writes | Reads | Commits (linearized) | Refusals | Load generator lag, p99 |
 |---|---|---|---|---|---|---|---|
 | 6 | 8f4d4ad | 603118457 | 4,410,748 | 1,777,620 | 64,029 (29,260) | 55,084 | 1.6 ms |
+| 7 | fb4c4fd | 771903266 | 4,412,234 | 1,781,395 | 63,633 (28,785) | 56,057 | 0.6 ms |
+
+Every commit has its effect. The longest `gate_excess_ms` of the always-online households, for submissions from 1 s
+before a fault until the next:
+
+| Fault | Start in run 6, s | Longest wait | Start in run 7, s | Longest wait |
+|---|---|---|---|---|
+| None | 0 | 0.2 s | 0 | 0.2 s |
+| Pause of one server, 10 s | 90 | 0.9 s | 35 | 0.9 s |
+| Power loss of one server, 6 s | 46 | 0.6 s | 167 | 0.8 s |
+| One-way partition, 10 s: what one server sends to the others is lost | 22 | 1.0 s | 189 | 1.1 s |
+| One-way partition, 10 s: one server hears nobody | 172 | 1.9 s | 120 | 1.3 s |
+| One zone is cut off, then loses power, 18 s | 196 | 2.2 s | 60 | 1.2 s |
+| One disk at 20 operations per second, 15 s | 145 | 0.6 s | 93 | 0.4 s |
+| Two clocks step 3 days in opposite directions, 14 s | 66 | 0.2 s | 145 | 0.2 s |
+| One machine is destroyed and replaced, 40 s | 242 | 0.9 s | 247 | 1.3 s |
+| Power loss of all six servers, 5 s | 116 | 7.5 s | 215 | 7.8 s |
+| Pause of one server, 3 s | 228 | 2.5 s | | |
+
+The cluster was healthy 20 and 28 s after the empty server started. The longest reconnect took 10 s, and the longest
+propagation 21 s. The 3 s pause cost more than the 10 s ones, which was not investigated.
+
+A first attempt at run 7 is void, because its start time was set too early. Setup ended up to 90 s late, the faults
+shifted, and verification failed on the machine that was then being replaced. No history was checked.

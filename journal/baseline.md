@@ -50,3 +50,15 @@ the locking error above. The later commit differs mainly by zstd level 1 and by 
 | The same in the storm, ms | 13.9, 12.1, 12.7 | 12.9, 12.4, 14.5 |
 | Server CPU, s | 142, 135, 134 | 137, 134, 137 |
 | Device CPU, s | 607, 580, 578 | 584, 584, 591 |
+
+## The release
+
+`docs/performance.md` has three alternating runs of 8f4d4ad against the baseline, for `storm-capacity.toml` and for a
+storm without peer sync. The server's CPU per heavy reconnect fell by 9% at the median, which is less than the baseline's
+own range, and its CPU in the storm did not change. The gains are in the tail and on the devices: `storm-tail.md`,
+`slow-links.md` and `device-store.md`. Some of the devices' CPU gain is the runner's own.
+
+The full storm on that commit still had 20 of its 87 slow held decisions between 26.7 and 27.5 s. So the growth of the
+descriptor table, which `storm-tail.md` blames, was not the only cause. The rest was not traced.
+
+An idle connection grew from 15.8 KB at 8df95c9, on an 8-core VM, to 16.7 KB. The cause was not traced.

@@ -247,7 +247,7 @@ mod tests {
                 }
             };
             tokio::join!(sender.flush(), receive_all).0.unwrap();
-            assert_eq!((sender.queued_bytes(), receiver.input.capacity()), (0, 0));
+            assert_eq!((sender.output.get_capacity(), receiver.input.capacity()), (0, 0));
             assert_eq!(sender.sent_bytes(), receiver.received_bytes());
         }
     }

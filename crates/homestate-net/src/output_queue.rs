@@ -32,6 +32,11 @@ impl OutputQueue {
         self.segment_bytes += self.tail.len() + bytes.len();
         self.segments.extend([self.tail.split().freeze(), bytes].into_iter().filter(|segment| !segment.is_empty()));
     }
+
+    #[cfg(test)]
+    pub fn get_capacity(&self) -> usize {
+        self.segments.capacity() + self.tail.capacity()
+    }
 }
 
 impl io::Write for OutputQueue {

@@ -1,7 +1,7 @@
 //! System items: household state that the store itself keeps in the log.
 //!
-//! Their keys start with [`PREFIX`], which no user key may contain. A value is one format version
-//! byte and a `postcard` document. A system item has more than one live version only after a
+//! Their keys start with [`PREFIX`], which no user key may contain. A value is its type's format
+//! version byte and a `postcard` document. A system item has more than one live version only after a
 //! restore, so each type states how its versions merge.
 
 use bytes::Bytes;
@@ -19,29 +19,53 @@ pub const PURGE_HORIZON_KEY: &str = "\0purge";
 /// Holds the position of the last recovery's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub(crate) const REPAIR_HORIZON_KEY: &str = "\0repair";
-const FORMAT_VERSION: u8 = 1;
+
+/// A type that is stored as the value of a system item.
+///
+/// `postcard` has no optional fields, so any change to the type, or to a type in it, needs a new
+/// [`Self::FORMAT_VERSION`]. An offline device may upload an older version years later, so
+/// [`Self::decode_older`] keeps a decoder for every released one.
+pub trait SystemValue: Serialize + DeserializeOwned {
+    const FORMAT_VERSION: u8 = 1;
+
+    /// Converts a `document` whose `version` is at least 1 and below [`Self::FORMAT_VERSION`].
+    fn decode_older(version: u8, _document: &[u8]) -> Result<Self> {
+        Err(build_version_error::<Self>(Some(version)))
+    }
+}
+
+impl SystemValue for bool {}
+impl SystemValue for i64 {}
+impl SystemValue for u64 {}
+impl SystemValue for crate::HouseholdId {}
 
 #[inline]
 pub fn is_system_key(key: &str) -> bool {
     key.starts_with(PREFIX)
 }
 
-pub fn encode_value<T: Serialize>(value: &T) -> Result<Bytes> {
-    Ok(postcard::to_extend(value, vec![FORMAT_VERSION])?.into())
+pub fn encode_value<T: SystemValue>(value: &T) -> Result<Bytes> {
+    Ok(postcard::to_extend(value, vec![T::FORMAT_VERSION])?.into())
 }
 
-pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode_value<T: SystemValue>(bytes: &[u8]) -> Result<T> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, document)) => Ok(postcard::from_bytes(document)?),
-        other => Err(Error::Malformed(format!(
-            "system item has format version {:?}; this release reads version {FORMAT_VERSION}",
-            other.map(|(version, _)| version)
-        ))),
+        Some((&version, document)) if version == T::FORMAT_VERSION => Ok(postcard::from_bytes(document)?),
+        Some((&version, document)) if (1..T::FORMAT_VERSION).contains(&version) => T::decode_older(version, document),
+        _ => Err(build_version_error::<T>(bytes.first().copied())),
     }
 }
 
+fn build_version_error<T: SystemValue>(version: Option<u8>) -> Error {
+    let (name, latest) = (std::any::type_name::<T>(), T::FORMAT_VERSION);
+    Error::Malformed(match version {
+        Some(version) => format!("system item {name} has format version {version}; this release reads 1 to {latest}"),
+        None => format!("system item {name} is empty"),
+    })
+}
+
 /// Decodes the live puts of `item` and combines them with `merge`.
-pub fn decode_item<T: DeserializeOwned>(item: &Item, merge: impl Fn(T, T) -> T) -> Result<Option<T>> {
+pub fn decode_item<T: SystemValue>(item: &Item, merge: impl Fn(T, T) -> T) -> Result<Option<T>> {
     item.iter_values().try_fold(None, |merged, bytes| {
         let value = decode_value(bytes)?;
         Ok(Some(match merged {
@@ -52,7 +76,7 @@ pub fn decode_item<T: DeserializeOwned>(item: &Item, merge: impl Fn(T, T) -> T) 
 }
 
 /// Reads the system item at `key`, combining concurrent versions with `merge`.
-pub fn read_value<T: DeserializeOwned>(
+pub fn read_value<T: SystemValue>(
     view: &mut (impl ItemView + ?Sized),
     key: &str,
     merge: impl Fn(T, T) -> T,
@@ -61,7 +85,7 @@ pub fn read_value<T: DeserializeOwned>(
 }
 
 /// Replaces every live version of the system item at `key`.
-pub fn write_value<T: Serialize>(transaction: &mut (impl Transaction + ?Sized), key: &str, value: &T) -> Result<()> {
+pub fn write_value<T: SystemValue>(transaction: &mut (impl Transaction + ?Sized), key: &str, value: &T) -> Result<()> {
     replace_item(transaction, key, Some(encode_value(value)?))
 }
 
@@ -82,4 +106,32 @@ pub fn get_purge_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position
 /// Returns the position at which the last recovery after a cloud restore ended, or 0.
 pub(crate) fn get_repair_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
     Ok(read_value(view, REPAIR_HORIZON_KEY, Position::max)?.unwrap_or(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Extended(u64, Option<u64>);
+
+    impl SystemValue for Extended {
+        const FORMAT_VERSION: u8 = 2;
+
+        fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+            Ok(Self(postcard::from_bytes(document)?, None))
+        }
+    }
+
+    #[test]
+    fn older_version_is_converted_and_newer_one_is_rejected() {
+        let (older, current) = (encode_value(&7u64).unwrap(), encode_value(&Extended(7, Some(8))).unwrap());
+        assert_eq!(decode_value(&older), Ok(Extended(7, None)));
+        assert_eq!(decode_value(&current), Ok(Extended(7, Some(8))));
+        let error = decode_value::<u64>(&current).unwrap_err().to_string();
+        assert!(error.contains("format version 2; this release reads 1 to 1"), "{error}");
+        assert!(decode_value::<Extended>(&[0, 7]).is_err() && decode_value::<Extended>(&[]).is_err());
+    }
 }

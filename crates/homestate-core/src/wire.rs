@@ -14,6 +14,8 @@
 //! The first `Writes`, and what follows a complete backlog, may precede `Welcome`.
 //! Between two devices, each sends `Hello` and plays both parts, without requests.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +29,9 @@ use crate::{
     request::{Request, Response},
 };
 
-/// Negotiated in the TLS handshake. Any change to a message or a batch changes it.
-pub const PROTOCOL_VERSION: u16 = 1;
+/// The versions that this release speaks. The TLS handshake selects the highest common one. A
+/// change that [`Features`] cannot express adds a version, and keeps the previous one for a release.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 /// A node that keeps a session waiting sends [`Message::build_keepalive`] this often.
 pub const KEEPALIVE_INTERVAL_MS: u64 = 1_000;
 
@@ -119,8 +122,24 @@ impl Message {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Optional extensions of a protocol version, one bit each. A side uses an extension only if the
+/// other side's `Hello` or `Welcome` lists it, and ignores the bits that it does not know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features(pub u64);
+
+impl Features {
+    /// Version 2 defines no extension.
+    pub const SUPPORTED: Self = Self(0);
+
+    /// Returns the extensions that both sides support.
+    pub fn negotiate(self) -> Self {
+        Self(self.0 & Self::SUPPORTED.0)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
+    pub features: Features,
     pub knowledge: Knowledge,
     pub staged: Option<StagedCatchUp>,
     /// The requests that follow the backlog. The authority starts the download once it has answered
@@ -149,8 +168,10 @@ pub struct RecoveryActor {
     pub live_sequences: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
+    /// The extensions of `Hello` that the sender supports too.
+    pub features: Features,
     /// For progress only: a deposed leader may send it. `BacklogConfirmed` needs a quorum.
     pub head: Position,
     /// The sender's highest sequence for each actor that `Hello` listed.

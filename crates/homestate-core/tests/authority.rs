@@ -60,7 +60,7 @@ fn build_upload(writes: &[Write]) -> Message {
 }
 
 fn build_hello(knowledge: Knowledge) -> Message {
-    Message::Hello(Hello { knowledge, staged: None, request_count: 0, round_trip_ms: 0, recovery: None })
+    Message::Hello(Hello { knowledge, ..Hello::default() })
 }
 
 impl Cloud {

@@ -1,10 +1,15 @@
-//! The protocols that share a node's port. ALPN carries the name and the version.
+//! The protocols that share a node's port, and their versions.
+//!
+//! ALPN carries `homestate-NAME/VERSION`. A client offers every version that it speaks, and the
+//! server selects the highest common one, so two releases work together while their ranges overlap.
 
-use homestate_core::wire::PROTOCOL_VERSION;
+use std::ops::RangeInclusive;
 
-const ENROLL_VERSION: u16 = 1;
-const PROXY_VERSION: u16 = 1;
-const RAFT_VERSION: u16 = 1;
+use homestate_core::wire::PROTOCOL_VERSIONS;
+
+const ENROLL_VERSIONS: RangeInclusive<u16> = 2..=2;
+const PROXY_VERSIONS: RangeInclusive<u16> = 2..=2;
+const RAFT_VERSIONS: RangeInclusive<u16> = 2..=2;
 
 /// Offered after the protocol by a client of [`Priority::Background`], and never selected.
 pub(crate) const BACKGROUND_ALPN: &[u8] = b"homestate-background";
@@ -33,13 +38,32 @@ pub enum Protocol {
 impl Protocol {
     pub(crate) const ALL: [Self; 4] = [Self::Sync, Self::Enroll, Self::Proxy, Self::Raft];
 
-    pub fn to_alpn(self) -> Vec<u8> {
+    /// Returns the versions that this release speaks.
+    pub fn get_versions(self) -> RangeInclusive<u16> {
         match self {
-            Self::Sync => format!("homestate-sync/{PROTOCOL_VERSION}"),
-            Self::Enroll => format!("homestate-enroll/{ENROLL_VERSION}"),
-            Self::Proxy => format!("homestate-proxy/{PROXY_VERSION}.{PROTOCOL_VERSION}"),
-            Self::Raft => format!("homestate-raft/{RAFT_VERSION}"),
+            Self::Sync => PROTOCOL_VERSIONS,
+            Self::Enroll => ENROLL_VERSIONS,
+            Self::Proxy => PROXY_VERSIONS,
+            Self::Raft => RAFT_VERSIONS,
         }
-        .into_bytes()
+    }
+
+    fn get_alpn_prefix(self) -> &'static str {
+        match self {
+            Self::Sync => "homestate-sync/",
+            Self::Enroll => "homestate-enroll/",
+            Self::Proxy => "homestate-proxy/",
+            Self::Raft => "homestate-raft/",
+        }
+    }
+
+    /// Returns the ALPN names of `versions`, the highest first.
+    pub(crate) fn list_alpn_names(self, versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
+        versions.rev().map(|version| format!("{}{version}", self.get_alpn_prefix()).into_bytes()).collect()
+    }
+
+    /// Returns the version in `name`, if it is an ALPN name of this protocol.
+    pub(crate) fn parse_version(self, name: &[u8]) -> Option<u16> {
+        str::from_utf8(name).ok()?.strip_prefix(self.get_alpn_prefix())?.parse().ok()
     }
 }

@@ -4,6 +4,7 @@
 //! other verification uses [`FixedTime`], because a device's clock may be wrong by years.
 
 use std::{
+    ops::RangeInclusive,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -78,11 +79,14 @@ pub async fn connect_tcp(address: &str) -> std::io::Result<TcpStream> {
 #[derive(Clone)]
 pub struct Connector {
     connector: TlsConnector,
+    protocol: Protocol,
     server_name: ServerName<'static>,
 }
 
 pub struct Connected<S> {
     pub stream: TlsStream<S>,
+    /// The negotiated version of the protocol.
+    pub version: u16,
     pub identity: Identity,
 }
 
@@ -111,17 +115,25 @@ impl Connector {
             Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = vec![protocol.to_alpn()];
+        config.alpn_protocols = protocol.list_alpn_names(protocol.get_versions());
         config.resumption = Resumption::disabled();
         // The name would reveal the household id to the network.
         config.enable_sni = false;
         let server_name = ServerName::try_from(name).map_err(|error| Error::InvalidCredentials(error.to_string()))?;
-        Ok(Self { connector: Arc::new(config).into(), server_name })
+        Ok(Self { connector: Arc::new(config).into(), protocol, server_name })
+    }
+
+    /// Offers `versions` instead of those of this release.
+    pub fn with_versions(mut self, versions: RangeInclusive<u16>) -> Self {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols = self.protocol.list_alpn_names(versions);
+        self.connector = Arc::new(config).into();
+        self
     }
 
     pub fn with_priority(mut self, priority: Priority) -> Self {
         let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols.truncate(1);
+        config.alpn_protocols.retain(|name| name != BACKGROUND_ALPN);
         config.alpn_protocols.extend((priority == Priority::Background).then(|| BACKGROUND_ALPN.to_vec()));
         self.connector = Arc::new(config).into();
         self
@@ -131,9 +143,9 @@ impl Connector {
         let mut stream = self.connector.connect(self.server_name.clone(), Socket::new(stream)).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
-        state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
+        let version = parse_negotiated_version(state, self.protocol)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
-        Ok(Connected { stream: stream.into(), identity })
+        Ok(Connected { stream: stream.into(), version, identity })
     }
 }
 
@@ -161,7 +173,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
     }
 
     pub fn get_priority(&self) -> Priority {
-        if self.offers_protocol(BACKGROUND_ALPN) { Priority::Background } else { Priority::Foreground }
+        if self.offers_name(|name| name == BACKGROUND_ALPN) { Priority::Background } else { Priority::Foreground }
     }
 
     pub fn get_stream(&self) -> &S {
@@ -172,20 +184,29 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
     /// busy server from a silent one. Call it at most once.
     pub async fn acknowledge(&mut self) -> Result<()> {
         // The answer to an unknown protocol is an alert, which starts with another byte.
-        if self.offers_protocol(&Protocol::Sync.to_alpn()) {
+        if self.offers_protocol(Protocol::Sync) {
             self.0.io.write_ahead(ContentType::Handshake.into()).await?;
         }
         Ok(())
     }
 
-    fn offers_protocol(&self, name: &[u8]) -> bool {
-        self.0.client_hello().alpn().into_iter().flatten().any(|offered| offered == name)
+    /// Reports whether the client offers a version of `protocol` that this release speaks.
+    fn offers_protocol(&self, protocol: Protocol) -> bool {
+        self.offers_name(|name| {
+            protocol.parse_version(name).is_some_and(|version| protocol.get_versions().contains(&version))
+        })
+    }
+
+    fn offers_name(&self, predicate: impl Fn(&[u8]) -> bool) -> bool {
+        self.0.client_hello().alpn().into_iter().flatten().any(predicate)
     }
 }
 
 pub struct Accepted<S> {
     pub stream: TlsStream<S>,
     pub protocol: Protocol,
+    /// The negotiated version of `protocol`.
+    pub version: u16,
     /// A device for `Sync`, a node for `Proxy` and `Raft`, and a device or `None` for `Enroll`.
     pub identity: Option<Identity>,
 }
@@ -223,15 +244,15 @@ impl Acceptor {
     }
 
     async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(&self, hello: ClientHello<S>) -> Result<Accepted<S>> {
-        let is_offered = |endpoint: &&Endpoint| hello.offers_protocol(&endpoint.config.alpn_protocols[0]);
+        let is_offered = |endpoint: &&Endpoint| hello.offers_protocol(endpoint.protocol);
         let endpoint = self.endpoints.iter().find(is_offered).unwrap_or(&self.endpoints[0]);
         let mut stream = hello.0.into_stream(endpoint.config.clone()).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
-        state.alpn_protocol().ok_or(Error::ProtocolMismatch)?;
+        let version = parse_negotiated_version(state, endpoint.protocol)?;
         let identity = parse_remote_identity(state)?;
         self.authorize_client(endpoint.protocol, identity.as_ref())?;
-        Ok(Accepted { stream: stream.into(), protocol: endpoint.protocol, identity })
+        Ok(Accepted { stream: stream.into(), protocol: endpoint.protocol, version, identity })
     }
 
     fn authorize_client(&self, protocol: Protocol, identity: Option<&Identity>) -> Result<()> {
@@ -253,7 +274,7 @@ impl Acceptor {
 /// A server configuration for HTTPS with a node's certificate. Clients authenticate by token.
 pub fn build_https_config(credentials: &Credentials) -> Result<Arc<ServerConfig>> {
     let verifier = WebPkiClientVerifier::no_client_auth();
-    build_server_config(credentials, verifier, Arc::new(FixedTime), b"http/1.1".to_vec())
+    build_server_config(credentials, verifier, Arc::new(FixedTime), vec![b"http/1.1".to_vec()])
 }
 
 /// A client configuration for HTTPS that trusts only `root_pem`, or nothing without it.
@@ -277,24 +298,29 @@ fn build_endpoint(credentials: &Credentials, protocol: Protocol, clock: Arc<dyn 
         builder = builder.allow_unauthenticated();
     }
     let verifier = builder.build().map_err(|error| Error::InvalidCredentials(error.to_string()))?;
-    Ok(Endpoint { protocol, config: build_server_config(credentials, verifier, clock, protocol.to_alpn())? })
+    let alpn_names = protocol.list_alpn_names(protocol.get_versions());
+    Ok(Endpoint { protocol, config: build_server_config(credentials, verifier, clock, alpn_names)? })
 }
 
 fn build_server_config(
     credentials: &Credentials,
     verifier: Arc<dyn ClientCertVerifier>,
     clock: Arc<dyn TimeProvider>,
-    alpn: Vec<u8>,
+    alpn_names: Vec<Vec<u8>>,
 ) -> Result<Arc<ServerConfig>> {
     let (chain, key) = credentials.to_rustls();
     let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), clock)
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
-    config.alpn_protocols = vec![alpn];
+    config.alpn_protocols = alpn_names;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
+}
+
+fn parse_negotiated_version(state: &CommonState, protocol: Protocol) -> Result<u16> {
+    state.alpn_protocol().and_then(|name| protocol.parse_version(name)).ok_or(Error::ProtocolMismatch)
 }
 
 fn get_remote_certificate(state: &CommonState) -> Option<&[u8]> {

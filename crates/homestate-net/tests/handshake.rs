@@ -164,3 +164,27 @@ async fn acknowledged_hello_completes_its_handshake() {
     let (connected, accepted) = tokio::try_join!(connector.connect(client), run_server).unwrap();
     assert_eq!((connected.identity, accepted.protocol), (Identity::Node(1), Protocol::Sync));
 }
+
+#[tokio::test]
+async fn highest_common_version_is_selected_and_disjoint_ranges_are_refused() {
+    let cluster = Cluster::new();
+    let device = cluster.issue_device(1, 0);
+    for (protocol, credentials) in [
+        (Protocol::Sync, &device),
+        (Protocol::Enroll, &device),
+        (Protocol::Proxy, &cluster.node),
+        (Protocol::Raft, &cluster.node),
+    ] {
+        let build_connector = |versions| Ok(Connector::for_node(credentials, protocol)?.with_versions(versions));
+        let latest = *protocol.get_versions().end();
+        let (client, server) = tokio::io::duplex(64 << 10);
+        let connector = build_connector(1..=latest + 1).unwrap();
+        let (connected, accepted) =
+            tokio::try_join!(connector.connect(client), cluster.acceptor.accept(server)).unwrap();
+        assert_eq!((connected.version, accepted.version), (latest, latest));
+        for versions in [1..=1, latest + 1..=latest + 2] {
+            let results = run_handshake(build_connector(versions), &cluster.acceptor).await;
+            assert!(matches!(results, (Err(Error::ProtocolMismatch), Err(Error::ProtocolMismatch))), "{results:?}");
+        }
+    }
+}

@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use homestate_consensus::{Clock, ClusterChange, SystemClock};
 use homestate_core::{escrow::Directive, system};
-use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Node, NodeResult};
 
@@ -34,12 +33,12 @@ impl Node {
         self.set_setting(OUTBOX_PAUSED_RECORD, &is_paused).await
     }
 
-    fn get_setting<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
+    fn get_setting<T: system::SystemValue>(&self, key: &str) -> Option<T> {
         let value = system::decode_value(self.consensus.get_cluster_map().records.get(key)?);
         value.inspect_err(|error| tracing::error!(key, %error, "cannot decode a cluster setting")).ok()
     }
 
-    async fn set_setting(&self, key: &str, value: &impl Serialize) -> NodeResult<()> {
+    async fn set_setting(&self, key: &str, value: &impl system::SystemValue) -> NodeResult<()> {
         let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(system::encode_value(value)?.into()) };
         Ok(self.consensus.change_cluster(change).await.map(drop)?)
     }

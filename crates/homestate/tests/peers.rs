@@ -4,7 +4,7 @@ use std::{net::UdpSocket, sync::Arc, time::Duration};
 
 use homestate::{
     Device, DeviceId, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role, action::MemoryGuard,
-    core::wire::PROTOCOL_VERSION,
+    core::wire::PROTOCOL_VERSIONS,
 };
 use homestate_net::{CertificateAuthority, Credentials, DeviceIdentity};
 use tempfile::TempDir;
@@ -86,7 +86,7 @@ async fn a_peer_with_a_newer_protocol_version_is_a_clear_refusal_that_changes_no
     phone.put("seat", "aisle").unwrap();
     let expected = phone.list("").unwrap();
     let mut config = homestate_net::build_https_config(&fixture.issue_credentials(1, 1)).unwrap();
-    Arc::make_mut(&mut config).alpn_protocols = vec![format!("homestate-sync/{}", PROTOCOL_VERSION + 1).into()];
+    Arc::make_mut(&mut config).alpn_protocols = vec![format!("homestate-sync/{}", PROTOCOL_VERSIONS.end() + 1).into()];
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let accept = async { tokio_rustls::TlsAcceptor::from(config).accept(listener.accept().await?.0).await };

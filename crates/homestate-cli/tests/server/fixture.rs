@@ -173,8 +173,7 @@ impl Client {
     }
 
     async fn start_session(&mut self) {
-        let hello =
-            Hello { knowledge: Default::default(), staged: None, request_count: 0, round_trip_ms: 0, recovery: None };
+        let hello = Hello::default();
         self.framed.queue(&Message::Hello(hello)).unwrap();
         self.framed.queue(&Message::BacklogEnd).unwrap();
         self.backlog.iter().for_each(|message| self.framed.queue(message).unwrap());

@@ -28,7 +28,6 @@ use crate::{
     options::MAX_ENTRY_BYTES,
 };
 
-const PROTOCOL_VERSION: u32 = 1;
 const MAX_FRAME_BYTES: usize = 2 * MAX_ENTRY_BYTES;
 /// Per connection. Each packet counts as at least `MIN_PACKET_BYTES`, which bounds the count too.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_ENTRY_BYTES;
@@ -50,7 +49,6 @@ type Addresses = Arc<Mutex<BTreeMap<NodeId, String>>>;
 /// The first frame of a connection.
 #[derive(Clone, Serialize, Deserialize)]
 struct Hello {
-    protocol_version: u32,
     lane: Lane,
     /// Lets a node whose map is too old to list the sender ask it for the current map.
     peer_address: Option<String>,
@@ -138,7 +136,7 @@ impl Transport {
         let outbound = self.outbound.entry((to, lane)).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
             let peer_address = addresses.get(&self.shared.node).cloned();
-            let hello = Hello { protocol_version: PROTOCOL_VERSION, lane, peer_address };
+            let hello = Hello { lane, peer_address };
             let task = tokio::spawn(run_outbound(self.connector.clone(), to, address.clone(), hello, receiver));
             let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
             Outbound { queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
@@ -267,12 +265,7 @@ impl Inbound {
         };
         let mut connection = Framed::new(accepted.stream, MAX_FRAME_BYTES);
         let frame = connection.receive_frame().await?;
-        let (protocol_version, _) = postcard::take_from_bytes::<u32>(&frame)?;
-        if protocol_version != PROTOCOL_VERSION {
-            tracing::error!(node, protocol_version, expected = PROTOCOL_VERSION, "unsupported peer protocol version");
-            return Err("unsupported protocol version".into());
-        }
-        let Hello { lane, peer_address, .. } = decode_frame(&frame)?;
+        let Hello { lane, peer_address } = decode_frame(&frame)?;
         if let Some(address) = peer_address {
             self.addresses.lock().entry(node).or_insert(address);
         }

@@ -129,7 +129,8 @@ impl<'a> Evaluator<'a> {
             session.recovery = Some(Box::new(upload));
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
-        session.unconfirmed_replies.push(Message::Welcome(Welcome { head, seen: seen.clone() }));
+        let welcome = Welcome { features: hello.features.negotiate(), head, seen: seen.clone() };
+        session.unconfirmed_replies.push(Message::Welcome(welcome));
         session.phase = Phase::ReceivingBacklog;
         session.download = Some(Download::new(log_sender, hello.round_trip_ms));
         session.awaited_request_count = hello.request_count;

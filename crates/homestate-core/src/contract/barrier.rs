@@ -69,6 +69,8 @@ pub(super) struct Barriers {
     pub excused_devices: BTreeSet<DeviceId>,
 }
 
+impl system::SystemValue for Barriers {}
+
 impl Barriers {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
         Ok(system::read_value(view, BARRIERS_KEY, Self::merge)?.unwrap_or_default())

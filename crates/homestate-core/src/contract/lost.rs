@@ -23,6 +23,8 @@ pub struct Fingerprint {
     content_hash: [u8; 4],
 }
 
+impl system::SystemValue for Fingerprint {}
+
 impl Fingerprint {
     pub fn new(submission: &Submission) -> Self {
         let content_hash = std::array::from_fn(|index| submission.content_hash[index]);

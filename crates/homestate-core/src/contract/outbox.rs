@@ -61,6 +61,9 @@ struct StoredEffect {
     expires_at_ms: i64,
 }
 
+impl system::SystemValue for StoredEffect {}
+impl system::SystemValue for BTreeMap<ActionId, OutboxEntry> {}
+
 /// The permission to send one effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dispatch {

@@ -63,6 +63,8 @@ struct StoredPolicy {
     policy: Policy,
 }
 
+impl system::SystemValue for StoredPolicy {}
+
 impl Policy {
     pub fn validate(&self) -> Result<()> {
         limits::validate_size("policy", postcard::to_stdvec(self)?.len(), MAX_POLICY_BYTES)?;

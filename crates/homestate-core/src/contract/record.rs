@@ -28,6 +28,8 @@ pub struct ActionId {
     pub device: DeviceId,
 }
 
+impl system::SystemValue for ActionId {}
+
 impl ActionId {
     pub fn new(request_id: &str, device: DeviceId) -> Self {
         Self { request_id: request_id.to_owned(), device }
@@ -72,6 +74,8 @@ pub struct ActionRecord {
     pub decided_at_ms: Option<i64>,
     pub decision: Decision,
 }
+
+impl system::SystemValue for ActionRecord {}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Decision {

@@ -34,6 +34,8 @@ struct Watch {
     committed_at_ms: i64,
 }
 
+impl system::SystemValue for Watch {}
+
 impl Read {
     /// Reports whether a write that leaves `key` absent or present changes what this read saw.
     pub fn is_changed_by(&self, key: &str, is_left_absent: bool) -> bool {

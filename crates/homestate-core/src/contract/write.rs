@@ -30,6 +30,8 @@ struct Receipt {
     versions: Vec<Version>,
 }
 
+impl system::SystemValue for Receipt {}
+
 impl WriteId {
     /// `content` is what the caller passed, which a retry repeats.
     pub fn new(request_id: String, content: &impl Serialize) -> Result<Self> {

@@ -43,6 +43,8 @@ pub struct Directive {
     pub is_escrow_revoked: bool,
 }
 
+impl system::SystemValue for Directive {}
+
 /// The result of a gated spend.
 pub(crate) enum Debit {
     Charged(Funding),

@@ -59,6 +59,8 @@ fn merge_by_maximum<K: Copy + Ord>(target: &mut BTreeMap<K, u64>, source: &BTree
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HolderCounters(pub BTreeMap<String, Counters>);
 
+impl system::SystemValue for HolderCounters {}
+
 impl HolderCounters {
     pub fn merge(mut self, other: Self) -> Self {
         other.0.into_iter().for_each(|(name, counters)| self.0.entry(name).or_default().merge(&counters));

@@ -105,6 +105,8 @@ pub struct Ledger {
     pub(super) demand_decayed_at_ms: i64,
 }
 
+impl system::SystemValue for Ledger {}
+
 impl Ledger {
     pub fn get_account(&self, holder: HolderId) -> Option<&Account> {
         self.accounts.iter().find(|account| account.holder == holder)

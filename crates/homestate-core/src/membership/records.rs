@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::{DeviceId, Principal, Result, Role, system, view::ItemView};
 
@@ -23,6 +23,8 @@ pub struct HouseholdRecord {
     pub created_at_ms: i64,
 }
 
+impl system::SystemValue for HouseholdRecord {}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InviteRecord {
     pub secret_hash: Digest,
@@ -31,6 +33,8 @@ pub struct InviteRecord {
     pub expires_at_ms: i64,
     pub redeemed_by: Option<DeviceId>,
 }
+
+impl system::SystemValue for InviteRecord {}
 
 /// An enrolled device. The record outlives removal, because the device's certificate does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ pub struct DeviceRecord {
     pub enrolled_at_ms: i64,
     pub removed_at_ms: Option<i64>,
 }
+
+impl system::SystemValue for DeviceRecord {}
 
 impl DeviceRecord {
     pub fn is_removed(&self) -> bool {
@@ -105,7 +111,7 @@ fn merge_invites(left: InviteRecord, right: InviteRecord) -> InviteRecord {
     if left.redeemed_by.is_some() { left } else { right }
 }
 
-fn list_records<T: DeserializeOwned>(
+fn list_records<T: system::SystemValue>(
     view: &mut (impl ItemView + ?Sized),
     prefix: &str,
     merge: fn(T, T) -> T,

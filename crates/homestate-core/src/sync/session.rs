@@ -18,7 +18,7 @@ use crate::{
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
     request::{Request, Response},
-    wire::{CloseReason, Hello, Message, Welcome, Writes},
+    wire::{CloseReason, Features, Hello, Message, Welcome, Writes},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -247,7 +247,7 @@ impl Session {
         let is_peer = self.kind == SessionKind::Peer;
         match message {
             Message::Hello(hello) if is_peer => self.receive_hello(replica, &hello)?,
-            Message::Welcome(Welcome { head, seen }) => {
+            Message::Welcome(Welcome { head, seen, .. }) => {
                 self.acknowledge(seen.iter());
                 self.exchange.iter_mut().for_each(|exchange| exchange.uploader.record_welcome());
                 self.events.push_back(Event::Welcomed { head });
@@ -300,6 +300,7 @@ impl Session {
 
     fn start_exchange(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Message> {
         let hello = Hello {
+            features: Features::SUPPORTED,
             knowledge: replica.get_knowledge()?,
             staged: replica.get_staged()?,
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
@@ -322,7 +323,7 @@ impl Session {
             return Err(build_divergence_error());
         }
         let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
-        self.control_messages.push_back(Message::Welcome(Welcome { head, seen }));
+        self.control_messages.push_back(Message::Welcome(Welcome { features: hello.features.negotiate(), head, seen }));
         self.log_sender = Some(LogSender::new(replica, hello)?);
         self.acknowledge(hello.knowledge.unpositioned.iter());
         Ok(())

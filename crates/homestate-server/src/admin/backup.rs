@@ -25,6 +25,8 @@ struct ClusterState {
     records: BTreeMap<String, Vec<u8>>,
 }
 
+impl system::SystemValue for ClusterState {}
+
 impl From<BackupError> for NodeError {
     fn from(error: BackupError) -> Self {
         match error {

@@ -49,7 +49,7 @@ fn build_batch() -> Batch {
 
 fn build_session(batch: Batch) -> Vec<Message> {
     let knowledge = Knowledge { unpositioned: batch.versions.iter_last_versions().collect(), ..Knowledge::default() };
-    let hello = Hello { knowledge, staged: None, request_count: 0, round_trip_ms: 50, recovery: None };
+    let hello = Hello { knowledge, round_trip_ms: 50, ..Hello::default() };
     vec![Message::Hello(hello), Message::Writes(Writes { cursor: Cursor::default(), batch }), Message::BacklogEnd]
 }
 

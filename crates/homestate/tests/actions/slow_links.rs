@@ -135,7 +135,7 @@ fn upload_whose_acknowledgements_were_lost_repeats_only_its_first_batch() {
 
     let mut exchange = Exchange::for_cloud().with_round_trip(world.round_trip);
     let mut messages = exchange.run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
-    let welcome = Message::Welcome(Welcome { head: 0, seen });
+    let welcome = Message::Welcome(Welcome { seen, ..Welcome::default() });
     messages.extend(exchange.run_step(world.get_store(WATCH), vec![welcome], usize::MAX).messages);
     assert!(messages.contains(&Message::BacklogEnd));
     assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < 70_000);

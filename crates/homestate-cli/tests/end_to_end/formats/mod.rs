@@ -1,4 +1,4 @@
-//! What a release has stored or sent stays readable. `tests/fixtures/README.md` describes the files.
+//! What a release has stored stays readable. `tests/fixtures/README.md` describes the files.
 
 mod generate;
 mod session;
@@ -10,7 +10,6 @@ use std::{
 
 use homestate::action::{FileGuard, HolderId, RollbackGuard};
 use homestate_core::contract::Fingerprint;
-use homestate_core::wire::Message;
 use homestate_server::launcher::ClusterOptions;
 use serde_json::json;
 
@@ -126,36 +125,19 @@ fn rollback_guard_lists_the_local_commit() {
 }
 
 #[test]
-fn session_decodes_in_both_directions() {
-    let [upload, download] = session::FILE_NAMES.map(|name| {
-        let frames = session::read_frames(&get_fixture_directory(RELEASE).join(name));
-        frames.iter().map(session::decode_message).collect::<Vec<_>>()
-    });
-    assert!(matches!((&upload[0], &download[0]), (Message::Hello(_), Message::Welcome(_))));
-    assert_eq!(session::list_user_writes(&upload), [("unsynced".into(), "from the laptop".into())]);
-    assert!(session::list_user_writes(&download).contains(&("remote".into(), "from the phone".into())));
-
-    for (messages, pointer, expected) in [
-        (&upload, "/Request/request/Contract/Submit/submission/request_id", "held"),
-        (&download, "/Response/result/Ok/Contract/Verdict/verdict/Decided/record/kind", "book_flight"),
-    ] {
-        let has_field = |message| json!(message).pointer(pointer).is_some_and(|value| value == expected);
-        assert!(messages.iter().any(has_field), "expected {expected} at {pointer}: {}", json!(messages));
-    }
-}
-
-#[test]
-fn node_accepts_the_recorded_upload() {
+fn version_1_session_is_refused_and_its_write_is_uploaded_after_the_upgrade() {
     let fixture = start_stored_node();
-    let credentials = session::issue_credentials(&fixture, &copy_stored_device(&fixture));
+    let laptop = copy_stored_device(&fixture);
+    let credentials = session::issue_credentials(&fixture, &laptop);
     let frames = session::read_frames(&get_fixture_directory(RELEASE).join(session::FILE_NAMES[0]));
-    fixture.runtime.block_on(async {
-        let mut framed = session::connect_to_node(&fixture, &credentials).await;
-        frames.iter().for_each(|frame| framed.queue_frame(frame).unwrap());
-        framed.flush().await.unwrap();
-        let receive_confirmation =
-            async { while !matches!(framed.receive().await.unwrap(), Message::BacklogConfirmed { .. }) {} };
-        tokio::time::timeout(TIMEOUT, receive_confirmation).await.unwrap();
-    });
-    assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+    let error = fixture.runtime.block_on(session::replay_frames(&fixture, &credentials, 1, &frames)).unwrap_err();
+    assert!(matches!(error, homestate_net::Error::ProtocolMismatch), "{error}");
+    assert!(error.to_string().contains("upgrade"), "{error}");
+    let reader = join_new_device(&fixture);
+    assert_eq!(reader.call(&["get", "unsynced"])["versions"], json!([]));
+
+    let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+    reader.call(&["sync"]);
+    assert_eq!(reader.get_values("unsynced"), ["from the laptop"]);
 }

@@ -5,10 +5,8 @@ use std::{fs, io, path::Path, sync::Arc, time::SystemTime};
 use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
 use homestate::{BoxedStream, Dialer, Options, TcpDialer, action::MemoryGuard};
-use homestate_core::{limits::MAX_MESSAGE_BYTES, system::is_system_key, wire::Message};
-use homestate_net::{
-    Acceptor, Connector, Credentials, DeviceIdentity, Framed, Protocol, TlsStream, connect_tcp, decode_frame,
-};
+use homestate_core::limits::MAX_MESSAGE_BYTES;
+use homestate_net::{Acceptor, Connector, Credentials, DeviceIdentity, Framed, Protocol, TlsStream, connect_tcp};
 use homestate_server::credentials::ClusterSecrets;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -48,10 +46,12 @@ pub fn issue_credentials(fixture: &Fixture, device: &Device) -> Credentials {
     load_secrets(fixture).authority.issue_device_credentials(&identity, now_s).unwrap()
 }
 
-pub async fn connect_to_node(fixture: &Fixture, credentials: &Credentials) -> Framed<TlsStream<TcpStream>> {
-    let stream = connect_tcp(&fixture.cluster.get_directory().get_nodes()[0].device_address).await.unwrap();
-    let connected = Connector::for_node(credentials, Protocol::Sync).unwrap().connect(stream).await.unwrap();
-    Framed::new(connected.stream, MAX_MESSAGE_BYTES)
+async fn connect_to_node(
+    fixture: &Fixture,
+    connector: Connector,
+) -> homestate_net::Result<Framed<TlsStream<TcpStream>>> {
+    let stream = connect_tcp(&fixture.cluster.get_directory().get_nodes()[0].device_address).await?;
+    Ok(Framed::new(connector.connect(stream).await?.stream, MAX_MESSAGE_BYTES))
 }
 
 /// Syncs `device` through a proxy, and returns the frames of each direction in the order of [`FILE_NAMES`].
@@ -61,7 +61,8 @@ pub async fn record_session(fixture: &Fixture, device: &Device) -> [Vec<u8>; 2] 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let run_proxy = async {
         let accepted = acceptor.unwrap().accept(listener.accept().await.unwrap().0).await.unwrap();
-        let mut ends = [Framed::new(accepted.stream, MAX_MESSAGE_BYTES), connect_to_node(fixture, &credentials).await];
+        let upstream = connect_to_node(fixture, Connector::for_node(&credentials, Protocol::Sync).unwrap()).await;
+        let mut ends = [Framed::new(accepted.stream, MAX_MESSAGE_BYTES), upstream.unwrap()];
         let mut recordings = [Vec::new(), Vec::new()];
         loop {
             let [device_end, node_end] = &mut ends;
@@ -83,28 +84,16 @@ pub fn read_frames(path: &Path) -> Vec<Bytes> {
     std::iter::from_fn(|| bytes.try_get_u32_le().ok().map(|length| bytes.split_to(length as usize))).collect()
 }
 
-/// Also checks that this release encodes the message to the same bytes, so that an older one can read it.
-pub fn decode_message(frame: &Bytes) -> Message {
-    let message = decode_frame(frame).unwrap();
-    assert_eq!(postcard::to_stdvec(&message).unwrap(), *frame, "{message:?}");
-    message
-}
-
-pub fn list_user_writes(messages: &[Message]) -> Vec<(String, String)> {
-    let batches = messages.iter().flat_map(|message| match message {
-        Message::Writes(writes) => vec![&writes.batch],
-        Message::Log(chunk) => chunk.records.iter().map(|record| &record.batch).collect(),
-        _ => Vec::new(),
-    });
-    let mut writes = Vec::new();
-    for batch in batches {
-        let result: homestate_core::Result<()> = batch.visit_writes(|entry, value| {
-            if !is_system_key(entry.header.key) {
-                writes.push((entry.header.key.to_owned(), String::from_utf8_lossy(value).into_owned()));
-            }
-            Ok(())
-        });
-        result.unwrap();
-    }
-    writes
+/// Sends `frames` in a session of protocol `version`, and returns the node's first answer.
+pub async fn replay_frames(
+    fixture: &Fixture,
+    credentials: &Credentials,
+    version: u16,
+    frames: &[Bytes],
+) -> homestate_net::Result<Bytes> {
+    let connector = Connector::for_node(credentials, Protocol::Sync)?.with_versions(version..=version);
+    let mut framed = connect_to_node(fixture, connector).await?;
+    frames.iter().try_for_each(|frame| framed.queue_frame(frame))?;
+    framed.flush().await?;
+    framed.receive_frame().await
 }

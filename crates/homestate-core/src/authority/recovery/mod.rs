@@ -13,7 +13,7 @@
 mod repair;
 pub(super) mod upload;
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 pub(super) use self::repair::Repair;
 use self::upload::Upload;
@@ -41,6 +41,8 @@ struct Recovery {
     appended_batch_count: u64,
 }
 
+impl system::SystemValue for Recovery {}
+
 /// Reports whether the log ends within a recovery, so that its items are not causally closed. Any
 /// request to the authority is answered only after the recovery's end.
 pub fn is_recovery_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
@@ -48,15 +50,15 @@ pub fn is_recovery_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> 
 }
 
 /// No device holds a private item, so it never has concurrent versions.
-fn read_private<T: DeserializeOwned>(overlay: &mut Overlay<'_>, key: &str) -> Result<Option<T>> {
+fn read_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str) -> Result<Option<T>> {
     system::read_value(overlay, key, |first, _| first)
 }
 
-fn require_private<T: DeserializeOwned>(overlay: &mut Overlay<'_>, key: &str) -> Result<T> {
+fn require_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str) -> Result<T> {
     read_private(overlay, key)?.ok_or_else(|| Error::Storage(format!("the recovery's item {key:?} is missing")))
 }
 
-fn write_private<T: Serialize>(overlay: &mut Overlay<'_>, key: &str, value: &T) -> Result<()> {
+fn write_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str, value: &T) -> Result<()> {
     overlay.replace_private_item(key, Some(system::encode_value(value)?))
 }
 

@@ -25,6 +25,11 @@ struct Progress {
     last_versions: VersionVector,
 }
 
+impl crate::system::SystemValue for Progress {}
+impl crate::system::SystemValue for Batch {}
+impl crate::system::SystemValue for VersionVector {}
+impl crate::system::SystemValue for Vec<RecoveryActor> {}
+
 /// One session's upload.
 #[derive(Debug)]
 pub struct Upload {
@@ -110,7 +115,7 @@ impl Upload {
     pub(super) fn finish(mut self, overlay: &mut Overlay<'_>) -> Result<(Position, u64)> {
         self.discard_unresumed_upload(overlay)?;
         for actors in self.actors.chunks(MAX_ACTORS_PER_ITEM) {
-            write_private(overlay, &build_actors_key(self.device, self.progress.actor_item_count), &actors)?;
+            write_private(overlay, &build_actors_key(self.device, self.progress.actor_item_count), &actors.to_vec())?;
             self.progress.actor_item_count += 1;
         }
         write_private(overlay, &build_progress_key(self.device), &self.progress)?;

@@ -18,6 +18,7 @@ pub mod membership;
 pub mod memory_log;
 pub mod record;
 pub mod request;
+pub mod restore;
 mod schema;
 pub mod shared_bytes;
 pub mod sync;

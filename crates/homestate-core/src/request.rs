@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Principal, Version, contract, item::PreparedWrite, membership, view::Transaction};
+use crate::{DeviceId, Position, Principal, Version, contract, item::PreparedWrite, membership, view::Transaction};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -31,4 +31,6 @@ pub struct Context<'a> {
     pub now_ms: i64,
     /// The devices that have an open session and have sent their backlog.
     pub connected_devices: &'a [DeviceId],
+    /// Every restore brings back the log through this position. [`Position::MAX`] if the cluster has no archive.
+    pub archived_position: Position,
 }

@@ -36,6 +36,7 @@ use crate::{
     log::HouseholdLog,
     membership,
     record::Append,
+    restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS, Generation, RestoreSource},
     system,
     view::ItemView,
     wire::{CloseReason, Message},
@@ -85,10 +86,23 @@ impl Household {
 pub fn prepare_restore_hold(log: &mut dyn HouseholdLog, epoch: EpochId, now_ms: i64) -> Result<Option<Append>> {
     let (mut overlay, principal) = (Overlay::new(log, epoch, now_ms)?, &Principal::for_cloud(Role::Owner));
     overlay.run_transaction(DeviceId::CLOUD, |transaction| {
-        let mut context = crate::request::Context { transaction, principal, now_ms, connected_devices: &[] };
+        let mut context =
+            crate::request::Context { transaction, principal, now_ms, connected_devices: &[], archived_position: 0 };
         contract::handle_request(&mut context, contract::Request::HoldForRestore)
     })?;
     Ok(overlay.finish())
+}
+
+/// Returns the append that begins `generation` in a restored household, before any authority runs on it. `epoch` is
+/// new, so that a device that has more of the earlier log detects the fork.
+pub fn begin_generation(
+    log: &mut dyn HouseholdLog,
+    _generation: Generation,
+    _source: RestoreSource,
+    epoch: EpochId,
+    now_ms: i64,
+) -> Result<Option<Append>> {
+    prepare_restore_hold(log, epoch, now_ms)
 }
 
 #[derive(Debug)]
@@ -103,6 +117,8 @@ pub struct Authority {
     expected_head: Option<Cursor>,
     /// The time of the last round. It affects only pacing.
     now_ms: i64,
+    archive_progress: ArchiveProgress,
+    store_idle_timeout_ms: u64,
 }
 
 impl Authority {
@@ -117,7 +133,25 @@ impl Authority {
             is_evaluation_requested: false,
             expected_head: None,
             now_ms: 0,
+            archive_progress: ArchiveProgress::Disabled,
+            store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
         }
+    }
+
+    /// The driver calls this before each round, and when the archive reaches [`Self::get_awaited_archive_position`].
+    /// Afterwards [`Self::has_work`] may hold, and replies may be ready to poll.
+    pub fn set_archive_progress(&mut self, progress: ArchiveProgress) {
+        self.archive_progress = progress;
+    }
+
+    /// Returns the lowest position for whose archiving a session, a reply or a grant waits.
+    pub fn get_awaited_archive_position(&self) -> Option<Position> {
+        None
+    }
+
+    /// Replaces [`DEFAULT_STORE_IDLE_TIMEOUT_MS`].
+    pub fn set_store_idle_timeout_ms(&mut self, timeout_ms: u64) {
+        self.store_idle_timeout_ms = timeout_ms;
     }
 
     /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
@@ -178,7 +212,7 @@ impl Authority {
         }
         if self.is_recovery_running() {
             let household = self.household.as_mut().expect("loaded above");
-            let mut evaluator = Evaluator::new(overlay, household, Vec::new());
+            let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
             evaluator.continue_recovery(&mut self.repair)?;
             self.sessions.values_mut().for_each(Session::queue_keepalive);
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
@@ -192,7 +226,7 @@ impl Authority {
         let rules = &mut household.marker_rules;
         rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
 
-        let mut evaluator = Evaluator::new(overlay, household, connected_devices);
+        let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
         if is_timer_due {
             evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;
         }

@@ -12,6 +12,7 @@ use super::{
 use crate::{
     DeviceId, Error, Principal, Result, contract, membership,
     request::{Context, Request, Response},
+    restore::ArchiveProgress,
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Welcome, Writes},
@@ -24,14 +25,20 @@ pub(super) struct Evaluator<'a> {
     pub overlay: Overlay<'a>,
     pub household: &'a mut Household,
     pub connected_devices: Vec<DeviceId>,
+    pub archive_progress: ArchiveProgress,
     pub upload_bytes: usize,
     /// The writes of the requests that decided an action.
     pub decision_write_count: u64,
 }
 
 impl<'a> Evaluator<'a> {
-    pub fn new(overlay: Overlay<'a>, household: &'a mut Household, connected_devices: Vec<DeviceId>) -> Self {
-        Self { overlay, household, connected_devices, upload_bytes: 0, decision_write_count: 0 }
+    pub fn new(
+        overlay: Overlay<'a>,
+        household: &'a mut Household,
+        connected_devices: Vec<DeviceId>,
+        archive_progress: ArchiveProgress,
+    ) -> Self {
+        Self { overlay, household, connected_devices, archive_progress, upload_bytes: 0, decision_write_count: 0 }
     }
 
     /// Evaluates the session's messages in order, as far as the round has room. Only a storage
@@ -209,8 +216,9 @@ impl<'a> Evaluator<'a> {
     fn run_step<T>(&mut self, principal: &Principal, step: impl FnOnce(&mut Context<'_>) -> Result<T>) -> Result<T> {
         self.overlay.purge_horizon = self.household.marker_rules.purge_horizon;
         let (now_ms, connected_devices) = (self.overlay.now_ms, &self.connected_devices[..]);
+        let archived_position = self.archive_progress.get_position();
         self.overlay.run_transaction(principal.device, |transaction| {
-            step(&mut Context { transaction, principal, now_ms, connected_devices })
+            step(&mut Context { transaction, principal, now_ms, connected_devices, archived_position })
         })
     }
 }

@@ -121,7 +121,13 @@ impl World {
         let principal = sender.map_or(Principal::for_cloud(Role::Owner), build_principal);
         let connected_devices = sender.map_or(&[][..], |index| &DEVICES[index..=index]);
         let (now_ms, transaction) = (self.day as i64 * DAY_MS, Arc::make_mut(&mut self.cloud));
-        step(&mut Context { transaction, principal: &principal, now_ms, connected_devices })
+        step(&mut Context {
+            transaction,
+            principal: &principal,
+            now_ms,
+            connected_devices,
+            archived_position: u64::MAX,
+        })
     }
 
     fn send_request(&mut self, sender: Option<usize>, request: Request) -> Result<Response> {

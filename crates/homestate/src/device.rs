@@ -57,9 +57,9 @@ impl Device {
         options: Options,
     ) -> Result<Self> {
         let enrollment = Enrollment { credentials, addresses };
-        let principal = enrollment.parse_identity()?.principal;
+        let identity = enrollment.parse_identity()?;
         let store =
-            Store::create_with_document(directory.as_ref(), principal, &options, Enrollment::DOCUMENT, &enrollment)?;
+            Store::create_with_document(directory.as_ref(), identity, &options, Enrollment::DOCUMENT, &enrollment)?;
         Self::from_store(store, options)
     }
 

@@ -6,13 +6,12 @@ use std::{
     time::Duration,
 };
 
-use rusqlite::{Connection, OpenFlags, OptionalExtension};
-use serde::{Serialize, de::DeserializeOwned};
+use rusqlite::{Connection, OpenFlags};
 
 use crate::{Error, Result};
 
 /// Stored as SQLite's `user_version`. Any change to a table or a stored document changes it.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
 const LOCK_FILE: &str = "store.lock";
@@ -25,7 +24,6 @@ const CHECKPOINT_BUSY_TIMEOUT: Duration = Duration::from_millis(20);
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const SCHEMA: &str = "
-    CREATE TABLE documents (name TEXT PRIMARY KEY, document BLOB NOT NULL);
     CREATE TABLE state (id INTEGER PRIMARY KEY, document BLOB NOT NULL);
     CREATE TABLE epochs (first_position INTEGER PRIMARY KEY, id INTEGER NOT NULL);
     CREATE TABLE actors (
@@ -36,6 +34,10 @@ const SCHEMA: &str = "
     CREATE TABLE pending (
         id INTEGER PRIMARY KEY, actor INTEGER NOT NULL, sequence INTEGER NOT NULL,
         ends_transaction INTEGER NOT NULL, header BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (actor, sequence));
+";
+/// The tables that version 2 added or changed.
+pub(super) const SCHEMA_2: &str = "
+    CREATE TABLE documents (name TEXT PRIMARY KEY, document BLOB NOT NULL, checksum INTEGER NOT NULL);
 ";
 pub(super) const INDEX_SCHEMA: &str = "
     CREATE TABLE base_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);
@@ -96,7 +98,7 @@ pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> R
 /// Returns 0 for a database without a schema.
 pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        version @ (0 | FORMAT_VERSION) => Ok(version),
+        version @ 0..=FORMAT_VERSION => Ok(version),
         found => Err(Error::UnsupportedFormat { found, supported: FORMAT_VERSION }),
     }
 }
@@ -106,23 +108,12 @@ pub(super) fn create_schema(connection: &Connection, initialize: impl FnOnce() -
     connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;")?;
     let transaction = connection.unchecked_transaction()?;
     connection.execute_batch(SCHEMA)?;
+    connection.execute_batch(SCHEMA_2)?;
     connection.execute_batch(INDEX_SCHEMA)?;
     connection.execute_batch(crate::action::SCHEMA)?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     initialize()?;
     Ok(transaction.commit()?)
-}
-
-pub(super) fn read_document<T: DeserializeOwned>(connection: &Connection, name: &str) -> Result<Option<T>> {
-    let mut statement = connection.prepare_cached("SELECT document FROM documents WHERE name = ?")?;
-    let bytes: Option<Vec<u8>> = statement.query_row([name], |row| row.get(0)).optional()?;
-    Ok(bytes.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
-}
-
-pub(super) fn write_document<T: Serialize>(connection: &Connection, name: &str, document: &T) -> Result<()> {
-    let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO documents VALUES (?, ?)")?;
-    statement.execute((name, postcard::to_stdvec(document)?))?;
-    Ok(())
 }
 
 /// Runs a statement without parameters to completion, discarding its rows.

@@ -16,6 +16,7 @@ mod chunk;
 mod commits;
 mod compaction;
 mod database;
+mod documents;
 mod history;
 mod index;
 mod item_cache;
@@ -23,6 +24,7 @@ mod items;
 mod levels;
 mod loader;
 mod maintenance;
+mod migration;
 mod pending;
 mod records;
 mod replica;
@@ -41,7 +43,8 @@ use std::{
     },
 };
 
-use homestate_core::Principal;
+use homestate_core::{HouseholdId, Principal};
+use homestate_net::DeviceIdentity;
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::Connection;
 use tokio::sync::watch;
@@ -59,7 +62,6 @@ use self::{
 };
 use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
 
-const PRINCIPAL_DOCUMENT: &str = "principal";
 const READ_CACHE_KIB: u32 = 512;
 
 /// A device's durable replica of its household.
@@ -74,6 +76,8 @@ pub struct Store {
     is_maintenance_due: AtomicBool,
     pub(crate) commits: CommitCounter,
     principal: Principal,
+    /// The default for a store that was created without credentials.
+    household: HouseholdId,
     clock: Arc<dyn Clock>,
     random: Arc<dyn RandomSource>,
     /// `None` for a store in memory.
@@ -92,13 +96,14 @@ impl Store {
     /// As [`Self::create`], storing `document` in the transaction that creates the schema.
     pub(crate) fn create_with_document(
         directory: &Path,
-        principal: Principal,
+        DeviceIdentity { household, principal }: DeviceIdentity,
         options: &Options,
         name: &str,
         document: &impl serde::Serialize,
     ) -> Result<Self> {
         Self::create_with(directory, options, |connection| {
-            database::write_document(connection, name, document).map(|()| principal)
+            documents::write_document(connection, documents::HOUSEHOLD, &household)?;
+            documents::write_document(connection, name, document).map(|()| principal)
         })
     }
 
@@ -145,8 +150,10 @@ impl Store {
         }
         let lock = database::lock_directory(directory)?;
         let connection = database::open_connection(directory, options.cache_kib)?;
-        if database::read_format_version(&connection)? == 0 {
-            return Err(build_error());
+        match database::read_format_version(&connection)? {
+            0 => return Err(build_error()),
+            FORMAT_VERSION => {}
+            _ => migration::migrate_store(&connection)?,
         }
         if !options.sync_to_disk {
             connection.pragma_update(None, "synchronous", "OFF")?;
@@ -173,7 +180,7 @@ impl Store {
         }
         database::create_schema(connection, || {
             State::default().save(connection)?;
-            database::write_document(connection, PRINCIPAL_DOCUMENT, &initialize(connection)?)
+            documents::write_document(connection, documents::PRINCIPAL, &initialize(connection)?)
         })
     }
 
@@ -182,8 +189,9 @@ impl Store {
         directory: Option<(&Path, DirectoryLock)>,
         options: &Options,
     ) -> Result<Self> {
-        let principal = database::read_document(&connection, PRINCIPAL_DOCUMENT)?
+        let principal = documents::read_document(&connection, documents::PRINCIPAL)?
             .ok_or_else(|| Error::from_corruption("it names no device"))?;
+        let household = documents::read_document(&connection, documents::HOUSEHOLD)?.unwrap_or_default();
         let (directory, lock) = directory.unzip();
         let store = Self {
             reader: Mutex::new(None),
@@ -193,6 +201,7 @@ impl Store {
             commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
             principal,
+            household,
             clock: options.clock.clone(),
             random: options.random.clone(),
             directory: directory.map(std::path::absolute).transpose()?,
@@ -204,6 +213,10 @@ impl Store {
 
     pub fn get_principal(&self) -> &Principal {
         &self.principal
+    }
+
+    pub fn get_household_id(&self) -> HouseholdId {
+        self.household
     }
 
     pub fn get_clock(&self) -> &dyn Clock {

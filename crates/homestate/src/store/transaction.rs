@@ -11,10 +11,9 @@ use homestate_core::{
     view::{ItemView, Transaction},
 };
 use rusqlite::Connection;
-use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    Store, database, history,
+    Store, history,
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
     pending, records,
@@ -68,15 +67,6 @@ impl<'a> StoreTransaction<'a> {
     pub fn get_connection(&self) -> &'a Connection {
         self.is_connection_exposed.set(true);
         self.connection
-    }
-
-    /// Reads a named local document, which is never replicated.
-    pub fn read_document<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        database::read_document(self.connection, name)
-    }
-
-    pub fn write_document<T: Serialize>(&mut self, name: &str, document: &T) -> Result<()> {
-        database::write_document(self.connection, name, document)
     }
 
     /// Records that the cloud durably has the writes that `seen` covers.

@@ -1,0 +1,78 @@
+//! Documents: named local records that are never replicated.
+//!
+//! A document has no other copy, so each row carries its own checksum, by which it is recognized
+//! in a damaged file.
+
+use rusqlite::{Connection, OptionalExtension};
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{StoreTransaction, database::get_blob};
+use crate::Result;
+
+pub(super) const PRINCIPAL: &str = "principal";
+pub(super) const HOUSEHOLD: &str = "household";
+
+pub(super) fn compute_checksum(name: &str, bytes: &[u8]) -> i64 {
+    xxh3_64_with_seed(bytes, xxh3_64(name.as_bytes())) as i64
+}
+
+pub(super) fn read_bytes(connection: &Connection, name: &str) -> Result<Option<Vec<u8>>> {
+    let mut statement = connection.prepare_cached("SELECT document FROM documents WHERE name = ?")?;
+    Ok(statement.query_row([name], |row| row.get(0)).optional()?)
+}
+
+pub(super) fn write_bytes(connection: &Connection, name: &str, bytes: &[u8]) -> Result<()> {
+    let mut statement = connection.prepare_cached(
+        "INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (name) DO UPDATE SET document = ?2, checksum = ?3",
+    )?;
+    statement.execute((name, bytes, compute_checksum(name, bytes)))?;
+    Ok(())
+}
+
+pub(super) fn read_document<T: DeserializeOwned>(connection: &Connection, name: &str) -> Result<Option<T>> {
+    Ok(read_bytes(connection, name)?.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
+}
+
+pub(super) fn write_document<T: Serialize>(connection: &Connection, name: &str, document: &T) -> Result<()> {
+    write_bytes(connection, name, &postcard::to_stdvec(document)?)
+}
+
+/// Returns an upper bound of the names that start with `prefix`.
+fn build_name_bound(prefix: &str) -> String {
+    format!("{prefix}{}", char::MAX)
+}
+
+impl StoreTransaction<'_> {
+    /// Reads a named local document, which is never replicated.
+    pub fn read_document<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        read_document(self.connection, name)
+    }
+
+    pub fn write_document<T: Serialize>(&self, name: &str, document: &T) -> Result<()> {
+        write_document(self.connection, name, document)
+    }
+
+    pub fn delete_document(&self, name: &str) -> Result<()> {
+        self.connection.prepare_cached("DELETE FROM documents WHERE name = ?")?.execute([name])?;
+        Ok(())
+    }
+
+    /// Returns the documents whose names start with `prefix`, in name order.
+    pub fn list_documents<T: DeserializeOwned>(&self, prefix: &str) -> Result<Vec<(String, T)>> {
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT name, document FROM documents WHERE name >= ? AND name < ? ORDER BY name")?;
+        let documents = statement.query_and_then((prefix, build_name_bound(prefix)), |row| {
+            Ok((row.get(0)?, postcard::from_bytes(get_blob(row, 1)?)?))
+        })?;
+        documents.collect()
+    }
+
+    /// Counts the documents whose names start with `prefix`, without reading them.
+    pub fn count_documents(&self, prefix: &str) -> Result<u64> {
+        let mut statement =
+            self.connection.prepare_cached("SELECT count(*) FROM documents WHERE name >= ? AND name < ?")?;
+        Ok(statement.query_row((prefix, build_name_bound(prefix)), |row| row.get(0))?)
+    }
+}

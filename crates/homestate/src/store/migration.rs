@@ -1,0 +1,45 @@
+//! Brings a store of an earlier format version to the current one.
+//!
+//! All steps run in one SQLite transaction, so an interrupted migration leaves the old store intact.
+
+use homestate_net::{Credentials, Identity};
+use rusqlite::Connection;
+
+use super::{
+    database::{self, FORMAT_VERSION, get_blob},
+    documents,
+};
+use crate::{Error, Result};
+
+pub(super) fn migrate_store(connection: &Connection) -> Result<()> {
+    let transaction = connection.unchecked_transaction()?;
+    migrate_version_1(connection)?;
+    connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    Ok(transaction.commit()?)
+}
+
+fn migrate_version_1(connection: &Connection) -> Result<()> {
+    connection.execute_batch("ALTER TABLE documents RENAME TO documents_1")?;
+    connection.execute_batch(database::SCHEMA_2)?;
+    add_document_checksums(connection)?;
+    record_household(connection)?;
+    Ok(())
+}
+
+fn add_document_checksums(connection: &Connection) -> Result<()> {
+    let mut statement = connection.prepare("SELECT name, document FROM documents_1")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        documents::write_bytes(connection, &row.get::<_, String>(0)?, get_blob(row, 1)?)?;
+    }
+    Ok(connection.execute_batch("DROP TABLE documents_1")?)
+}
+
+/// Version 1 has the household only in the certificate, with which its enrollment document starts.
+fn record_household(connection: &Connection) -> Result<()> {
+    let Some(credentials) = documents::read_document::<Credentials>(connection, "enrollment")? else { return Ok(()) };
+    match credentials.parse_identity().map_err(Error::from_corruption)? {
+        Identity::Device(identity) => documents::write_document(connection, documents::HOUSEHOLD, &identity.household),
+        node => Err(Error::from_corruption(format!("expected a device certificate, found {node}"))),
+    }
+}

@@ -18,7 +18,7 @@ mod enrollment;
 mod error;
 mod files;
 mod forward;
-mod household;
+pub mod household;
 mod http;
 pub mod launcher;
 mod listener;
@@ -29,7 +29,7 @@ mod public_addresses;
 mod server;
 mod service_api;
 mod settings;
-mod state_machine;
+pub mod state_machine;
 pub mod test_controls;
 
 pub use homestate_consensus::NodeId;

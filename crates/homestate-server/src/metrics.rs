@@ -58,7 +58,10 @@ impl Metrics {
                 "TLS handshakes that failed, timed out or were shed",
             ),
             overload_refusals: register_counter("overload_refusals", "Sessions refused with a retry delay"),
-            household_failures: register_counter("household_failures", "Households stopped by a storage error"),
+            household_failures: register_counter(
+                "household_failures",
+                "Households stopped by a storage error or a failed assertion",
+            ),
             received_bytes: register_counter("session_received_bytes", "Frame bytes from devices"),
             sent_bytes: register_counter("session_sent_bytes", "Frame bytes to devices"),
             gate_commits: register_counter("gate_commits", "Replies that an action is committed"),
@@ -74,11 +77,11 @@ impl Metrics {
         metrics
     }
 
-    pub fn count_response(&self, result: &homestate_core::Result<Response>) {
+    pub fn count_response(&self, response: &Response) {
         use contract::{ActionState, Verdict};
-        let state = match result {
-            Ok(Response::Contract(contract::Response::Status(status))) => status.state,
-            Ok(Response::Contract(contract::Response::Verdict { verdict, .. })) => match verdict {
+        let state = match response {
+            Response::Contract(contract::Response::Status(status)) => status.state,
+            Response::Contract(contract::Response::Verdict { verdict, .. }) => match verdict {
                 Verdict::Held { .. } => ActionState::Held,
                 Verdict::Decided { record, .. } if record.get_commit().is_some() => ActionState::Committed,
                 Verdict::Decided { .. } => ActionState::Refused,

@@ -12,7 +12,7 @@ const ENTRY_FORMAT_VERSION: u8 = 1;
 
 /// Encoded as a format version byte and a `postcard` document. New variants go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Entry {
+pub enum Entry {
     Append { household: HouseholdId, append: Append },
     DeleteHousehold { household: HouseholdId },
     Restore { household: HouseholdId, entry: RestoreEntry },
@@ -25,7 +25,7 @@ impl Entry {
         postcard::to_io(&document, Vec::with_capacity(byte_count)).expect("an entry is serializable").into()
     }
 
-    fn decode(bytes: &Bytes) -> Result<Self, StateMachineError> {
+    pub fn decode(bytes: &Bytes) -> Result<Self, StateMachineError> {
         homestate_core::shared_bytes::with_source(bytes, |bytes| match bytes.split_first() {
             Some((&ENTRY_FORMAT_VERSION, document)) => Ok(postcard::from_bytes(document)?),
             other => Err(format!(
@@ -37,7 +37,7 @@ impl Entry {
     }
 }
 
-pub(crate) struct StorageStateMachine {
+pub struct StorageStateMachine {
     pub storage: Storage,
     /// Above this many unwritten bytes, bulk entries wait, so that `apply` never has to.
     pub backlog_bytes: usize,

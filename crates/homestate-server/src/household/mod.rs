@@ -1,12 +1,12 @@
 //! The active households of the shards that this node leads.
 //!
 //! A household is active while it has a session, a request or a watcher. It then has one task, the
-//! [`driver`], which owns its authority and all its sockets. A gate request therefore takes two
+//! driver, which runs its [`host`] with its authority and all its sockets. A gate request therefore takes two
 //! wake-ups, one when it arrives and one when it has committed, and an idle connection takes none.
 
 mod driver;
-mod keepalive;
-mod session;
+pub mod host;
+mod node_io;
 
 use std::{collections::BTreeMap, sync::Arc};
 

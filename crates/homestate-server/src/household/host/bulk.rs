@@ -1,0 +1,86 @@
+//! Orders a household's transfers: live pushes at once, and bulk uploads and downloads one permit at a time.
+
+use super::{Class, Ending, Host, HostIo, Limits, OutputBuffer, session::Session};
+use crate::NodeResult;
+
+impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> {
+    /// Flushes every session, and continues the downloads that need no permit. Returns whether
+    /// such a download may have more.
+    pub(super) fn send_live_output(
+        &mut self,
+        io: &impl HostIo<Connection = Connection, Charge = Charge>,
+    ) -> NodeResult<bool> {
+        let (limits, mut has_more) = (io.get_limits(), false);
+        self.sessions.iter_mut().for_each(|session| _ = session.flush_output(io));
+        for index in 0..self.sessions.len() {
+            if self.sessions[index].has_live_push(limits, &self.authority, self.head) && self.has_output_room(limits) {
+                let session = &mut self.sessions[index];
+                io.with_log(|log| session.queue_log(io, &mut self.authority, log))?;
+                has_more |= session.flush_output(io) && session.is_log_pending;
+            }
+        }
+        Ok(has_more)
+    }
+
+    pub(super) fn count_output_bytes(&self) -> usize {
+        self.sessions.iter().map(|session| session.connection.get_queued_bytes()).sum()
+    }
+
+    fn has_output_room(&self, limits: &Limits) -> bool {
+        self.count_output_bytes() < limits.max_household_output_bytes
+    }
+
+    fn get_bulk_class(&self, limits: &Limits, session: &Session<Connection, Charge>) -> Option<Class> {
+        let upload = (session.has_upload() && !self.is_round_in_flight()).then_some(Class::Upload);
+        upload.or_else(|| {
+            session.get_download_class(limits, &self.authority, self.head).filter(|_| self.has_output_room(limits))
+        })
+    }
+
+    /// Returns the class of a permit to request, if a session has bulk work. Refuses new sessions under overload.
+    pub(super) fn request_permit(&mut self, io: &impl HostIo, now_ms: u64) -> Option<Class> {
+        if self.keepalive_start_ms.is_some() {
+            return None;
+        }
+        let mut best_class = None;
+        for index in 0..self.sessions.len() {
+            let Some(class) = self.get_bulk_class(io.get_limits(), &self.sessions[index]) else { continue };
+            let session = &mut self.sessions[index];
+            if !session.is_admitted
+                && let Some(reason) = io.check_overload()
+            {
+                session.ending = Some(Ending::Close(reason));
+            } else {
+                session.is_admitted = true;
+                best_class = Some(best_class.map_or(class, |best| class.min(best)));
+            }
+        }
+        self.keepalive_start_ms = best_class.map(|_| now_ms + io.get_limits().first_keepalive_delay_ms);
+        best_class
+    }
+
+    /// Admits one upload or sends one chunk. The session then goes last, so sessions take turns.
+    pub(super) fn run_bulk_step(
+        &mut self,
+        io: &impl HostIo<Connection = Connection, Charge = Charge>,
+    ) -> NodeResult<()> {
+        assert!(self.keepalive_start_ms.take().is_some(), "household {} requested no permit", self.household);
+        // An upload whose permit arrives during a round is admitted too: gate traffic cannot starve it.
+        let classes = self.sessions.iter().enumerate().filter_map(|(index, session)| {
+            let class =
+                if session.has_upload() { Class::Upload } else { self.get_bulk_class(io.get_limits(), session)? };
+            Some((class, index))
+        });
+        let Some((class, index)) = classes.min() else { return Ok(()) };
+        self.sessions[index..].rotate_left(1);
+        let session = self.sessions.last_mut().expect("the index is valid");
+        if class == Class::Upload {
+            session.admit_upload(&mut self.authority);
+            session.read_messages(io, &mut self.authority, true);
+        } else {
+            io.with_log(|log| session.queue_log(io, &mut self.authority, log))?;
+            session.flush_output(io);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! What a [`Host`](super::Host) needs from its driver. No method blocks on the network or on another thread.
+
+use homestate_core::{
+    DeviceId,
+    escrow::Directive,
+    log::HouseholdLog,
+    record::Append,
+    request::Response,
+    wire::{CloseReason, Message},
+};
+
+use super::Limits;
+use crate::NodeResult;
+
+/// How a session ends.
+#[derive(Debug)]
+pub enum Ending {
+    /// The connection is lost, or a test control drops it.
+    Reset,
+    Close(CloseReason),
+    /// The connection stays open, and the device starts a session with the next leader on it.
+    Restart,
+}
+
+/// The state of a connection's output.
+pub trait OutputBuffer {
+    /// Returns the bytes that are queued and that the socket has not accepted.
+    fn get_queued_bytes(&self) -> usize;
+
+    fn is_flushed(&self) -> bool;
+}
+
+/// The driver runs another step when a connection that had no input or no room becomes ready.
+pub trait HostIo {
+    type Connection: OutputBuffer;
+    /// The recipient of the response to a request that has no session.
+    type Caller;
+    /// Counts bytes against the node's limit until it is dropped.
+    type Charge;
+
+    fn get_limits(&self) -> &Limits;
+
+    /// Fails if the node no longer leads the shard.
+    fn get_shard_time_ms(&self) -> NodeResult<i64>;
+
+    /// Returns the fleet-wide directive.
+    fn get_directive(&self) -> Option<Directive>;
+
+    /// Reports whether the household has a log on this node.
+    fn has_log(&self) -> bool;
+
+    /// Runs `operation` on the household's committed log, which is empty if the household does not exist.
+    fn with_log<T>(&self, operation: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>) -> NodeResult<T>;
+
+    /// Called with each append before it is proposed.
+    fn observe_append(&self, append: &Append);
+
+    /// Returns the next message and its encoded length, or `None` if no whole frame has arrived.
+    fn receive_message(&self, connection: &mut Self::Connection) -> Result<Option<(Message, usize)>, Ending>;
+
+    fn queue_message(&self, connection: &mut Self::Connection, message: Message) -> Result<(), Ending>;
+
+    /// Writes as much of the queued output as the socket accepts.
+    fn flush_output(&self, connection: &mut Self::Connection) -> Result<(), Ending>;
+
+    fn end_session(&self, device: DeviceId, connection: Self::Connection, ending: Ending);
+
+    fn answer_call(&self, caller: Self::Caller, result: NodeResult<Response>);
+
+    fn charge_bytes(&self, byte_count: usize) -> Self::Charge;
+
+    /// Returns the reason to refuse a new session that needs bulk work, if the node is overloaded.
+    fn check_overload(&self) -> Option<CloseReason>;
+
+    /// Reports whether any household waits for a permit that has not been granted.
+    fn has_permit_waiters(&self) -> bool;
+}

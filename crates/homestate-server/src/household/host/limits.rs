@@ -1,0 +1,50 @@
+//! The bounds and delays of an active household. The simulator shrinks them so that rare paths run.
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// How long a household without sessions stays active, because requests come in bursts.
+    pub idle_timeout_ms: u64,
+    /// A long wait for a deadline is split, because the shard's clock can be stepped.
+    pub max_deadline_wait_ms: u64,
+    /// After a fleet-wide revocation every device releases its share. For this long those uploads wait,
+    /// so that they share one round. It is shorter than the time after which a device probes its node.
+    pub release_batch_delay_ms: u64,
+    /// Shorter than a device's first probe. Most permits arrive sooner, and then no keepalive is sent.
+    pub first_keepalive_delay_ms: u64,
+    /// A further session replaces the device's oldest, which a silent disconnect may have left.
+    pub max_sessions_per_device: usize,
+    pub max_pending_call_count: usize,
+    /// Above this much unsent output, the household's downloads wait. It holds several of the largest
+    /// transactions, so one slow device delays no other, and it is a small part of the node's limit.
+    pub max_household_output_bytes: usize,
+    /// A device that does not read its replies is not read either.
+    pub max_session_output_bytes: usize,
+    /// A larger frame needs a permit, and a larger entry has bulk priority.
+    pub max_live_bytes: usize,
+    /// Past this much input, a backlog's small frames need a permit too, because in a storm they and the
+    /// held actions among them are much of the work. An online device that fails over sends less.
+    pub max_live_backlog_bytes: usize,
+    /// Bounds the small frames of one session that wait for a round.
+    pub max_inbox_bytes: usize,
+    /// A download of at most this many writes is a live push.
+    pub max_live_write_count: u64,
+    pub max_small_catch_up_write_count: u64,
+}
+
+impl Limits {
+    pub const PRODUCTION: Self = Self {
+        idle_timeout_ms: 2_000,
+        max_deadline_wait_ms: 3_600_000,
+        release_batch_delay_ms: 50,
+        first_keepalive_delay_ms: 40,
+        max_sessions_per_device: 4,
+        max_pending_call_count: 1024,
+        max_household_output_bytes: 32 << 20,
+        max_session_output_bytes: 1 << 20,
+        max_live_bytes: 16 << 10,
+        max_live_backlog_bytes: 4 << 10,
+        max_inbox_bytes: 32 << 10,
+        max_live_write_count: 64,
+        max_small_catch_up_write_count: 1024,
+    };
+}

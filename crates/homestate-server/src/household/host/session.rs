@@ -1,0 +1,168 @@
+//! One device's connection at the leader: its bounded input and its output.
+
+use homestate_core::{
+    DeviceId, Position,
+    authority::{Authority, SessionId},
+    log::HouseholdLog,
+    wire::Message,
+};
+
+use super::{Ending, HostIo, Limits, OutputBuffer};
+use crate::admission::Class;
+
+/// What a frame costs beyond its length, so that tiny frames are bounded by count.
+const FRAME_OVERHEAD_BYTES: usize = 128;
+
+pub(super) struct Session<Connection, Charge> {
+    pub id: SessionId,
+    pub device: DeviceId,
+    pub connection: Connection,
+    pub ending: Option<Ending>,
+    /// The log may hold something that the device has not been sent.
+    pub is_log_pending: bool,
+    /// The session has had a permit or has caught up, so overload delays it and never closes it.
+    pub is_admitted: bool,
+    /// The time of the last keepalive.
+    pub keepalive_ms: Option<u64>,
+    /// The input so far, until the backlog is confirmed.
+    backlog_bytes: Option<usize>,
+    /// A large frame that waits for a permit. Nothing further is read meanwhile.
+    held_upload: Option<Box<(Message, Charge)>>,
+    /// The large frame in the authority's inbox.
+    queued_upload: Option<Charge>,
+    inbox_bytes: usize,
+    output_charge: Option<Charge>,
+}
+
+impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
+    pub fn new(id: SessionId, device: DeviceId, connection: Connection) -> Self {
+        Self {
+            id,
+            device,
+            connection,
+            ending: None,
+            is_log_pending: false,
+            is_admitted: false,
+            keepalive_ms: None,
+            backlog_bytes: Some(0),
+            held_upload: None,
+            queued_upload: None,
+            inbox_bytes: 0,
+            output_charge: None,
+        }
+    }
+
+    /// Passes frames to the authority until the socket is empty or a bound is reached.
+    pub fn read_messages(
+        &mut self,
+        io: &impl HostIo<Connection = Connection, Charge = Charge>,
+        authority: &mut Authority,
+        has_permit: bool,
+    ) {
+        let limits = io.get_limits();
+        while self.ending.is_none()
+            && self.held_upload.is_none()
+            && self.inbox_bytes < limits.max_inbox_bytes
+            && self.connection.get_queued_bytes() < limits.max_session_output_bytes
+        {
+            let (message, byte_count) = match io.receive_message(&mut self.connection) {
+                Ok(Some(received)) => received,
+                Ok(None) => return,
+                Err(ending) => return self.ending = Some(ending),
+            };
+            self.backlog_bytes = self.backlog_bytes.map(|backlog_bytes| backlog_bytes.saturating_add(byte_count));
+            let is_bulk_backlog = self.backlog_bytes > Some(limits.max_live_backlog_bytes);
+            if byte_count > limits.max_live_bytes || (!has_permit && is_bulk_backlog) {
+                self.held_upload = Some(Box::new((message, io.charge_bytes(byte_count))));
+            } else {
+                self.inbox_bytes += byte_count + FRAME_OVERHEAD_BYTES;
+                authority.receive(self.id, message);
+            }
+        }
+    }
+
+    pub fn has_upload(&self) -> bool {
+        self.ending.is_none() && self.held_upload.is_some() && self.queued_upload.is_none()
+    }
+
+    pub fn may_wait_for_permit(&self) -> bool {
+        self.held_upload.is_some() || (self.is_log_pending && self.connection.is_flushed())
+    }
+
+    /// Passes the held frame to the authority.
+    pub fn admit_upload(&mut self, authority: &mut Authority) {
+        assert!(self.has_upload(), "session {} has no upload to admit", self.id);
+        let (message, charge) = *self.held_upload.take().expect("asserted above");
+        authority.receive(self.id, message);
+        (self.queued_upload, self.is_admitted) = (Some(charge), true);
+    }
+
+    /// Reopens the input once a round has taken the whole inbox.
+    pub fn release_inbox(&mut self, authority: &Authority) {
+        if authority.get_queued_count(self.id) == 0 {
+            (self.inbox_bytes, self.queued_upload) = (0, None);
+        }
+    }
+
+    /// Returns how many writes the device lacks, if its socket has room for the next of them.
+    fn get_download_lag(&self, authority: &Authority, head: Position) -> Option<u64> {
+        let is_ready = self.is_log_pending && self.ending.is_none() && self.connection.is_flushed();
+        Some(head.saturating_sub(is_ready.then(|| authority.get_download_position(self.id))??))
+    }
+
+    pub fn has_live_push(&self, limits: &Limits, authority: &Authority, head: Position) -> bool {
+        self.get_download_lag(authority, head).is_some_and(|lag| lag <= limits.max_live_write_count)
+    }
+
+    /// Returns the class of the permit that the next part of the download needs, if any.
+    pub fn get_download_class(&self, limits: &Limits, authority: &Authority, head: Position) -> Option<Class> {
+        let lag = self.get_download_lag(authority, head).filter(|lag| *lag > limits.max_live_write_count)?;
+        Some(if lag <= limits.max_small_catch_up_write_count { Class::SmallCatchUp } else { Class::Download })
+    }
+
+    pub fn queue_message(&mut self, io: &impl HostIo<Connection = Connection>, message: Message) {
+        match message {
+            _ if self.ending.is_some() => return,
+            Message::Close(reason) => return self.ending = Some(Ending::Close(reason)),
+            Message::BacklogConfirmed { .. } => self.backlog_bytes = None,
+            _ => {}
+        }
+        self.ending = io.queue_message(&mut self.connection, message).err();
+    }
+
+    /// Queues the next chunks, until they are no longer small or the device has everything.
+    pub fn queue_log(
+        &mut self,
+        io: &impl HostIo<Connection = Connection>,
+        authority: &mut Authority,
+        log: &mut dyn HouseholdLog,
+    ) -> homestate_core::Result<()> {
+        while self.ending.is_none() {
+            let Some(message) = authority.poll_message(log, self.id)? else {
+                (self.is_log_pending, self.is_admitted) = (false, true);
+                break;
+            };
+            self.queue_message(io, message);
+            if self.connection.get_queued_bytes() > io.get_limits().max_live_bytes {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes what is queued. Returns whether this call emptied the queue.
+    pub fn flush_output(&mut self, io: &impl HostIo<Connection = Connection, Charge = Charge>) -> bool {
+        if self.connection.is_flushed() || self.ending.is_some() {
+            return false;
+        }
+        // Taken first, because the TLS layer buffers what the socket does not accept.
+        let byte_count = self.connection.get_queued_bytes();
+        self.ending = io.flush_output(&mut self.connection).err();
+        if self.connection.is_flushed() {
+            self.output_charge = None;
+        } else if self.output_charge.is_none() && byte_count > io.get_limits().max_live_bytes {
+            self.output_charge = Some(io.charge_bytes(byte_count));
+        }
+        self.connection.is_flushed()
+    }
+}

@@ -1,0 +1,135 @@
+//! A host's I/O on a running node.
+
+use std::{
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
+
+use homestate_core::{
+    DeviceId, Error, HouseholdId,
+    escrow::Directive,
+    log::HouseholdLog,
+    record::Append,
+    request::Response,
+    wire::{CloseReason, Message},
+};
+use tokio::sync::oneshot;
+
+use super::host::{Ending, HostIo, Limits, OutputBuffer};
+use crate::{Node, NodeResult, admission::Charge, connection::Connection};
+
+pub(super) type Caller = oneshot::Sender<NodeResult<Response>>;
+
+pub(super) struct NodeIo<'a> {
+    pub node: &'a Arc<Node>,
+    pub household: HouseholdId,
+    /// Wakes the household's task.
+    pub waker: &'a Waker,
+}
+
+impl OutputBuffer for Box<Connection> {
+    fn get_queued_bytes(&self) -> usize {
+        self.framed.queued_bytes()
+    }
+
+    fn is_flushed(&self) -> bool {
+        self.framed.is_flushed()
+    }
+}
+
+fn convert_error(error: homestate_net::Error) -> Ending {
+    use homestate_net::Error::{FrameTooLarge, MalformedFrame};
+    match error {
+        FrameTooLarge { .. } | MalformedFrame(_) => {
+            Ending::Close(CloseReason::Failed(Error::Malformed(error.to_string())))
+        }
+        _ => Ending::Reset,
+    }
+}
+
+impl HostIo for NodeIo<'_> {
+    type Connection = Box<Connection>;
+    type Caller = Caller;
+    type Charge = Charge;
+
+    fn get_limits(&self) -> &Limits {
+        &Limits::PRODUCTION
+    }
+
+    fn get_shard_time_ms(&self) -> NodeResult<i64> {
+        self.node.get_time_ms(self.household.shard)
+    }
+
+    fn get_directive(&self) -> Option<Directive> {
+        self.node.get_directive()
+    }
+
+    fn has_log(&self) -> bool {
+        self.node.storage.get_household(self.household).is_some()
+    }
+
+    fn with_log<T>(&self, operation: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>) -> NodeResult<T> {
+        self.node.with_log(self.household, operation)
+    }
+
+    fn observe_append(&self, append: &Append) {
+        crate::outbox::observe_append(self.node, self.household, append);
+    }
+
+    fn receive_message(&self, connection: &mut Box<Connection>) -> Result<Option<(Message, usize)>, Ending> {
+        let Poll::Ready(frame) = connection.framed.poll_receive_frame(&mut Context::from_waker(self.waker)) else {
+            return Ok(None);
+        };
+        let frame = frame.map_err(convert_error)?;
+        self.node.metrics.received_bytes.inc_by(frame.len() as u64);
+        Ok(Some((homestate_net::decode_frame(&frame).map_err(convert_error)?, frame.len())))
+    }
+
+    fn queue_message(&self, connection: &mut Box<Connection>, message: Message) -> Result<(), Ending> {
+        if let Message::Response { result, .. } = &message {
+            result.iter().for_each(|response| self.node.metrics.count_response(response));
+            if self.node.is_reply_dropped() {
+                return Err(Ending::Reset);
+            }
+        }
+        let previous_bytes = connection.framed.queued_bytes();
+        connection.framed.queue(&message).map_err(convert_error)?;
+        self.node.metrics.sent_bytes.inc_by((connection.framed.queued_bytes() - previous_bytes) as u64);
+        Ok(())
+    }
+
+    fn flush_output(&self, connection: &mut Box<Connection>) -> Result<(), Ending> {
+        match connection.framed.poll_flush(&mut Context::from_waker(self.waker)) {
+            Poll::Ready(result) => result.map_err(convert_error),
+            Poll::Pending => Ok(()),
+        }
+    }
+
+    fn end_session(&self, device: DeviceId, connection: Box<Connection>, ending: Ending) {
+        match ending {
+            Ending::Reset => {}
+            Ending::Restart => crate::forward::restart_session(self.node.clone(), connection),
+            Ending::Close(reason) => {
+                tracing::debug!(household = %self.household, %device, %reason, "closing a session");
+                tokio::spawn(connection.close(Some(reason)));
+            }
+        }
+    }
+
+    fn answer_call(&self, caller: Caller, result: NodeResult<Response>) {
+        result.iter().for_each(|response| self.node.metrics.count_response(response));
+        let _ = caller.send(result);
+    }
+
+    fn charge_bytes(&self, byte_count: usize) -> Charge {
+        self.node.admission.charge_bytes(byte_count)
+    }
+
+    fn check_overload(&self) -> Option<CloseReason> {
+        self.node.admission.is_overloaded().then(|| self.node.refuse_for_overload())
+    }
+
+    fn has_permit_waiters(&self) -> bool {
+        self.node.admission.get_waiter_count() > 0
+    }
+}

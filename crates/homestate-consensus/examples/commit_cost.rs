@@ -82,6 +82,7 @@ fn start_nodes(directory: &Path) -> Result<Vec<Consensus>, Box<dyn Error>> {
             node,
             wal_directory: directory.join(node.to_string()),
             listener,
+            peer_address: None,
             credentials: authority.issue_node_credentials(node, &[])?,
             initial_map: initial_map.clone(),
             options: Default::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, METADATA_SHARD, NodeId, Result, ShardId, placement};
+use crate::{Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId, placement};
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 10;
@@ -59,10 +59,10 @@ pub struct ClusterMap {
 /// Every change is idempotent, because a retry may apply it twice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClusterChange {
-    /// Adds a node, or updates and reactivates an existing one.
+    /// Adds a node, or updates and reactivates the one that has the same id and `peer_address`.
     AddNode(NodeInfo),
     DrainNode(NodeId),
-    /// Forgets a node that is draining or down.
+    /// Forgets and revokes a node that is draining or down.
     RemoveNode(NodeId),
     /// Raises the shard count.
     SetShardCount(u32),
@@ -77,6 +77,14 @@ pub enum ClusterChange {
     MarkUp(NodeId),
     /// Sent by the leaders of new shards.
     MarkStarted(Vec<ShardId>),
+    /// Makes every node refuse this one, and drains it if enough other nodes are active.
+    RevokeNode(NodeId),
+    /// Sent by a node whose configured addresses differ from the map's. Only the addresses change.
+    MoveNode(NodeInfo),
+    /// Sent by a node with the digest of its settings that must be equal on all nodes.
+    ReportSettings(NodeId, SettingsDigest),
+    /// Changes nothing. The reply is a map with every change that was committed before.
+    Read,
 }
 
 impl ClusterMap {
@@ -125,6 +133,10 @@ impl ClusterMap {
                 if info.id == 0 || info.id > u64::from(u32::MAX) || info.weight == 0 {
                     return reject(format!("node id {} and weight {} must be from 1 to 2^32-1", info.id, info.weight));
                 }
+                let is_other_host = |existing: &NodeInfo| existing.peer_address != info.peer_address;
+                if self.get_node(info.id).is_some_and(is_other_host) || self.list_revoked_nodes().contains(&info.id) {
+                    return reject(format!("node id {} belongs to another node or to a removed one", info.id));
+                }
                 self.nodes.insert(info.id, NodeRecord { info: info.clone(), state: NodeState::Active });
             }
             ClusterChange::DrainNode(node) => return self.deactivate_node(node, NodeState::Draining),
@@ -142,7 +154,20 @@ impl ClusterMap {
                     return reject(format!("node {node} is active; drain it first"));
                 }
                 self.nodes.remove(&node);
+                self.revoke_nodes([node]);
             }
+            ClusterChange::RevokeNode(node) => {
+                // Without a spare node it stays active, as a dead node does, until it is replaced.
+                let _ = self.deactivate_node(node, NodeState::Draining);
+                self.revoke_nodes([node]);
+            }
+            ClusterChange::MoveNode(ref moved) => {
+                if let Some(NodeRecord { info, .. }) = self.nodes.get_mut(&moved.id) {
+                    *info = NodeInfo { zone: info.zone.clone(), weight: info.weight, ..moved.clone() };
+                }
+            }
+            ClusterChange::ReportSettings(node, digest) => self.report_settings(node, digest),
+            ClusterChange::Read => {}
             ClusterChange::SetShardCount(count) => {
                 let minimum = self.shard_count.max(1);
                 if !(minimum..=MAX_SHARD_COUNT).contains(&count) {

@@ -8,6 +8,7 @@ mod cluster_map;
 mod driver;
 mod error;
 mod ids;
+mod map_records;
 pub mod memory;
 pub mod node;
 mod options;
@@ -20,6 +21,7 @@ pub use cluster_map::{ClusterChange, ClusterMap, NodeInfo, NodeRecord, NodeState
 pub use driver::{Clock, Config, Consensus, FaultInjection, SystemClock, set_time_slice};
 pub use error::{Error, Result};
 pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
+pub use map_records::SettingsDigest;
 pub use options::Options;
 pub use state_machine::{
     CommittedEntry, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,

@@ -1,6 +1,6 @@
 //! Status reports of single nodes, and the cluster status that is derived from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub struct ReplicaStatus {
     pub log_bytes: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// The voters before the last change, for as long as a recovery may have to query them.
+    pub previous_voters: Vec<NodeId>,
     /// On the leader: the voters, itself included, that are reachable, recovered and caught up.
     pub ready_voters: Vec<NodeId>,
     /// On the leader: the membership differs from the target placement, or a change is uncommitted.
@@ -56,8 +58,12 @@ pub struct NodeStatus {
     pub state: NodeState,
     pub leader_count: usize,
     pub replica_count: usize,
-    /// Every group of which the node is a voter keeps a ready quorum without it.
+    /// The version of the node's map, or 0 if it is down.
+    pub map_version: u64,
+    /// Every group of which the node may be a voter is known to keep a ready quorum without it.
     pub safe_to_stop: bool,
+    /// The groups that list the node as a member, or that have no leader to say otherwise.
+    pub dependent_group_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,29 +90,44 @@ impl ClusterStatus {
                 leaders.insert(replica.shard, replica);
             }
         }
-        let has_quorum = |leader: &&ReplicaStatus| leader.ready_voters.len() > leader.voters.len() / 2;
+        let reports: BTreeMap<_, _> = reports.iter().map(|report| (report.node, report)).collect();
+        // A leader lists a voter as ready until it times out, so the voter must have reported too.
+        let keeps_quorum = |leader: &ReplicaStatus, stopped: Option<NodeId>| {
+            let is_running = |voter: &&NodeId| reports.contains_key(voter) && Some(**voter) != stopped;
+            leader.ready_voters.iter().filter(is_running).count() > leader.voters.len() / 2
+        };
+        let has_quorum = |leader: &&ReplicaStatus| keeps_quorum(leader, None);
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
         let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
         let is_degraded =
             |leader: &&&ReplicaStatus| leader.is_changing_membership || leader.ready_voters.len() < leader.voters.len();
         let degraded_shards: Vec<_> = leaders.values().filter(is_degraded).map(|leader| leader.shard).collect();
 
-        let reports: BTreeMap<_, _> = reports.iter().map(|report| (report.node, report)).collect();
+        let leaderless_count = (map.shard_count as usize + 1).saturating_sub(leaders.len());
+        let mut memberships = BTreeMap::<NodeId, Vec<&ReplicaStatus>>::new();
+        for &leader in leaders.values() {
+            let members = [&leader.voters, &leader.learners, &leader.previous_voters].into_iter().flatten();
+            for member in members.collect::<BTreeSet<_>>() {
+                memberships.entry(*member).or_default().push(leader);
+            }
+        }
         let build_node_status = |(&id, record): (&NodeId, &crate::NodeRecord)| {
-            let replicas = reports.get(&id).map_or(&[][..], |report| &report.replicas);
+            let (report, groups) = (reports.get(&id), memberships.get(&id).map_or(&[][..], Vec::as_slice));
+            let replicas = report.map_or(&[][..], |report| &report.replicas);
             let data_replicas = || replicas.iter().filter(|replica| replica.shard != METADATA_SHARD);
-            let keeps_quorum = |replica: &ReplicaStatus| {
-                leaders.get(&replica.shard).is_some_and(|leader| {
-                    leader.ready_voters.iter().filter(|voter| **voter != id).count() > leader.voters.len() / 2
-                })
+            let may_be_in_leaderless_group = match report {
+                Some(_) => replicas.iter().any(|replica| !leaders.contains_key(&replica.shard)),
+                None => leaderless_count > 0,
             };
             NodeStatus {
                 id,
-                up: reports.contains_key(&id),
+                up: report.is_some(),
                 state: record.state,
                 leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
                 replica_count: data_replicas().count(),
-                safe_to_stop: replicas.iter().all(keeps_quorum),
+                map_version: report.map_or(0, |report| report.map_version),
+                safe_to_stop: !may_be_in_leaderless_group && groups.iter().all(|leader| keeps_quorum(leader, Some(id))),
+                dependent_group_count: groups.len() + leaderless_count,
             }
         };
         let nodes: Vec<_> = map.nodes.iter().map(build_node_status).collect();

@@ -102,6 +102,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         node: config.node.id,
         wal_directory: config.data_directory.join("wal"),
         listener: bind(&config.node.peer_address)?,
+        peer_address: Some(config.node.peer_address.clone()),
         credentials: credentials.clone(),
         initial_map: ClusterMap::new(
             initial_nodes,

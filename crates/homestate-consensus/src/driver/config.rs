@@ -44,6 +44,9 @@ pub struct Config {
     pub wal_directory: PathBuf,
     /// Bound to the node's `peer_address`. Only consensus uses it.
     pub listener: TcpListener,
+    /// Where peers reach `listener`. They prefer it to the address in their map, so a node that has moved is
+    /// reachable before a [`ClusterChange::MoveNode`](crate::ClusterChange) commits. `None`: the map's address.
+    pub peer_address: Option<String>,
     pub credentials: Credentials,
     /// The map that the cluster was created with. A node that is added later is not in it, and waits until a
     /// [`ClusterChange::AddNode`](crate::ClusterChange) makes its peers contact it.

@@ -11,7 +11,8 @@ use super::{
     shared::Shared,
 };
 use crate::{
-    ClusterChange, ClusterMap, ClusterStatus, Error, Leader, NodeReport, Priority, Result, ShardId, StateMachine,
+    ClusterChange, ClusterMap, ClusterStatus, Error, Leader, NodeId, NodeReport, Priority, Result, ShardId,
+    StateMachine,
     node::{Reply, Request},
 };
 
@@ -106,9 +107,27 @@ impl Consensus {
         self.shared.map.subscribe()
     }
 
-    /// Commits `change` in the metadata group, from any node, and returns a map that includes it.
+    /// Whether `node` is refused by every other. For this node it is also true once a peer has said so.
+    pub fn is_node_revoked(&self, node: NodeId) -> bool {
+        self.shared.is_revoked(node)
+    }
+
+    pub async fn wait_until_revoked(&self, node: NodeId) {
+        let _ = self.shared.revoked_nodes.subscribe().wait_for(|revoked| revoked.contains(&node)).await;
+    }
+
+    /// Commits `change` in the metadata group, from any node, and returns a map that includes it. A node that revokes
+    /// itself receives no further map, and returns its last one.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<Arc<ClusterMap>> {
-        call!(self, Request::ChangeCluster(change), Reply::Map)
+        let node = self.shared.node;
+        let is_own_revocation = [ClusterChange::RemoveNode(node), ClusterChange::RevokeNode(node)].contains(&change);
+        tokio::select! {
+            result = async { call!(self, Request::ChangeCluster(change), Reply::Map) } => result,
+            () = self.wait_until_revoked(node) => match is_own_revocation {
+                true => Ok(self.get_cluster_map()),
+                false => Err(Error::Transport(format!("node {node} is revoked"))),
+            },
+        }
     }
 
     /// The state of this node's replicas.

@@ -1,6 +1,10 @@
 //! What the Raft thread publishes for handles to read.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Instant,
+};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -13,6 +17,9 @@ use crate::{
 
 pub(super) struct Shared {
     pub node: NodeId,
+    pub peer_address: Option<String>,
+    /// Those of the map, and this node once a peer has refused it as revoked.
+    pub revoked_nodes: watch::Sender<BTreeSet<NodeId>>,
     started: Instant,
     clock: Arc<dyn Clock>,
     pub map: watch::Sender<Arc<ClusterMap>>,
@@ -28,6 +35,8 @@ impl Shared {
     pub fn new(config: &Config, map: Arc<ClusterMap>) -> Self {
         Self {
             node: config.node,
+            peer_address: config.peer_address.clone(),
+            revoked_nodes: watch::Sender::new(map.list_revoked_nodes()),
             started: Instant::now(),
             clock: config.clock.clone(),
             map: watch::Sender::new(map),
@@ -45,7 +54,19 @@ impl Shared {
 
     pub fn is_blocked(&self, peer: NodeId) -> bool {
         let faults = self.faults.read();
-        faults.is_isolated || faults.blocked_peers.contains(&peer)
+        faults.is_isolated || faults.blocked_peers.contains(&peer) || self.is_revoked(peer)
+    }
+
+    pub fn is_revoked(&self, node: NodeId) -> bool {
+        self.revoked_nodes.borrow().contains(&node)
+    }
+
+    pub fn revoke_nodes(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.revoked_nodes.send_if_modified(|revoked| {
+            let previous_count = revoked.len();
+            revoked.extend(nodes);
+            revoked.len() > previous_count
+        });
     }
 
     pub fn get_leader(&self, shard: ShardId) -> Option<Leader> {
@@ -62,6 +83,11 @@ impl Shared {
             Some(term) => led_shards.insert(shard, term) != Some(term),
             None => led_shards.remove(&shard).is_some(),
         });
+        if let Some(own) = leader.filter(|leader| leader.node == self.node) {
+            tracing::info!(shard, term = own.term, "elected as leader");
+        } else if self.get_leader(shard).is_some_and(|previous| previous.node == self.node) {
+            tracing::info!(shard, "no longer the leader");
+        }
         // The send waits for receivers that hold a borrow, so it must not hold the map's lock.
         let sender = self.leaders.write().entry(shard).or_default().clone();
         sender.send_replace(leader);

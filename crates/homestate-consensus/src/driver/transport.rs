@@ -43,15 +43,21 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 type Connection = Framed<TlsStream<TcpStream>>;
-/// Includes removed nodes, whose last replicas may still be moving.
+/// The latest address of each node, from the map or from its `Hello`.
 type Addresses = Arc<Mutex<BTreeMap<NodeId, String>>>;
 
 /// The first frame of a connection.
 #[derive(Clone, Serialize, Deserialize)]
 struct Hello {
     lane: Lane,
-    /// Lets a node whose map is too old to list the sender ask it for the current map.
+    /// Lets a node whose map lacks the sender, or has its previous address, answer it.
     peer_address: Option<String>,
+}
+
+/// The only frame that the accepting side ever sends. It tells the other node that it is revoked.
+#[derive(Serialize, Deserialize)]
+enum Refusal {
+    Revoked,
 }
 
 struct QueuedPacket {
@@ -74,6 +80,7 @@ fn start_delay_thread() -> std::sync::mpsc::Sender<DelayedPacket> {
 }
 
 struct Outbound {
+    address: String,
     queue: mpsc::UnboundedSender<QueuedPacket>,
     capacity: Arc<Semaphore>,
     task: AbortHandle,
@@ -91,6 +98,8 @@ pub(super) struct Transport {
     connector: Connector,
     acceptor: Acceptor,
     addresses: Addresses,
+    /// The addresses in the last map.
+    map_addresses: BTreeMap<NodeId, String>,
     outbound: BTreeMap<(NodeId, Lane), Outbound>,
     delayed: Option<std::sync::mpsc::Sender<DelayedPacket>>,
 }
@@ -107,6 +116,7 @@ impl Transport {
             connector: Connector::for_node(credentials, Protocol::Raft).map_err(convert_error)?,
             acceptor: Acceptor::for_node(credentials).map_err(convert_error)?,
             addresses: Addresses::default(),
+            map_addresses: BTreeMap::new(),
             outbound: BTreeMap::new(),
             delayed: None,
         })
@@ -115,10 +125,12 @@ impl Transport {
     pub fn update_addresses(&mut self, map: &ClusterMap) {
         for (&node, record) in &map.nodes {
             let address = &record.info.peer_address;
-            if self.addresses.lock().insert(node, address.clone()).as_ref() != Some(address) {
-                self.outbound.retain(|(peer, _), _| *peer != node);
+            if self.map_addresses.insert(node, address.clone()).as_ref() != Some(address) {
+                self.addresses.lock().insert(node, address.clone());
             }
         }
+        self.shared.revoke_nodes(map.list_revoked_nodes());
+        self.outbound.retain(|(peer, _), _| !self.shared.is_revoked(*peer));
     }
 
     pub fn close_idle_connections(&mut self, now_ms: u64) {
@@ -133,13 +145,17 @@ impl Transport {
     pub fn send_packet(&mut self, to: NodeId, lane: Lane, packet: Packet, now_ms: u64) {
         let addresses = self.addresses.lock();
         let Some(address) = addresses.get(&to).filter(|_| !self.shared.is_blocked(to)) else { return };
+        if self.outbound.get(&(to, lane)).is_some_and(|outbound| outbound.address != *address) {
+            self.outbound.remove(&(to, lane));
+        }
         let outbound = self.outbound.entry((to, lane)).or_insert_with(|| {
             let (queue, receiver) = mpsc::unbounded_channel();
-            let peer_address = addresses.get(&self.shared.node).cloned();
+            let peer_address = self.shared.peer_address.as_ref().or(addresses.get(&self.shared.node)).cloned();
             let hello = Hello { lane, peer_address };
-            let task = tokio::spawn(run_outbound(self.connector.clone(), to, address.clone(), hello, receiver));
+            let (shared, connector) = (self.shared.clone(), self.connector.clone());
+            let task = tokio::spawn(run_outbound(shared, connector, to, address.clone(), hello, receiver));
             let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-            Outbound { queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
+            Outbound { address: address.clone(), queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
         });
         outbound.last_use_ms = now_ms;
         let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
@@ -178,6 +194,7 @@ impl Transport {
 }
 
 async fn run_outbound(
+    shared: Arc<Shared>,
     connector: Connector,
     node: NodeId,
     address: String,
@@ -187,7 +204,7 @@ async fn run_outbound(
     while let Some(first) = queue.recv().await {
         let result: Result<(), ConnectionError> = async {
             let connection = timeout(CONNECT_TIMEOUT, connect(&connector, node, &address, &hello)).await??;
-            write_packets(connection, first, &mut queue).await
+            write_packets(&shared, connection, first, &mut queue).await
         }
         .await;
         if let Err(error) = result {
@@ -214,6 +231,7 @@ async fn connect(
 }
 
 async fn write_packets(
+    shared: &Shared,
     mut connection: Connection,
     mut next: QueuedPacket,
     queue: &mut mpsc::UnboundedReceiver<QueuedPacket>,
@@ -227,8 +245,12 @@ async fn write_packets(
         next = tokio::select! {
             biased;
             packet = queue.recv() => packet.ok_or("the transport is closed")?,
-            // The peer sends nothing, so this detects its exit before a packet is lost.
-            result = connection.receive_frame() => return Err(result.err().map_or("unexpected frame".into(), Into::into)),
+            // This also detects the peer's exit before a packet is lost.
+            refusal = connection.receive() => {
+                let Refusal::Revoked = refusal?;
+                shared.revoke_nodes([shared.node]);
+                return Err("this node is revoked".into());
+            }
         };
     }
 }
@@ -266,15 +288,21 @@ impl Inbound {
         let mut connection = Framed::new(accepted.stream, MAX_FRAME_BYTES);
         let frame = connection.receive_frame().await?;
         let Hello { lane, peer_address } = decode_frame(&frame)?;
-        if let Some(address) = peer_address {
-            self.addresses.lock().entry(node).or_insert(address);
+        if let Some(address) = peer_address.filter(|_| !self.shared.is_revoked(node)) {
+            self.addresses.lock().insert(node, address);
         }
         Ok((node, lane, connection))
     }
 
     async fn read_packets(self: Arc<Self>, node: NodeId, lane: Lane, mut connection: Connection) {
+        let mut is_refused = false;
         let error = loop {
             match connection.receive().await {
+                // Closing with unread input would reset the connection, and the refusal could be lost.
+                Ok(_) if !is_refused && self.shared.is_revoked(node) => {
+                    is_refused = true;
+                    let _ = connection.send(&Refusal::Revoked).await;
+                }
                 Ok(_) if self.shared.is_blocked(node) => {}
                 Ok(packet) => drop(self.events.send(Event::Packet(node, packet)).await),
                 Err(error) => break error,

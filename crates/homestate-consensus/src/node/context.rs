@@ -123,7 +123,7 @@ impl Context {
     }
 
     pub fn accepts_leadership(&self) -> bool {
-        !self.is_resigning && !self.health.is_disk_full
+        !self.is_resigning && !self.health.is_disk_full && !self.map.has_different_settings(self.node)
     }
 
     pub fn reply(&mut self, request_id: RequestId, result: Result<Reply>) {

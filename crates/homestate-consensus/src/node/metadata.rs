@@ -58,6 +58,9 @@ impl Node {
             context.placement.clear();
             self.active_shards.extend(self.replicas.keys());
         }
+        if map.has_different_settings(context.node) {
+            self.active_shards.extend(self.replicas.keys());
+        }
         context.wal.push_operation(WalOperation::SetMap(map.clone()));
         context.outputs.push(Output::MapChanged(map.clone()));
         (context.map, context.has_membership_change) = (map, true);

@@ -87,6 +87,11 @@ impl Peers {
             peer.clock_offset_ms = Some(offset_ms);
             self.has_clock_change = true;
         }
+        match (was_reachable, header.is_receiving) {
+            (true, false) => tracing::warn!(peer = node, cause = "it receives nothing from this node", "lost a peer"),
+            (false, true) => tracing::info!(peer = node, "a peer is reachable again"),
+            _ => {}
+        }
         (was_reachable != header.is_receiving).then_some(header.is_receiving)
     }
 
@@ -94,6 +99,9 @@ impl Peers {
     pub fn record_disconnect(&mut self, node: NodeId) -> bool {
         let Some(peer) = self.table.get_mut(&node).filter(|peer| peer.is_monitored()) else { return false };
         peer.silence_ms = peer.silence_ms.max(self.timeout_ms);
+        if !peer.is_unreachable {
+            tracing::warn!(peer = node, cause = "its connection closed", "lost a peer");
+        }
         !std::mem::replace(&mut peer.is_unreachable, true)
     }
 
@@ -104,6 +112,7 @@ impl Peers {
             peer.silence_ms += elapsed_ms;
             if peer.is_monitored() && peer.silence_ms >= self.timeout_ms && !peer.is_unreachable {
                 peer.is_unreachable = true;
+                tracing::warn!(peer = node, cause = "peer_timeout_ms has passed", "lost a peer");
                 timed_out.push(*node);
             }
             peer.is_needed || peer.silence_ms < EXPIRY_TIMEOUT_COUNT * self.timeout_ms

@@ -37,6 +37,7 @@ impl Replica {
             log_bytes: self.raw.store().total_bytes,
             voters: list_nodes(&self.membership.voters),
             learners: list_nodes(&self.membership.learners),
+            previous_voters: list_nodes(&self.membership.previous_voters),
             ready_voters: ready.map(|voter| voter.get_node()).collect(),
             is_changing_membership: is_leader && (self.has_pending_membership() || !self.matches_targets(&targets)),
             is_moving_leadership: is_leader && self.select_successor(&targets, context).is_some(),

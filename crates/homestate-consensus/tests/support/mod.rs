@@ -86,6 +86,7 @@ impl Cluster {
             node,
             wal_directory: machine.directory.path().join("wal"),
             listener: machine.listener.try_clone().unwrap(),
+            peer_address: None,
             credentials: self.authority.issue_node_credentials(node, &[]).unwrap(),
             initial_map: self.initial_map.clone(),
             options: Options::default(),

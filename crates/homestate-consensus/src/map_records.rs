@@ -1,0 +1,144 @@
+//! The records of the cluster map that this crate interprets: revoked nodes, and the agreement on settings.
+//!
+//! Some settings are in each node's own configuration and must be equal on all nodes. A node reports a digest of
+//! them, and takes no leadership while it differs from the cluster's. The cluster's digest changes when a majority
+//! of the nodes that had it report the same new one. So a rolling restart changes it, and added nodes never do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{ClusterMap, NodeId};
+
+const REVOKED_NODES_RECORD: &str = "revoked_nodes";
+const AGREEMENT_RECORD: &str = "settings_agreement";
+/// The digest of each node that differs from the agreement.
+const DISAGREEMENTS_RECORD: &str = "settings_disagreements";
+
+/// 0 stands for the default settings, with which a cluster starts.
+pub type SettingsDigest = u128;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Agreement {
+    digest: SettingsDigest,
+    /// The nodes that have reported `digest`. `None`, before the first change, stands for every node.
+    voters: Option<BTreeSet<NodeId>>,
+}
+
+impl ClusterMap {
+    /// The nodes that every other node refuses. Their ids are never used again.
+    pub fn list_revoked_nodes(&self) -> BTreeSet<NodeId> {
+        self.read_record(REVOKED_NODES_RECORD)
+    }
+
+    /// Only for version 0, with the same `nodes` on every node. Later versions change by `ClusterChange`.
+    pub fn revoke_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let mut revoked = self.list_revoked_nodes();
+        revoked.extend(nodes);
+        self.write_record(REVOKED_NODES_RECORD, &revoked);
+    }
+
+    pub fn get_settings_digest(&self) -> SettingsDigest {
+        self.read_record::<Agreement>(AGREEMENT_RECORD).digest
+    }
+
+    /// Whether the last report of `node` differs from the cluster's settings.
+    pub fn has_different_settings(&self, node: NodeId) -> bool {
+        self.read_disagreements().contains_key(&node)
+    }
+
+    /// Whether `ClusterChange::ReportSettings` would change the map.
+    pub fn needs_settings_report(&self, node: NodeId, digest: SettingsDigest) -> bool {
+        let mut map = self.clone();
+        map.report_settings(node, digest);
+        map.records != self.records
+    }
+
+    pub(crate) fn report_settings(&mut self, node: NodeId, digest: SettingsDigest) {
+        let (mut agreement, mut disagreements) =
+            (self.read_record::<Agreement>(AGREEMENT_RECORD), self.read_disagreements());
+        let revoked = self.list_revoked_nodes();
+        let is_member = |node: &NodeId| self.nodes.contains_key(node) && !revoked.contains(node);
+        disagreements.insert(node, digest);
+        disagreements.retain(|node, _| is_member(node));
+
+        let is_voter = |node: &&NodeId| agreement.voters.as_ref().is_none_or(|voters| voters.contains(node));
+        let voters: Vec<_> = self.nodes.keys().filter(is_voter).filter(|node| is_member(node)).collect();
+        let vote_count = voters.iter().filter(|node| disagreements.get(node) == Some(&digest)).count();
+        if digest != agreement.digest && (vote_count > voters.len() / 2 || voters.is_empty() && is_member(&node)) {
+            agreement = Agreement { digest, voters: Some(BTreeSet::new()) };
+        }
+        let agreeing = disagreements.extract_if(.., |_, digest| *digest == agreement.digest);
+        let agreeing: Vec<_> = agreeing.map(|(node, _)| node).collect();
+        if let Some(voters) = &mut agreement.voters {
+            voters.retain(is_member);
+            voters.extend(agreeing);
+        }
+        self.write_record(AGREEMENT_RECORD, &agreement);
+        self.write_record(DISAGREEMENTS_RECORD, &disagreements);
+    }
+
+    fn read_disagreements(&self) -> BTreeMap<NodeId, SettingsDigest> {
+        self.read_record(DISAGREEMENTS_RECORD)
+    }
+
+    fn read_record<T: DeserializeOwned + Default>(&self, key: &str) -> T {
+        let decode = |value: &Vec<u8>| postcard::from_bytes(value).expect("only write_record writes this record");
+        self.records.get(key).map(decode).unwrap_or_default()
+    }
+
+    /// A default value is stored as no record.
+    fn write_record<T: Serialize + Default + PartialEq>(&mut self, key: &str, value: &T) {
+        if *value == T::default() {
+            self.records.remove(key);
+        } else {
+            self.records.insert(key.to_owned(), postcard::to_stdvec(value).expect("a record is serializable"));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterChange, NodeInfo, simulation::build_node_info};
+
+    fn build_map() -> ClusterMap {
+        ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap()
+    }
+
+    fn list_different_nodes(map: &ClusterMap) -> Vec<NodeId> {
+        map.nodes.keys().copied().filter(|node| map.has_different_settings(*node)).collect()
+    }
+
+    #[test]
+    fn rolling_change_switches_the_settings_and_added_nodes_do_not() {
+        let mut map = build_map();
+        assert!(!map.needs_settings_report(1, 0));
+        map.report_settings(1, 7);
+        assert_eq!((map.get_settings_digest(), list_different_nodes(&map)), (0, vec![1]));
+        map.report_settings(2, 7);
+        map.report_settings(3, 0);
+        assert_eq!((map.get_settings_digest(), list_different_nodes(&map)), (7, vec![3]));
+        map.report_settings(3, 7);
+        for node in 4..=9 {
+            map.apply_change(&ClusterChange::AddNode(build_node_info(node))).unwrap();
+            map.report_settings(node, 0);
+            assert!(!map.needs_settings_report(node, 0));
+        }
+        assert_eq!((map.get_settings_digest(), list_different_nodes(&map)), (7, (4..=9).collect()));
+    }
+
+    #[test]
+    fn id_of_a_live_or_removed_node_is_not_reused() {
+        let mut map = build_map();
+        let other_host = NodeInfo { peer_address: "other:7402".to_owned(), ..build_node_info(1) };
+        assert!(map.apply_change(&ClusterChange::AddNode(other_host)).is_err());
+        for change in
+            [ClusterChange::AddNode(build_node_info(4)), ClusterChange::DrainNode(1), ClusterChange::RemoveNode(1)]
+        {
+            map.apply_change(&change).unwrap();
+        }
+        assert_eq!(map.list_revoked_nodes(), [1].into());
+        assert!(map.apply_change(&ClusterChange::AddNode(build_node_info(1))).is_err());
+    }
+}

@@ -18,6 +18,7 @@ use crate::{
     },
     household::{Household, list_files},
     maintenance::{Job, is_indexing_due},
+    shard_record::ShardRecord,
     storage::{Node, Shard},
     writeback::UnsyncedPaths,
 };
@@ -47,15 +48,20 @@ impl Node {
         self.list_shards().iter().try_for_each(|(_, shard)| self.flush_shard(&mut writer, shard).map(drop))
     }
 
-    /// Writes the shard's buffered records. Returns a Raft index and the households, whose written
-    /// state is exactly that of the index for as long as the caller holds the writer lock.
-    pub(crate) fn flush_shard(&self, writer: &mut Writer, shard: &Shard) -> Result<(u64, Vec<Arc<Household>>)> {
+    /// Writes the shard's buffered records. Returns a Raft index, the shard's record at it, and the households,
+    /// whose written state is exactly that of the index for as long as the caller holds the writer lock.
+    pub(crate) fn flush_shard(
+        &self,
+        writer: &mut Writer,
+        shard: &Shard,
+    ) -> Result<(u64, ShardRecord, Vec<Arc<Household>>)> {
         let state = shard.state.lock();
         let (applied_index, households) = (state.applied_index, state.households.values().cloned().collect::<Vec<_>>());
         let writes: Vec<_> = households
             .iter()
             .filter_map(|household| Some((household, household.state.lock().capture_pending()?)))
             .collect();
+        let record = state.record.clone();
         drop(state);
 
         for (household, write) in writes {
@@ -82,7 +88,7 @@ impl Node {
         if writer.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
             writer.buffer = Vec::new();
         }
-        Ok((applied_index, households))
+        Ok((applied_index, record, households))
     }
 
     pub(crate) fn checkpoint(&self) -> Result<()> {
@@ -95,12 +101,12 @@ impl Node {
         writer.cleanup_queue.extend(self.take_removed_households());
         let (shards, mut catalog) = (self.list_shards(), Catalog::default());
         for (number, shard) in &shards {
-            let (mut applied_index, households) = self.flush_shard(&mut writer, shard)?;
+            let (mut applied_index, record, households) = self.flush_shard(&mut writer, shard)?;
             if shard.is_unwritable.load(Ordering::Relaxed) {
                 applied_index = shard.durable_index.load(Ordering::Acquire);
             }
             let households = households.iter().map(|household| household.get_entry()).collect();
-            catalog.shards.push(ShardEntry { shard: *number, applied_index, households });
+            catalog.shards.push(ShardEntry { shard: *number, applied_index, households, record });
         }
         writer.unsynced_paths.sync_all()?;
         catalog.write(&self.directory)?;

@@ -17,7 +17,7 @@ pub enum StorageError {
     /// Data that a checkpoint made durable is missing or damaged. The replica must be rebuilt.
     #[error("{path} is corrupt: {cause}")]
     Corrupt { path: PathBuf, cause: String },
-    #[error("{path} has format version {version}; this release reads version {}", crate::format::FORMAT_VERSION)]
+    #[error("{path} has format version {version}, which this release does not read")]
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("another process has opened {path}")]
     Locked { path: PathBuf },

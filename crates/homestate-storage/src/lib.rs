@@ -28,6 +28,7 @@ mod maintenance;
 mod options;
 mod reader;
 mod restore;
+mod shard_record;
 mod snapshot;
 mod storage;
 mod writeback;
@@ -35,10 +36,11 @@ mod writeback;
 pub use self::{
     blocking::RunBlocking,
     error::{Result, StorageError},
-    format::{FORMAT_VERSION, decode_document, encode_document},
+    format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
     options::StorageOptions,
     reader::{HouseholdHandle, HouseholdReader},
     restore::{RestoreEntry, RestoreStep},
+    shard_record::{ArchiveSession, ArchivedSet, ShardChange, ShardPhase, ShardStatus, Unarchived},
     snapshot::{ShardExport, ShardImport},
     storage::Storage,
 };

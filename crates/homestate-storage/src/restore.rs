@@ -5,7 +5,7 @@
 
 use homestate_core::{
     HouseholdId, Position,
-    knowledge::EpochHistory,
+    knowledge::{Epoch, EpochHistory},
     log::ActorEntry,
     record::{Append, Record},
 };
@@ -48,19 +48,27 @@ pub enum RestoreStep {
         after: Position,
         append: Option<Append>,
     },
+    /// As `Begin`, but it also discards the household if that exists.
+    Replace,
+    /// Consecutive writes from the archive, with the epochs that start among them. It follows `End`, if there is one.
+    Tail {
+        after: Position,
+        records: Vec<Record>,
+        epochs: Vec<Epoch>,
+    },
 }
 
 impl Storage {
     /// As [`Storage::apply`], for an entry of a restore.
     pub fn apply_restore(&self, index: u64, household: HouseholdId, entry: RestoreEntry) -> Result<bool> {
         let RestoreEntry { attempt, step } = entry;
-        if !matches!(step, RestoreStep::Begin) {
+        if !matches!(step, RestoreStep::Begin | RestoreStep::Replace) {
             return self.node.apply_to_household(household.shard, index, household, |state| {
                 (state.restore_attempt == Some(attempt)).then(|| state.push_restore_step(step)).flatten()
             });
         }
         let is_applied = self.node.apply_entry(household.shard, index, |shard| {
-            if shard.households.get(&household).is_some_and(|old| old.state.lock().restore_attempt.is_none()) {
+            if step == RestoreStep::Begin && shard.is_visible(household) {
                 return false;
             }
             let new =
@@ -85,11 +93,14 @@ impl HouseholdState {
     fn push_restore_step(&mut self, step: RestoreStep) -> Option<usize> {
         match step {
             RestoreStep::Records { after, records } if after == self.head.position => {
-                self.head.position = records.iter().try_fold(after, |previous, record| {
-                    record.positions.validate(record.batch.get_write_count()).ok()?;
-                    (record.positions.get_first() > previous).then_some(record.positions.get_last())
-                })?;
+                self.head.position = find_last_position(after, &records)?;
                 Some(self.push_frames(records.into_iter().map(Frame::Record)))
+            }
+            RestoreStep::Tail { after, records, epochs } if after == self.head.position => {
+                self.head.position = find_last_position(after, &records)?;
+                self.head.epoch = epochs.last().map_or(self.head.epoch, |epoch| epoch.id);
+                let metadata_bytes = self.push_metadata(Metadata { epochs, ..Metadata::default() });
+                Some(metadata_bytes + self.push_frames(records.into_iter().map(Frame::Record)))
             }
             RestoreStep::End { after, head, epochs, actors } if after == self.head.position && head >= after => {
                 self.head = epochs.get_cursor(head);
@@ -113,4 +124,12 @@ impl HouseholdState {
     fn push_metadata(&mut self, metadata: Metadata) -> usize {
         self.push_frames([Frame::Metadata(metadata)].into_iter())
     }
+}
+
+/// Returns `None` unless the positions of `records` are valid, increasing and above `after`.
+fn find_last_position(after: Position, records: &[Record]) -> Option<Position> {
+    records.iter().try_fold(after, |previous, record| {
+        record.positions.validate(record.batch.get_write_count()).ok()?;
+        (record.positions.get_first() > previous).then_some(record.positions.get_last())
+    })
 }

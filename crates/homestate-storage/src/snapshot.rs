@@ -27,6 +27,7 @@ use crate::{
         strip_file_header,
     },
     household::{Household, list_files},
+    shard_record::ShardRecord,
     storage::{Node, Shard},
     writeback::sync_files,
 };
@@ -39,6 +40,7 @@ struct Header {
     shard: u32,
     applied_index: u64,
     households: Vec<(HouseholdId, LogState, Vec<FileExtent>)>,
+    record: ShardRecord,
 }
 
 /// A shard as of one Raft index. Its files are kept until it is dropped.
@@ -56,7 +58,7 @@ impl Storage {
     pub fn export_shard(&self, shard: u32) -> Result<ShardExport> {
         let (node, state) = (&self.node, self.node.find_shard(shard).unwrap_or_default());
         let mut writer = node.writer.lock();
-        let (applied_index, households) = node.flush_shard(&mut writer, &state)?;
+        let (applied_index, record, households) = node.flush_shard(&mut writer, &state)?;
         if state.is_unwritable.load(Ordering::Relaxed) || self.list_corrupt_shards().contains(&shard) {
             return Err(StorageError::build_corrupt(&node.directory, format_args!("shard {shard} is damaged")));
         }
@@ -66,7 +68,7 @@ impl Storage {
         let mut export =
             ShardExport { node: node.clone(), applied_index, households, header: Bytes::new(), files: Vec::new() };
 
-        let mut header = Header { shard, applied_index, households: Vec::new() };
+        let mut header = Header { shard, applied_index, households: Vec::new(), record };
         for (household, entry) in export.households.iter().zip(entries) {
             let files = list_files(&node.get_household_directory(household), &entry.log);
             header.households.push((entry.id, entry.log, files.map_err(|error| node.report_error(entry.id, error))?));
@@ -130,6 +132,7 @@ pub struct ShardImport {
 
 struct Contents {
     applied_index: u64,
+    record: ShardRecord,
     households: Vec<Arc<Household>>,
     /// The files still to come, last first, each with its missing bytes.
     remaining_files: Vec<(PathBuf, u64)>,
@@ -176,7 +179,8 @@ impl ShardImport {
         }
         sync_directory(&self.node.households_directory)?;
         let (applied_index, households) = (contents.applied_index, std::mem::take(&mut contents.households));
-        self.node.replace_shard(self.shard, Some(Shard::new(applied_index, 0, households.into_iter())))?;
+        let shard = Shard::new(applied_index, 0, households.into_iter(), std::mem::take(&mut contents.record));
+        self.node.replace_shard(self.shard, Some(shard))?;
         Ok(applied_index)
     }
 
@@ -197,12 +201,12 @@ impl ShardImport {
         Ok(consumed_bytes)
     }
 
-    fn create_directories(&mut self, Header { shard, applied_index, households }: Header) -> Result<()> {
+    fn create_directories(&mut self, Header { shard, applied_index, households, record }: Header) -> Result<()> {
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
         let contents =
-            Contents { applied_index, households: Vec::new(), remaining_files: Vec::new(), current_file: None };
+            Contents { applied_index, record, households: Vec::new(), remaining_files: Vec::new(), current_file: None };
         let contents = self.contents.insert(contents);
         for (id, log, files) in households {
             let household = Household::generate(id, log);

@@ -26,6 +26,7 @@ use crate::{
     },
     household::{Household, HouseholdState},
     maintenance::Job,
+    shard_record::ShardRecord,
 };
 
 /// The household logs of one node. Clones share it.
@@ -67,12 +68,18 @@ pub(crate) struct Shard {
 pub(crate) struct ShardState {
     pub applied_index: u64,
     pub households: FxHashMap<HouseholdId, Arc<Household>>,
+    pub record: ShardRecord,
 }
 
 impl Shard {
-    pub fn new(applied_index: u64, durable_index: u64, households: impl Iterator<Item = Arc<Household>>) -> Arc<Self> {
+    pub fn new(
+        applied_index: u64,
+        durable_index: u64,
+        households: impl Iterator<Item = Arc<Household>>,
+        record: ShardRecord,
+    ) -> Arc<Self> {
         let households = households.map(|household| (household.id, household)).collect();
-        let state = Mutex::new(ShardState { applied_index, households });
+        let state = Mutex::new(ShardState { applied_index, households, record });
         Arc::new(Self { state, durable_index: durable_index.into(), is_unwritable: false.into() })
     }
 }
@@ -87,7 +94,7 @@ impl Storage {
         let catalog = read_or_create_catalog(directory, &households_directory)?;
         let shards = catalog.shards.into_iter().map(|entry| {
             let households = entry.households.into_iter().map(Household::new);
-            (entry.shard, Shard::new(entry.applied_index, entry.applied_index, households))
+            (entry.shard, Shard::new(entry.applied_index, entry.applied_index, households, entry.record))
         });
         let node = Arc::new(Node {
             directory: directory.to_owned(),
@@ -122,10 +129,13 @@ impl Storage {
         self.node.apply_entry(shard, index, |_| ());
     }
 
-    /// Applies a Raft entry that deletes `household`, and returns whether it existed. Its files are
-    /// deleted at the next checkpoint.
+    /// Applies a Raft entry that deletes `household`, and returns whether it existed. It leaves a
+    /// tombstone, and its files are deleted at the next checkpoint.
     pub fn delete_household(&self, index: u64, household: HouseholdId) -> bool {
-        let removed = self.node.apply_entry(household.shard, index, |shard| shard.households.remove(&household));
+        let removed = self.node.apply_entry(household.shard, index, |shard| {
+            shard.record.add_tombstone(household, index);
+            shard.households.remove(&household)
+        });
         removed.flatten().map(|household| self.node.retire_household(household)).is_some()
     }
 

@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    decode_document, encode_document,
+    decode_document, decode_versioned_document, encode_versioned_document,
     file::{FileExtent, FileId, FileKind},
 };
-use crate::{Result, error::PathContext};
+use crate::{Result, StorageError, error::PathContext, shard_record::ShardRecord};
 
 pub const CATALOG_FILE_NAME: &str = "catalog";
+const CATALOG_VERSION: u32 = 2;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -29,6 +30,7 @@ pub struct ShardEntry {
     /// The households reflect exactly the Raft entries through this index.
     pub applied_index: u64,
     pub households: Vec<HouseholdEntry>,
+    pub record: ShardRecord,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,7 +95,23 @@ impl Catalog {
         let path = directory.join(CATALOG_FILE_NAME);
         match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => decode_document(&path, &bytes.with_path(&path)?).map(Some),
+            bytes => Self::decode(&path, &bytes.with_path(&path)?).map(Some),
+        }
+    }
+
+    fn decode(path: &Path, bytes: &[u8]) -> Result<Self> {
+        match decode_versioned_document(CATALOG_VERSION, path, bytes) {
+            Err(StorageError::UnsupportedVersion { version: 1, .. }) => {
+                let shards: Vec<(u32, u64, Vec<HouseholdEntry>)> = decode_document(path, bytes)?;
+                let shards = shards.into_iter().map(|(shard, applied_index, households)| ShardEntry {
+                    shard,
+                    applied_index,
+                    households,
+                    record: ShardRecord::default(),
+                });
+                Ok(Self { shards: shards.collect() })
+            }
+            result => result,
         }
     }
 
@@ -103,7 +121,7 @@ impl Catalog {
         let temporary_path = path.with_extension("new");
         let replace = || {
             let mut file = File::create(&temporary_path)?;
-            file.write_all(&encode_document(self))?;
+            file.write_all(&encode_versioned_document(CATALOG_VERSION, self))?;
             file.sync_data()?;
             fs::rename(&temporary_path, &path)?;
             File::open(directory)?.sync_all()

@@ -1,0 +1,205 @@
+//! A shard's replicated state apart from its households' logs: deletions, restores and the archive's progress.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use homestate_core::{
+    HouseholdId, Position,
+    restore::{ArchiveProgress, Generation},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{HouseholdHandle, Storage, storage::ShardState};
+
+/// The period in which one generation of a shard writes to one archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ArchiveSession {
+    /// A later archive of the cluster has a greater id.
+    pub archive_id: u64,
+    pub generation: Generation,
+}
+
+/// A shard serves its households only in [`Self::Serving`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardPhase {
+    #[default]
+    Serving,
+    /// Its Raft group was recreated without a quorum, so committed entries may be missing.
+    RolledBack,
+    Restoring {
+        /// The households that the shard has may be behind, and must begin the generation too.
+        is_rolled_back: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub phase: ShardPhase,
+    pub generation: Generation,
+    pub session: Option<ArchiveSession>,
+}
+
+/// What a session has made durable in the archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedSet {
+    pub positions: BTreeMap<HouseholdId, Position>,
+    /// Every deletion through this Raft index is archived.
+    pub deletion_index: u64,
+}
+
+/// What a session has yet to write.
+#[derive(Default)]
+pub struct Unarchived {
+    /// Each household with its archived position, which is below its head.
+    pub households: Vec<(HouseholdHandle, Position)>,
+    /// Each deleted household with the Raft index of its deletion.
+    pub deletions: Vec<(HouseholdId, u64)>,
+}
+
+/// A Raft entry that changes the [`ShardRecord`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardChange {
+    RollBack,
+    BeginRestore(Generation),
+    /// Repeats the deletions that a restore found.
+    DeleteHouseholds(Vec<HouseholdId>),
+    FinishRestore,
+    /// The set is the content of the backup from which the session starts.
+    StartArchive(ArchiveSession, ArchivedSet),
+    RecordProgress(ArchiveSession, ArchivedSet),
+    StopArchive(ArchiveSession),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ShardRecord {
+    status: ShardStatus,
+    /// Lower bounds. The leader raises its own before it replicates them.
+    archived_positions: BTreeMap<HouseholdId, Position>,
+    /// One is void while its household exists again.
+    tombstones: BTreeSet<HouseholdId>,
+    /// The Raft index of each deletion that the session has not archived.
+    unarchived_deletions: BTreeMap<HouseholdId, u64>,
+}
+
+impl ShardRecord {
+    pub fn add_tombstone(&mut self, household: HouseholdId, index: u64) {
+        self.tombstones.insert(household);
+        self.archived_positions.remove(&household);
+        self.unarchived_deletions.insert(household, index);
+    }
+}
+
+impl ShardState {
+    pub fn is_visible(&self, household: HouseholdId) -> bool {
+        self.households.get(&household).is_some_and(|household| household.state.lock().restore_attempt.is_none())
+    }
+
+    fn record_progress(&mut self, session: ArchiveSession, archived: &ArchivedSet) {
+        if self.record.status.session != Some(session) {
+            return;
+        }
+        for (&household, &position) in &archived.positions {
+            if self.is_visible(household) && !self.record.unarchived_deletions.contains_key(&household) {
+                let known_position = self.record.archived_positions.entry(household).or_default();
+                *known_position = position.max(*known_position);
+            }
+        }
+        self.record.unarchived_deletions.retain(|_, index| *index > archived.deletion_index);
+    }
+}
+
+impl Storage {
+    /// As [`Storage::apply`], for a change of the shard's record.
+    pub fn apply_shard_change(&self, shard: u32, index: u64, change: ShardChange) {
+        let mut removed = Vec::new();
+        self.node.apply_entry(shard, index, |state| {
+            let status = &mut state.record.status;
+            match change {
+                ShardChange::RollBack => (status.phase, status.session) = (ShardPhase::RolledBack, None),
+                ShardChange::BeginRestore(generation) if generation > status.generation => {
+                    let is_rolled_back =
+                        matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
+                    *status =
+                        ShardStatus { phase: ShardPhase::Restoring { is_rolled_back }, generation, session: None };
+                }
+                ShardChange::DeleteHouseholds(households) => {
+                    for household in households {
+                        removed.extend(state.households.remove(&household));
+                        state.record.add_tombstone(household, index);
+                    }
+                }
+                ShardChange::FinishRestore if status.phase != ShardPhase::RolledBack => {
+                    status.phase = ShardPhase::Serving;
+                }
+                ShardChange::StartArchive(session, archived)
+                    if session.generation == status.generation
+                        && status.session.is_none_or(|current| current.archive_id < session.archive_id) =>
+                {
+                    status.session = Some(session);
+                    state.record.archived_positions.clear();
+                    state.record_progress(session, &archived);
+                }
+                ShardChange::RecordProgress(session, archived) => state.record_progress(session, &archived),
+                ShardChange::StopArchive(session) => status.session = status.session.filter(|other| *other != session),
+                ShardChange::BeginRestore(_) | ShardChange::FinishRestore | ShardChange::StartArchive(..) => {}
+            }
+        });
+        removed.into_iter().for_each(|household| self.node.retire_household(household));
+    }
+
+    /// Applies [`ShardChange::RecordProgress`] on this node alone, ahead of its Raft entry.
+    pub fn record_archive_progress(&self, shard: u32, session: ArchiveSession, archived: &ArchivedSet) {
+        self.with_shard(shard, |state| state.record_progress(session, archived));
+    }
+
+    pub fn get_shard_status(&self, shard: u32) -> ShardStatus {
+        self.with_shard(shard, |state| state.record.status)
+    }
+
+    pub fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
+        self.with_shard(household.shard, |ShardState { record, .. }| match record.status.session {
+            Some(_) => ArchiveProgress::Through(record.archived_positions.get(&household).copied().unwrap_or(0)),
+            None => ArchiveProgress::Disabled,
+        })
+    }
+
+    /// Reports whether a stored record says that `household` was deleted. One that is only unknown was not.
+    pub fn is_deleted(&self, household: HouseholdId) -> bool {
+        self.with_shard(household.shard, |state| {
+            state.record.tombstones.contains(&household) && !state.is_visible(household)
+        })
+    }
+
+    /// Reports whether the shard has an archive that lacks the deletion of `household`.
+    pub fn is_deletion_unarchived(&self, household: HouseholdId) -> bool {
+        self.with_shard(household.shard, |ShardState { record, .. }| {
+            record.status.session.is_some() && record.unarchived_deletions.contains_key(&household)
+        })
+    }
+
+    pub fn list_deleted_households(&self, shard: u32) -> Vec<HouseholdId> {
+        self.with_shard(shard, |state| {
+            state.record.tombstones.iter().copied().filter(|household| !state.is_visible(*household)).collect()
+        })
+    }
+
+    /// Returns what the archive lacks of `shard`. It does no I/O.
+    pub fn list_unarchived(&self, shard: u32) -> Unarchived {
+        self.with_shard(shard, |ShardState { record, households, .. }| {
+            let households = households.values().filter_map(|household| {
+                let position = record.archived_positions.get(&household.id).copied().unwrap_or(0);
+                let state = household.state.lock();
+                (state.restore_attempt.is_none() && state.head.position > position)
+                    .then(|| (HouseholdHandle { node: self.node.clone(), household: household.clone() }, position))
+            });
+            let deletions = record.unarchived_deletions.iter().map(|(household, index)| (*household, *index));
+            Unarchived { households: households.collect(), deletions: deletions.collect() }
+        })
+    }
+
+    fn with_shard<T>(&self, shard: u32, operation: impl FnOnce(&mut ShardState) -> T) -> T {
+        match self.node.find_shard(shard) {
+            Some(shard) => operation(&mut shard.state.lock()),
+            None => operation(&mut ShardState::default()),
+        }
+    }
+}

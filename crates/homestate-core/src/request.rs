@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Position, Principal, Version, contract, item::PreparedWrite, membership, view::Transaction};
+use crate::{
+    DeviceId, Position, Principal, Version, contract, item::PreparedWrite, membership, restore, view::Transaction,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -12,6 +14,14 @@ pub enum Request {
     Write(Vec<PreparedWrite>),
     /// As `Write`. Repeating it returns the first versions and stores nothing.
     WriteOnce(contract::WriteId, Vec<PreparedWrite>),
+    Restore(restore::Request),
+}
+
+impl Request {
+    /// Reports whether the request succeeds only once it is archived. It takes effect at once.
+    pub(crate) fn must_outlive_restore(&self) -> bool {
+        matches!(self, Self::Membership(membership::Request::Enroll { .. } | membership::Request::RemoveDevice { .. }))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +29,7 @@ pub enum Response {
     Contract(contract::Response),
     Membership(membership::Response),
     Written(Vec<Version>),
+    Done,
 }
 
 /// One atomic step of the authority. If the step returns an error, its writes are discarded.

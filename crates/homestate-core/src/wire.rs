@@ -23,10 +23,12 @@ pub use crate::sync::packing::Packed;
 use crate::{
     ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result,
     batch::Batch,
+    escrow::HolderId,
     knowledge::{Epoch, EpochHistory, VersionVector},
     log::ActorEntry,
     record::{Assignment, Record},
     request::{Request, Response},
+    restore::{Generation, RestoreId},
 };
 
 /// The versions that this release speaks. The TLS handshake selects the highest common one. A
@@ -42,6 +44,7 @@ pub enum Message {
     /// Replaces `Welcome` if the sender's log does not contain the cursor of `Hello`. The device
     /// rewinds and sends `Hello` again.
     Diverged {
+        generation: Generation,
         head: Position,
         epochs: EpochHistory,
     },
@@ -84,8 +87,8 @@ pub enum Message {
     /// From a node: the session has ended with its leader, and the connection stays open. The node
     /// discards input until the device sends this too, followed by the `Hello` of a new session.
     Restart,
-    /// The authority has stored these writes of a rewound device. They take effect only after its
-    /// `BacklogEnd`. The first one precedes `Welcome`, and resumes an interrupted upload.
+    /// The authority has stored these writes and does not confirm them: the household is held after a restore, or the
+    /// device is rewound, so that they take effect only after its `BacklogEnd`. One before `Welcome` resumes an upload.
     Staged(VersionVector),
     /// A part of an encoded `Log` or `Packed`. Replies may come between two fragments.
     Fragment {
@@ -98,6 +101,8 @@ pub enum Message {
     },
     /// Ledgers that have changed in a part of the log that is still waiting for the link.
     EarlyLedgers(Vec<EarlyLedger>),
+    /// A keepalive: the store's activation, or the reply to a removal, waits for the cloud's archive.
+    AwaitingArchive,
 }
 
 impl Message {
@@ -107,7 +112,7 @@ impl Message {
     }
 
     pub fn is_keepalive(&self) -> bool {
-        matches!(self, Self::Seen(seen) if seen.is_empty())
+        matches!(self, Self::Seen(seen) if seen.is_empty()) || matches!(self, Self::AwaitingArchive)
     }
 
     /// Returns the size of the batches in this message, for scheduling and admission control.
@@ -150,6 +155,10 @@ pub struct Hello {
     pub round_trip_ms: u32,
     /// Present from a rewind until the next finished catch-up: one entry for each actor seen.
     pub recovery: Option<Vec<RecoveryActor>>,
+    /// Identifies the store among those of its device. `None` while its rollback guard is unavailable.
+    pub holder: Option<HolderId>,
+    /// The last restore that the store has seen.
+    pub restore_id: RestoreId,
 }
 
 /// One actor's writes as a device holds them after a rewind.
@@ -172,6 +181,8 @@ pub struct RecoveryActor {
 pub struct Welcome {
     /// The extensions of `Hello` that the sender supports too.
     pub features: Features,
+    /// The generation of the authority. A peer sends 0.
+    pub generation: Generation,
     /// For progress only: a deposed leader may send it. `BacklogConfirmed` needs a quorum.
     pub head: Position,
     /// The sender's highest sequence for each actor that `Hello` listed.
@@ -247,6 +258,8 @@ pub enum CloseReason {
     UnknownHousehold,
     #[error(transparent)]
     Failed(Error),
+    #[error("this cluster was replaced by a restore that the device has already seen; connect to the restored cluster")]
+    StaleGeneration,
 }
 
 pub fn encode_positions(positions: &roaring::RoaringTreemap) -> Bytes {

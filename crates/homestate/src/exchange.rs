@@ -202,6 +202,9 @@ impl Exchange {
     ) -> Step {
         let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
+        if self.started_at.is_none() && self.is_cloud() {
+            self.session.set_holder(store.find_holder_id());
+        }
         self.started_at.get_or_insert(now);
         self.session.set_time_ms(now.uptime_ms);
         if let Counterpart::Cloud(actions @ None) = &mut self.counterpart {
@@ -309,6 +312,7 @@ impl Exchange {
     fn receive_message(&mut self, transaction: &mut StoreTransaction<'_>, message: Message) -> Result<()> {
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), _) => {}
+            (_, Message::Welcome(_) | Message::Seen(_)) if self.session.is_fenced(transaction, &message)? => {}
             // A restored cloud may have lost what an earlier session reported.
             (_, Message::Welcome(welcome)) => transaction.start_cloud_session(&welcome.seen),
             (_, Message::Seen(seen)) => transaction.record_acknowledgement(seen),

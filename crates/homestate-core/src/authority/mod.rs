@@ -12,7 +12,9 @@
 //! So every reply but a lone `Welcome` is confirmed by a quorum. If any step fails, the driver drops the authority and
 //! ends its sessions. The log must not change during a call.
 
+mod archive;
 mod download;
+mod generation;
 mod ingest;
 mod maintenance;
 mod overlay;
@@ -23,7 +25,7 @@ mod shared_scan;
 
 use std::collections::BTreeMap;
 
-pub use self::recovery::is_recovery_running;
+pub use self::{generation::begin_generation, recovery::is_recovery_running};
 use self::{
     ingest::MarkerRules,
     overlay::Overlay,
@@ -36,10 +38,10 @@ use crate::{
     log::HouseholdLog,
     membership,
     record::Append,
-    restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS, Generation, RestoreSource},
+    restore::{Activations, ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS, Generation, RestoreSource, RestoreState},
     system,
     view::ItemView,
-    wire::{CloseReason, Message},
+    wire::Message,
 };
 
 /// Chosen by the driver, and unique within an authority.
@@ -61,13 +63,18 @@ struct Household {
     is_recovery_running: bool,
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
+    restore: RestoreState,
+    /// Loaded by the first round with an archive.
+    activations: Option<Activations>,
     /// A restore from backup can fill an empty log between two rounds.
     was_log_empty: bool,
 }
 
 impl Household {
-    fn load(view: &mut dyn ItemView) -> Result<Self> {
+    fn load(view: &mut Overlay<'_>) -> Result<Self> {
         Ok(Self {
+            restore: generation::load_restore_state(view)?,
+            activations: None,
             marker_rules: MarkerRules {
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
@@ -84,25 +91,7 @@ impl Household {
 /// Returns the append that holds a household restored from a backup, before any authority runs on
 /// it. `epoch` is new, so that a device that has more of the old log detects the fork.
 pub fn prepare_restore_hold(log: &mut dyn HouseholdLog, epoch: EpochId, now_ms: i64) -> Result<Option<Append>> {
-    let (mut overlay, principal) = (Overlay::new(log, epoch, now_ms)?, &Principal::for_cloud(Role::Owner));
-    overlay.run_transaction(DeviceId::CLOUD, |transaction| {
-        let mut context =
-            crate::request::Context { transaction, principal, now_ms, connected_devices: &[], archived_position: 0 };
-        contract::handle_request(&mut context, contract::Request::HoldForRestore)
-    })?;
-    Ok(overlay.finish())
-}
-
-/// Returns the append that begins `generation` in a restored household, before any authority runs on it. `epoch` is
-/// new, so that a device that has more of the earlier log detects the fork.
-pub fn begin_generation(
-    log: &mut dyn HouseholdLog,
-    _generation: Generation,
-    _source: RestoreSource,
-    epoch: EpochId,
-    now_ms: i64,
-) -> Result<Option<Append>> {
-    prepare_restore_hold(log, epoch, now_ms)
+    begin_generation(log, Generation(0), RestoreSource::Snapshot, epoch, now_ms)
 }
 
 #[derive(Debug)]
@@ -138,22 +127,6 @@ impl Authority {
         }
     }
 
-    /// The driver calls this before each round, and when the archive reaches [`Self::get_awaited_archive_position`].
-    /// Afterwards [`Self::has_work`] may hold, and replies may be ready to poll.
-    pub fn set_archive_progress(&mut self, progress: ArchiveProgress) {
-        self.archive_progress = progress;
-    }
-
-    /// Returns the lowest position for whose archiving a session, a reply or a grant waits.
-    pub fn get_awaited_archive_position(&self) -> Option<Position> {
-        None
-    }
-
-    /// Replaces [`DEFAULT_STORE_IDLE_TIMEOUT_MS`].
-    pub fn set_store_idle_timeout_ms(&mut self, timeout_ms: u64) {
-        self.store_idle_timeout_ms = timeout_ms;
-    }
-
     /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
     pub fn open_session(&mut self, id: SessionId, principal: Principal) {
         self.sessions.insert(id, Session::new(principal));
@@ -166,6 +139,9 @@ impl Authority {
     /// Queues `message` for a later round. The driver bounds what it queues.
     pub fn receive(&mut self, id: SessionId, message: Message) {
         if let Some(session) = self.sessions.get_mut(&id).filter(|session| session.phase != Phase::Closed) {
+            if let Message::Hello(hello) = &message {
+                session.archive_wait.record_hello(session.principal.device, hello);
+            }
             session.inbox.push_back(message);
         }
     }
@@ -182,15 +158,24 @@ impl Authority {
 
     /// Returns the time at which a round is needed even without a message.
     pub fn get_deadline_ms(&self) -> Option<i64> {
-        self.household.as_ref()?.deadline_ms
+        let keepalives =
+            self.sessions.values().filter_map(|session| session.get_keepalive_deadline_ms(self.archive_progress));
+        keepalives.chain(self.household.as_ref()?.deadline_ms).min()
     }
 
-    /// Reports whether [`Self::prepare_round`] would return a round.
+    /// Reports whether [`Self::prepare_round`] would return a round or release replies.
     pub fn has_work(&self, now_ms: i64) -> bool {
         self.expected_head.is_none()
-            && (self.is_recovery_running()
-                || self.is_timer_due(now_ms)
-                || self.sessions.values().any(|session| !session.inbox.is_empty()))
+            && (self.needs_round(now_ms)
+                || self.sessions.values().any(|session| session.has_archive_output(self.archive_progress, now_ms)))
+    }
+
+    fn needs_round(&self, now_ms: i64) -> bool {
+        let has_input = |session: &Session| match session.is_withheld(self.archive_progress) {
+            true => session.is_activation_due(self.archive_progress),
+            false => !session.inbox.is_empty(),
+        };
+        self.is_recovery_running() || self.is_timer_due(now_ms) || self.sessions.values().any(has_input)
     }
 
     /// Reports whether every queued message is an upload of system writes alone.
@@ -202,7 +187,12 @@ impl Authority {
     /// Evaluates the queued messages. Returns `None` if there is no work, a round is in flight, or
     /// the replies needed no quorum and can be polled now.
     pub fn prepare_round(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Round>> {
-        if !self.has_work(now_ms) {
+        if self.expected_head.is_some() {
+            return Ok(None);
+        }
+        let progress = self.archive_progress;
+        self.sessions.values_mut().for_each(|session| session.release_archive_output(progress, now_ms));
+        if !self.needs_round(now_ms) {
             return Ok(None);
         }
         self.now_ms = now_ms;
@@ -215,6 +205,7 @@ impl Authority {
             let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
             evaluator.continue_recovery(&mut self.repair)?;
             self.sessions.values_mut().for_each(Session::queue_keepalive);
+            self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
             return Ok(Some(evaluator.overlay.finish().map_or(Round::Barrier, Round::Append)));
         }
@@ -233,8 +224,10 @@ impl Authority {
         // Gate requests and live writes go before bulk uploads, which may fill the round.
         let mut sessions: Vec<_> = self.sessions.values_mut().collect();
         sessions.sort_by_cached_key(|session| session.inbox.iter().map(Message::get_bulk_bytes).sum::<usize>());
+        evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
         let mut has_device_input = false;
-        for session in sessions.iter_mut().filter(|session| !session.inbox.is_empty()) {
+        for session in sessions.iter_mut().filter(|session| !session.inbox.is_empty() && !session.is_withheld(progress))
+        {
             evaluator.evaluate_inbox(session)?;
             match session.principal.device {
                 DeviceId::CLOUD => evaluator.household.watches.is_current = false,
@@ -244,15 +237,14 @@ impl Authority {
         if has_device_input {
             evaluator.mark_contested_actions()?;
         }
+        sessions.iter_mut().for_each(|session| session.close_if_removed(evaluator.household));
+        // A removal or an override in this round deactivates stores.
+        evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
 
         let Evaluator { mut overlay, household, upload_bytes, decision_write_count, .. } = evaluator;
         download::queue_early_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
-            session.acknowledge_writes(&mut overlay)?;
-            let is_removed = household.marker_rules.removed_devices.contains(&session.principal.device);
-            if is_removed && session.phase != Phase::Closed {
-                session.close(CloseReason::DeviceRemoved);
-            }
+            session.acknowledge_writes(&mut overlay, household.restore.is_held())?;
         }
         // A decision can only postpone the deadline, and a timer that is early does no harm.
         if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
@@ -283,12 +275,15 @@ impl Authority {
 
     /// As [`Self::poll_message`], but only replies, which admission control never delays.
     pub fn poll_reply(&mut self, id: SessionId) -> Option<Message> {
-        self.sessions.get_mut(&id)?.outbox.pop_front()
+        self.sessions.get_mut(&id)?.pop_reply(self.archive_progress)
     }
 
     /// Returns the position through which the session has the log, once its download has started.
     pub fn get_download_position(&self, id: SessionId) -> Option<Position> {
-        let session = self.sessions.get(&id).filter(|session| session.is_downloading)?;
+        let session = self
+            .sessions
+            .get(&id)
+            .filter(|session| session.is_downloading && !session.is_withheld(self.archive_progress))?;
         session.download.as_ref().map(|download| download.log_sender.get_sent_position())
     }
 
@@ -296,11 +291,11 @@ impl Authority {
     /// [`Message::Close`] the driver closes the connection.
     pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, id: SessionId) -> Result<Option<Message>> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(None) };
-        if let Some(message) = session.outbox.pop_front() {
+        if let Some(message) = session.pop_reply(self.archive_progress) {
             return Ok(Some(message));
         }
-        let (Some(download), Some(household), true) = (&mut session.download, &self.household, session.is_downloading)
-        else {
+        let is_downloading = session.is_downloading && !session.is_withheld(self.archive_progress);
+        let (Some(download), Some(household), true) = (&mut session.download, &self.household, is_downloading) else {
             return Ok(None);
         };
         // The repair horizon is above the head until the last round of a recovery has committed.
@@ -318,7 +313,8 @@ impl Authority {
     }
 
     fn is_timer_due(&self, now_ms: i64) -> bool {
-        self.is_evaluation_requested || self.get_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= now_ms)
+        let deadline_ms = self.household.as_ref().and_then(|household| household.deadline_ms);
+        self.is_evaluation_requested || deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms)
     }
 
     fn list_connected_devices(&self) -> Vec<DeviceId> {

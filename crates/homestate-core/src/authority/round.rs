@@ -12,7 +12,7 @@ use super::{
 use crate::{
     DeviceId, Error, Principal, Result, contract, membership,
     request::{Context, Request, Response},
-    restore::ArchiveProgress,
+    restore::{self, ArchiveProgress},
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
     view::ItemView,
     wire::{CloseReason, Hello, Message, Welcome, Writes},
@@ -95,12 +95,18 @@ impl<'a> Evaluator<'a> {
             }
             (Phase::ReceivingBacklog, Message::BacklogEnd) => self.evaluate_backlog_end(session)?,
             (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, request }) => {
+                let must_outlive_restore = request.must_outlive_restore();
                 let result = self.evaluate_request(&session.principal, request);
                 if let Err(error @ Error::Storage(_)) = result {
                     return Err(error);
                 }
                 session.awaited_request_count = session.awaited_request_count.saturating_sub(1);
-                session.unconfirmed_replies.push(Message::Response { id, result });
+                let head = self.overlay.get_head_position();
+                if must_outlive_restore && result.is_ok() && head > self.archive_progress.get_position() {
+                    session.archive_wait.defer_reply(head, Message::Response { id, result });
+                } else {
+                    session.unconfirmed_replies.push(Message::Response { id, result });
+                }
             }
             (_, Message::FragmentsReceived { fragment_count }) => {
                 let now_ms = self.overlay.now_ms;
@@ -115,15 +121,17 @@ impl<'a> Evaluator<'a> {
     }
 
     fn evaluate_hello(&mut self, session: &mut Session, hello: Hello) -> Result<()> {
-        let head = self.overlay.get_head_position();
-        if head == 0 {
-            session.close(CloseReason::UnknownHousehold);
+        if let Some(reason) = self.find_rejection(session.principal.device, hello.restore_id.generation) {
+            session.close(reason);
             return Ok(());
         }
-        if !self.overlay.log.contains_cursor(hello.knowledge.cursor)? {
+        let has_diverged = !self.overlay.log.contains_cursor(hello.knowledge.cursor)?;
+        self.detect_rollback(hello.restore_id, has_diverged)?;
+        let generation = self.household.restore.id.generation;
+        if has_diverged {
             let (head, epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
-            session.unconfirmed_replies.push(Message::Diverged { head, epochs });
-            return self.handle_event(&session.principal, contract::Event::Diverged);
+            session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
+            return Ok(());
         }
         let mut log_sender = LogSender::new(self.overlay.log, &hello)?;
         if hello.recovery.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
@@ -136,7 +144,11 @@ impl<'a> Evaluator<'a> {
             session.recovery = Some(Box::new(upload));
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
-        let welcome = Welcome { features: hello.features.negotiate(), head, seen: seen.clone() };
+        let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
+        let mut welcome = Welcome { features, generation, head, seen: seen.clone() };
+        if self.household.restore.is_held() && !seen.is_empty() {
+            session.unconfirmed_replies.push(Message::Staged(std::mem::take(&mut welcome.seen)));
+        }
         session.unconfirmed_replies.push(Message::Welcome(welcome));
         session.phase = Phase::ReceivingBacklog;
         session.download = Some(Download::new(log_sender, hello.round_trip_ms));
@@ -187,15 +199,30 @@ impl<'a> Evaluator<'a> {
     }
 
     fn evaluate_request(&mut self, principal: &Principal, request: Request) -> Result<Response> {
+        if self.household.restore.is_held() {
+            self.run_step(principal, |context| restore::check_owner_request(context, &request))?;
+        }
         match request {
             Request::Membership(request) => {
                 let response = self.run_step(principal, |context| membership::handle_request(context, request))?;
                 let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
                 discard_uploads(&mut self.overlay, &removed_devices)?;
                 self.household.marker_rules.removed_devices = removed_devices;
+                self.household.restore = restore::get_state(&mut self.overlay)?;
                 Ok(Response::Membership(response))
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
+            Request::Contract(contract::Request::HoldForRestore) if principal.device == DeviceId::CLOUD => {
+                self.detect_rollback(self.household.restore.id, true).map(|()| Response::Done)
+            }
+            Request::Contract(contract::Request::OverrideRestoreHold) => {
+                self.evaluate_request(principal, Request::Restore(restore::Request::OverrideHold))
+            }
+            Request::Restore(request) => {
+                self.run_step(principal, |context| restore::handle_request(context, request))?;
+                self.household.restore = restore::get_state(&mut self.overlay)?;
+                Ok(Response::Done)
+            }
             Request::Contract(request) => {
                 let previous_count = self.overlay.get_write_count();
                 let response = self.run_step(principal, |context| contract::handle_request(context, request))?;
@@ -213,9 +240,14 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    fn run_step<T>(&mut self, principal: &Principal, step: impl FnOnce(&mut Context<'_>) -> Result<T>) -> Result<T> {
+    pub fn run_step<T>(
+        &mut self,
+        principal: &Principal,
+        step: impl FnOnce(&mut Context<'_>) -> Result<T>,
+    ) -> Result<T> {
         self.overlay.purge_horizon = self.household.marker_rules.purge_horizon;
-        let (now_ms, connected_devices) = (self.overlay.now_ms, &self.connected_devices[..]);
+        let now_ms = self.overlay.now_ms.max(self.household.restore.start_time_ms);
+        let connected_devices = &self.connected_devices[..];
         let archived_position = self.archive_progress.get_position();
         self.overlay.run_transaction(principal.device, |transaction| {
             step(&mut Context { transaction, principal, now_ms, connected_devices, archived_position })

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{download::Download, overlay::Overlay, recovery::upload::Upload};
+use super::{Household, archive::ArchiveWait, download::Download, overlay::Overlay, recovery::upload::Upload};
 use crate::{
     Principal, Result,
     batch::Batch,
@@ -39,6 +39,7 @@ pub(super) struct Session {
     pub unacknowledged: VersionVector,
     /// What the device has been told about the actors in `unacknowledged`.
     pub acknowledged: VersionVector,
+    pub archive_wait: ArchiveWait,
 }
 
 impl Session {
@@ -55,13 +56,24 @@ impl Session {
             recovery: None,
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
+            archive_wait: ArchiveWait::default(),
         }
     }
 
     pub fn close(&mut self, reason: CloseReason) {
         (self.phase, self.download) = (Phase::Closed, None);
         self.inbox.clear();
-        self.unconfirmed_replies.push(Message::Close(reason));
+        // An owner that removes its own device gets the reply first.
+        match self.archive_wait.get_last_deferred_position() {
+            Some(position) => self.archive_wait.defer_reply(position, Message::Close(reason)),
+            None => self.unconfirmed_replies.push(Message::Close(reason)),
+        }
+    }
+
+    pub fn close_if_removed(&mut self, household: &Household) {
+        if self.phase != Phase::Closed && household.marker_rules.removed_devices.contains(&self.principal.device) {
+            self.close(CloseReason::DeviceRemoved);
+        }
     }
 
     /// Reports whether the inbox needs no quorum. A device with no backlog sends `BacklogEnd` right
@@ -97,15 +109,16 @@ impl Session {
         }
     }
 
-    /// Tells the device about its writes that the round adds, whichever device uploaded them.
-    pub fn acknowledge_writes(&mut self, view: &mut dyn ItemView) -> Result<()> {
+    /// Tells the device about its writes that the round adds, whichever device uploaded them. A household that
+    /// `is_held` after a restore does not confirm them.
+    pub fn acknowledge_writes(&mut self, view: &mut dyn ItemView, is_held: bool) -> Result<()> {
         if self.unacknowledged.is_empty() || self.phase == Phase::Closed {
             return Ok(());
         }
         let seen = get_seen(view, &self.unacknowledged)?;
         let changes: VersionVector = seen.iter().filter(|version| !self.acknowledged.contains(*version)).collect();
         if !changes.is_empty() {
-            self.unconfirmed_replies.push(Message::Seen(changes));
+            self.unconfirmed_replies.push(if is_held { Message::Staged(changes) } else { Message::Seen(changes) });
         }
         self.unacknowledged.retain(|version| !seen.contains(version));
         self.acknowledged = seen;

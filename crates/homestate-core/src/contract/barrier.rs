@@ -1,6 +1,6 @@
 //! Barriers: waits until named devices have synchronized.
 //!
-//! `fresh_from`, a write-off and the hold after a cloud restore all need the same proof. The
+//! `fresh_from` and a write-off need the same proof. The
 //! authority publishes a barrier with a ticket. A device that finds itself in it returns the ticket
 //! in a request, which the authority evaluates after every write that the device saved before. No
 //! clock is compared, and a session that began before the barrier cannot satisfy it by accident.
@@ -9,13 +9,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Cause, ContentHash, Reason, gate, get_record, restore};
+use super::{ActionId, Cause, ContentHash, Reason, gate, get_record};
 use crate::{
     DeviceId, Result,
     escrow::{self, HolderId},
     membership::{DeviceRecord, list_devices},
     request::Context,
-    system,
+    restore, system,
     view::ItemView,
 };
 
@@ -39,16 +39,9 @@ pub(super) enum Subject {
         budget: String,
         holder: HolderId,
     },
-    /// The first phase of the restore hold, in which every device uploads what the cloud lost.
+    /// The two phases of a restore hold of format version 1. See [`get_version_1_restore_hold`].
     Restore,
-    /// Its second phase, for the submitters of commits whose writes no device had downloaded.
     LostWrites,
-}
-
-impl Subject {
-    pub fn is_restore_hold(&self) -> bool {
-        matches!(self, Self::Restore | Self::LostWrites)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +58,8 @@ pub(super) struct Barriers {
     /// At least the authority's clock at the last barrier, so that a restore reuses no ticket.
     last_ticket: i64,
     open: Vec<Barrier>,
-    /// The devices that were missing when a restore hold was overridden.
-    pub excused_devices: BTreeSet<DeviceId>,
+    /// The devices that were missing when a restore hold of format version 1 was overridden.
+    overridden_devices: BTreeSet<DeviceId>,
 }
 
 impl system::SystemValue for Barriers {}
@@ -78,7 +71,7 @@ impl Barriers {
 
     fn merge(mut self, other: Self) -> Self {
         self.last_ticket = self.last_ticket.max(other.last_ticket);
-        self.excused_devices.extend(other.excused_devices);
+        self.overridden_devices.extend(other.overridden_devices);
         for barrier in other.open {
             if !self.open.iter().any(|known| (known.ticket, &known.subject) == (barrier.ticket, &barrier.subject)) {
                 self.open.push(barrier);
@@ -94,22 +87,6 @@ impl Barriers {
     pub fn open_barrier(&mut self, now_ms: i64, subject: Subject, devices: BTreeSet<DeviceId>) {
         self.last_ticket = now_ms.max(self.last_ticket.saturating_add(1));
         self.open.push(Barrier { ticket: self.last_ticket, opened_at_ms: now_ms, subject, devices });
-    }
-
-    /// Returns the time of a decision at `now_ms`. It precedes no earlier barrier even if the clock went backward,
-    /// because [`is_restored_after`] would then report the decision as lost, and its submitter would repeat its writes.
-    pub fn get_decision_time_ms(&self, now_ms: i64) -> i64 {
-        now_ms.max(self.last_ticket)
-    }
-
-    /// Returns the devices for which the restore hold waits, or `None` if there is no hold.
-    pub fn get_restore_devices(&self) -> Option<BTreeSet<DeviceId>> {
-        let holds = self.open.iter().filter(|barrier| barrier.subject.is_restore_hold());
-        holds.map(|barrier| barrier.devices.clone()).reduce(|left, right| &left | &right)
-    }
-
-    pub fn get_restore_cause(&self) -> Option<Cause> {
-        Some(describe_wait(Reason::CloudRestored, &self.get_restore_devices()?))
     }
 
     pub fn get_deadline_ms(&self) -> Option<i64> {
@@ -194,27 +171,21 @@ pub(super) fn update_barriers(
     let original = Barriers::load(context.transaction)?;
     let mut barriers = original.clone();
     change(context, &mut barriers)?;
-    if barriers.get_restore_devices().is_some_and(|devices| devices.is_empty())
-        && !barriers.remove_subjects(|subject| *subject == Subject::Restore).is_empty()
-    {
-        let submitters = &restore::list_submitters_of_lost_writes(context)? - &barriers.excused_devices;
-        barriers.open_barrier(context.now_ms, Subject::LostWrites, submitters);
-    }
-    let is_held = barriers.get_restore_devices().is_some_and(|devices| !devices.is_empty());
+    let is_held = restore::get_awaited_devices(context.transaction)?.is_some();
     let is_complete = |barrier: &mut Barrier| match &barrier.subject {
         _ if is_held => false,
         Subject::Action(action) => context.now_ms >= action.expires_at_ms,
-        Subject::WriteOff { .. } | Subject::Restore | Subject::LostWrites => barrier.devices.is_empty(),
+        Subject::WriteOff { .. } => barrier.devices.is_empty(),
+        Subject::Restore | Subject::LostWrites => true,
     };
-    let mut completed: Vec<Barrier> = barriers.open.extract_if(.., is_complete).collect();
+    let completed: Vec<Barrier> = barriers.open.extract_if(.., is_complete).collect();
     if barriers != original {
         barriers.store(context)?;
     }
-    completed.sort_by_key(|barrier| !barrier.subject.is_restore_hold());
     completed.into_iter().try_for_each(|barrier| match barrier.subject {
         Subject::Action(action) => refuse_waiting_action(context, action, gate::build_expiry_cause()),
         Subject::WriteOff { budget, holder } => escrow::write_off_share(context, &budget, holder),
-        Subject::Restore | Subject::LostWrites => restore::finish_restore(context),
+        Subject::Restore | Subject::LostWrites => Ok(()),
     })
 }
 
@@ -236,20 +207,14 @@ pub fn list_tickets(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<i64
     Ok(barriers.filter(|barrier| barrier.devices.contains(&device)).map(|barrier| barrier.ticket).collect())
 }
 
-/// Returns the devices for which the hold after a cloud restore waits, or `None` if there is no hold.
-pub fn get_restore_hold(view: &mut dyn ItemView) -> Result<Option<BTreeSet<DeviceId>>> {
-    Ok(Barriers::load(view)?.get_restore_devices())
-}
-
-/// Reports whether `view` shows a restore hold that began after `time_ms` of the authority's clock.
-pub fn is_restored_after(view: &mut dyn ItemView, time_ms: i64) -> Result<bool> {
-    let barriers = Barriers::load(view)?.open;
-    Ok(barriers.iter().any(|barrier| barrier.subject.is_restore_hold() && barrier.opened_at_ms > time_ms))
-}
-
-/// Reports whether a device may still upload writes that a restore has lost.
-pub(super) fn awaits_uploads(view: &mut dyn ItemView) -> Result<bool> {
-    Ok(Barriers::load(view)?.open.iter().any(|barrier| barrier.subject == Subject::Restore))
+/// Returns the awaited and the overridden devices of a restore that format version 1 kept among the barriers.
+pub(crate) fn get_version_1_restore_hold(
+    view: &mut dyn ItemView,
+) -> Result<Option<(BTreeSet<DeviceId>, BTreeSet<DeviceId>)>> {
+    let Barriers { open, overridden_devices, .. } = Barriers::load(view)?;
+    let holds = open.into_iter().filter(|barrier| matches!(barrier.subject, Subject::Restore | Subject::LostWrites));
+    let awaited: BTreeSet<_> = holds.flat_map(|barrier| barrier.devices).collect();
+    Ok((!awaited.is_empty() || !overridden_devices.is_empty()).then_some((awaited, overridden_devices)))
 }
 
 fn describe_wait(reason: Reason, devices: &BTreeSet<DeviceId>) -> Cause {

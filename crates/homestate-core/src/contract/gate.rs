@@ -19,6 +19,7 @@ use crate::{
     DeviceId, Error, Position, Result,
     escrow::{self, Debit},
     request::Context,
+    restore::{self, RESTORE_KEY},
     system,
     view::ItemView,
 };
@@ -74,7 +75,6 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
     let id = ActionId::new(&submission.request_id, context.principal.device);
     let existing = get_record(context.transaction, &id)?;
     let mut barriers = Barriers::load(context.transaction)?;
-    context.now_ms = barriers.get_decision_time_ms(context.now_ms);
     let terms = Terms::evaluate(context.transaction, context.principal, &submission)?;
     let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
     let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
@@ -86,7 +86,7 @@ pub(super) fn submit_action(context: &mut Context<'_>, submission: Submission, a
             Some(commit)
                 if commit.process.is_some() && commit.process == attempt.process && commit.outcome.is_none() =>
             {
-                let cause = match barriers.get_restore_cause() {
+                let cause = match restore::get_hold_cause(context.transaction)? {
                     None if context.now_ms > expires_at_ms => Some(build_expiry_cause()),
                     None => {
                         let own_writes = commit.get_write_versions();
@@ -143,7 +143,7 @@ fn check_action(
     expires_at_ms: i64,
 ) -> Result<Ruling> {
     // The lost part of the log may hold this action's decision, so nothing is final yet.
-    if let Some(cause) = barriers.get_restore_cause() {
+    if let Some(cause) = restore::get_hold_cause(context.transaction)? {
         return Ok(Ruling::Hold(cause, None));
     }
     // Whatever the action's class is now: the policy may have changed since the lost commit.
@@ -219,7 +219,7 @@ pub(super) fn cancel_action(
         return Ok(Verdict::Decided { record, permit: Permit::None });
     }
     let mut barriers = Barriers::load(context.transaction)?;
-    if let Some(cause) = barriers.get_restore_cause() {
+    if let Some(cause) = restore::get_hold_cause(context.transaction)? {
         return Ok(Verdict::Held { cause, retry_after_ms: None });
     }
     let waiting = barriers.remove_action(context, &id)?.map(|action| (action.content_hash, action.kind));
@@ -248,7 +248,7 @@ pub(super) fn refuse_action(
 pub fn has_hold_changed(view: &mut dyn ItemView, submission: &Submission, position: Position) -> Result<bool> {
     let budget_key = submission.spend.as_ref().map(|spend| escrow::build_budget_key(&spend.budget));
     let outbox_key = (submission.executor == Executor::Cloud).then_some(OUTBOX_KEY);
-    for key in [Some(BARRIERS_KEY), budget_key.as_deref(), outbox_key].into_iter().flatten() {
+    for key in [Some(BARRIERS_KEY), Some(RESTORE_KEY), budget_key.as_deref(), outbox_key].into_iter().flatten() {
         if view.get_item(key)?.versions.iter().any(|live| live.position > Some(position)) {
             return Ok(true);
         }

@@ -6,6 +6,7 @@
 //! | `\0action/<request id>\x01<device>` | authority or device | [`ActionRecord`] |
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
+//! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`] |
 //! | `\0watch`, `\0watch/<slot>` | authority | the reads of the cloud service's last commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
@@ -32,13 +33,16 @@ mod write;
 use serde::{Deserialize, Serialize};
 
 use self::barrier::{Barriers, Subject, select_devices, update_barriers};
-pub(crate) use self::{action::validate_name, record::find_records, watch::ServiceWatches, write::save_writes};
+pub(crate) use self::{
+    action::validate_name, barrier::get_version_1_restore_hold, record::find_records, watch::ServiceWatches,
+    write::save_writes,
+};
 pub use self::{
     action::{
         Action, ActionWrite, Consistency, ContentHash, Executor, JsonText, MAX_RESULT_BYTES, OnUnavailable, Spend,
         Submission,
     },
-    barrier::{BARRIERS_KEY, get_restore_hold, is_restored_after, list_tickets},
+    barrier::{BARRIERS_KEY, list_tickets},
     checks::find_refusal,
     gate::{Attempt, Permit, Verdict, has_hold_changed},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
@@ -50,11 +54,12 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, get_record_position,
         list_actions, resolve_action, write_record,
     },
-    restore::{Restoration, abandon_forgotten_effects, build_removal_cause, restore_decision},
+    restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
     watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
     write::WriteId,
 };
+pub use crate::restore::get_awaited_devices as get_restore_hold;
 use crate::{
     DeviceId, Error, Position, Result, Role,
     escrow::{self, BudgetDefinition, Directive, HolderId},
@@ -174,8 +179,12 @@ impl Response {
 pub enum Event {
     /// The principal uploaded writes to these system keys.
     SystemWrites(Vec<String>),
-    /// The principal's cursor showed that the cloud has lost part of its log.
-    Diverged,
+    /// The cloud has lost part of its log.
+    RestoreBegan,
+    /// No store is awaited any more. It follows [`Self::RestoreBegan`] at once if none was.
+    RestoreEnded,
+    /// A store that was not awaited has uploaded what it had from before a restore.
+    LateReport,
     /// A membership request removed this device.
     DeviceRemoved(DeviceId),
     /// The time that the last call of [`get_next_deadline_ms`] returned has come, or the server
@@ -223,8 +232,15 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
         Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
         Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
         Request::WriteOffShare { name, device } => begin_write_off(context, &name, device),
-        Request::OverrideRestoreHold => restore::override_hold(context),
-        Request::HoldForRestore => restore::hold_for_restore(context, None),
+        Request::OverrideRestoreHold => crate::restore::handle_request(context, crate::restore::Request::OverrideHold),
+        Request::HoldForRestore => {
+            let id = crate::restore::get_restore_id(context.transaction)?.add_rollback();
+            let (source, position) = (crate::restore::RestoreSource::Snapshot, 0);
+            crate::restore::apply_input(
+                context,
+                crate::restore::Input::Begin { id, source, position, now_ms, active_stores: Vec::new() },
+            )
+        }
         Request::ApplyDirective(directive) => escrow::apply_directive(context, directive),
         Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
         Request::SkipEffect { id } => {
@@ -314,14 +330,16 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
             if keys.iter().any(|key| key == OUTBOX_KEY) {
                 outbox::abandon_effects(context, None)?;
             }
+            if keys.iter().any(|key| key.starts_with(restore::REPORTED_WRITES_PREFIX)) {
+                restore::apply_reported_writes(context)?;
+            }
             keys.iter()
                 .filter_map(|key| ActionId::parse_key(key))
                 .try_for_each(|id| outcome::credit_action(context, &id))
         }
-        Event::Diverged => {
-            let witness = Some(context.principal.device).filter(|&device| device != DeviceId::CLOUD);
-            restore::hold_for_restore(context, witness)
-        }
+        Event::RestoreBegan => outbox::abandon_effects(context, None),
+        Event::RestoreEnded => restore::finish_restore(context),
+        Event::LateReport => restore::merge_reports(context),
         Event::DeviceRemoved(device) => restore::handle_removal(context, device),
         Event::Timer => {
             update_barriers(context, |_, _| Ok(()))?;
@@ -333,7 +351,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
 /// Returns when [`Event::Timer`] is next needed.
 pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
     let barriers = Barriers::load(view)?;
-    if barriers.get_restore_devices().is_some() {
+    if get_restore_hold(view)?.is_some() {
         return Ok(None);
     }
     Ok(barriers.get_deadline_ms().into_iter().chain(escrow::get_deadline_ms(view)?).min())

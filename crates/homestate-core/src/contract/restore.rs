@@ -1,13 +1,12 @@
-//! The hold after a cloud restore, and the end of a removed device's pending work.
-//!
-//! A restored cloud may have lost decisions, debits and grants that devices still hold. Until every
-//! device has uploaded them, the gate decides nothing and no ledger is written.
+//! What a cloud restore and a device's removal do to actions. [`crate::restore`] decides when a hold begins and ends.
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
-    barrier::{Subject, awaits_uploads, refuse_waiting_action, select_devices, update_barriers},
+    barrier::{Subject, refuse_waiting_action, update_barriers},
     gate::build_idempotency_key,
     get_record, outbox,
     outcome::{credit_action, record_outcome},
@@ -15,52 +14,39 @@ use super::{
     write_record,
 };
 use crate::{
-    DeviceId, Position, Result, escrow,
+    Cursor, DeviceId, Position, Result, escrow,
     item::{Basis, PreparedWrite},
-    membership::list_devices,
     request::Context,
-    system,
+    restore, system,
     token::SelectorSet,
     view::Transaction,
 };
 
-/// Starts or extends the hold. `witness` is the device whose cursor showed the loss.
-pub(super) fn hold_for_restore(context: &mut Context<'_>, witness: Option<DeviceId>) -> Result<()> {
-    update_barriers(context, |context, barriers| {
-        let awaited = barriers.get_restore_devices();
-        let only_device = match witness {
-            Some(device) if awaited.as_ref().is_some_and(|awaited| awaited.contains(&device)) => return Ok(()),
-            // The other devices have already answered for this restore, or were excused.
-            Some(device) if barriers.excused_devices.remove(&device) || awaited.is_some() => Some(device),
-            _ => {
-                barriers.excused_devices.clear();
-                None
-            }
-        };
-        let enrolled = list_devices(context.transaction)?;
-        let devices = select_devices(&enrolled, |record| only_device.is_none_or(|device| device == record.device));
-        barriers.open_barrier(context.now_ms, Subject::Restore, devices);
-        Ok(())
-    })?;
-    outbox::abandon_effects(context, None)
+pub(super) const REPORTED_WRITES_PREFIX: &str = "\0reported/";
+
+/// The writes of a commit, from a submitter that received the decision and not the log.
+#[derive(Serialize, Deserialize)]
+struct ReportedWrites {
+    id: ActionId,
+    cursor: Cursor,
+    writes: Vec<PreparedWrite>,
 }
 
-pub(super) fn override_hold(context: &mut Context<'_>) -> Result<()> {
-    update_barriers(context, |_, barriers| {
-        for device in barriers.get_restore_devices().unwrap_or_default() {
-            barriers.remove_device(device, |_, subject| subject.is_restore_hold());
-            barriers.excused_devices.insert(device);
-        }
-        Ok(())
-    })
-}
+impl system::SystemValue for ReportedWrites {}
 
-/// Rebuilds the ledgers from what the devices uploaded. Pending effects become `unknown`.
+/// Ends the hold. Pending effects become `unknown`, because the lost log may have started them.
 pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
     outbox::abandon_effects(context, None)?;
     mark_effects_unknown(context.transaction, |_, commit| {
         commit.class == Consistency::Gated && commit.executor != Executor::None
     })?;
+    merge_reports(context)?;
+    update_barriers(context, |_, _| Ok(()))
+}
+
+/// Derives the commits' writes and the ledgers from the union of the restored log and the reports. It is idempotent.
+pub(super) fn merge_reports(context: &mut Context<'_>) -> Result<()> {
+    apply_reported_writes(context)?;
     escrow::rebuild_ledgers(context)?;
     let reduced = find_records(context.transaction, |_, commit| {
         commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
@@ -72,50 +58,49 @@ fn has_lost_writes(transaction: &mut dyn Transaction, commit: &Commit) -> Result
     commit.writes.map_or(Ok(false), |(last, _)| Ok(transaction.get_highest_sequence(last.actor)? < last.sequence))
 }
 
-pub(super) fn list_submitters_of_lost_writes(context: &mut Context<'_>) -> Result<BTreeSet<DeviceId>> {
-    let mut submitters = BTreeSet::new();
-    for (id, record) in find_records(context.transaction, |_, commit| commit.writes.is_some())? {
-        if has_lost_writes(context.transaction, record.get_commit().expect("only commits are found"))? {
-            submitters.insert(id.device);
-        }
+/// Applies the reported writes whose originals no store had. They take new versions, so this waits for the end of the
+/// hold, until which the originals may return.
+pub(super) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
+    let transaction = &mut *context.transaction;
+    if restore::get_awaited_devices(transaction)?.is_some() {
+        return Ok(());
     }
-    Ok(select_devices(&list_devices(context.transaction)?, |record| submitters.contains(&record.device)))
+    for item in transaction.list_items(REPORTED_WRITES_PREFIX, None, usize::MAX)? {
+        if let Some(ReportedWrites { id, cursor, writes }) = system::decode_item(&item, |first, _| first)?
+            && let Some(mut record) = get_record(transaction, &id)?
+            && let Some(commit) = record.get_commit_mut()
+            && has_lost_writes(transaction, commit)?
+        {
+            commit.writes = apply_submitted_writes(transaction, cursor, writes)?;
+            write_record(transaction, &id, &record)?;
+        }
+        system::delete_value(transaction, &item.key)?;
+    }
+    Ok(())
 }
 
-/// The result of [`restore_decision`].
-pub struct Restoration {
-    pub has_written: bool,
-    /// False while another device may still upload the commit's writes.
-    pub is_complete: bool,
-}
-
-/// Writes the parts of a gate decision that the submitter's log should show by now and does not,
-/// because a restore lost them before the submitter downloaded them.
+/// Writes the parts of a gate decision that the submitter knows from the reply and that its log lacks, and returns
+/// whether there were any. It is harmless if no restore has lost them.
 pub fn restore_decision(
     transaction: &mut dyn Transaction,
     id: &ActionId,
     submission: &Submission,
     record: &ActionRecord,
-) -> Result<Restoration> {
-    let (mut record, mut is_complete) = (record.clone(), true);
-    let mut has_written = get_record(transaction, id)?.is_none();
-    if let Some(commit) = record.get_commit_mut() {
-        // Writing them again takes new versions, so it must not happen if the originals return.
-        if has_lost_writes(transaction, commit)? {
-            is_complete = !awaits_uploads(transaction)?;
-            if is_complete {
-                (commit.writes, has_written) =
-                    (apply_submitted_writes(transaction, submission.cursor, submission.writes.clone())?, true);
-            }
-        }
-        if let Some(key) = build_idempotency_key(submission)?.filter(|_| !commit.is_void()) {
-            has_written |= restore_idempotency_key(transaction, key, id)?;
-        }
-    }
+) -> Result<bool> {
+    let mut has_written = get_record(transaction, id)?.as_ref() != Some(record);
     if has_written {
-        write_record(transaction, id, &record)?;
+        write_record(transaction, id, record)?;
     }
-    Ok(Restoration { has_written, is_complete })
+    let Some(commit) = record.get_commit() else { return Ok(has_written) };
+    if has_lost_writes(transaction, commit)? {
+        let reported = ReportedWrites { id: id.clone(), cursor: submission.cursor, writes: submission.writes.clone() };
+        system::write_value(transaction, &id.build_key(REPORTED_WRITES_PREFIX), &reported)?;
+        has_written = true;
+    }
+    if let Some(key) = build_idempotency_key(submission)?.filter(|_| !commit.is_void()) {
+        has_written |= restore_idempotency_key(transaction, key, id)?;
+    }
+    Ok(has_written)
 }
 
 /// Makes `key` name the action `id`, and returns whether that took a write. It may still name an earlier action that

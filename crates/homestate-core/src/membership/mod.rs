@@ -15,13 +15,15 @@ pub mod sync_time;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::records::list_devices_removed_after;
 pub use self::records::{
     DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices, list_invites,
     list_removed_devices,
 };
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
 use crate::{
-    DeviceId, Error, HouseholdId, Result, Role, contract, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, system,
+    DeviceId, Error, HouseholdId, Result, Role, contract, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, restore,
+    system,
 };
 
 const MAX_NAME_BYTES: usize = 256;
@@ -183,6 +185,7 @@ fn enroll_device(
     system::write_value(context.transaction, &build_device_key(device), &record)?;
     let redeemed = InviteRecord { redeemed_by: Some(device), ..invite };
     system::write_value(context.transaction, &build_invite_key(secret_hash), &redeemed)?;
+    restore::apply_input(context, restore::Input::Enrollment(device))?;
     Ok(record)
 }
 
@@ -193,6 +196,7 @@ fn remove_device(context: &mut Context<'_>, device: DeviceId) -> Result<DeviceRe
         record.removed_at_ms = Some(context.now_ms);
         system::write_value(context.transaction, &build_device_key(device), &record)?;
         contract::handle_event(context, contract::Event::DeviceRemoved(device))?;
+        restore::apply_input(context, restore::Input::Removal)?;
     }
     Ok(record)
 }

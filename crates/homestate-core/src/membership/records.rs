@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Principal, Result, Role, system, view::ItemView};
+use crate::{DeviceId, Position, Principal, Result, Role, system, view::ItemView};
 
 pub(super) const HOUSEHOLD_KEY: &str = "\0household";
 const DEVICE_PREFIX: &str = "\0device/";
@@ -79,6 +79,17 @@ pub fn list_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceRec
 /// Returns the removed devices. Called when an authority starts and after each membership request.
 pub fn list_removed_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
     Ok(list_devices(view)?.into_iter().filter(DeviceRecord::is_removed).map(|record| record.device).collect())
+}
+
+/// Returns the removed devices whose record was written after `position`.
+pub(crate) fn list_devices_removed_after(view: &mut dyn ItemView, position: Position) -> Result<Vec<DeviceId>> {
+    let mut devices = Vec::new();
+    for device in list_removed_devices(view)? {
+        if view.get_item(&build_device_key(device))?.versions.iter().any(|live| live.position > Some(position)) {
+            devices.push(device);
+        }
+    }
+    Ok(devices)
 }
 
 /// Returns the stored invites. An expired one stays until the next invite is created.

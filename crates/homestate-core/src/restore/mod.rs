@@ -1,27 +1,139 @@
-//! Cloud restores: generations, the archive's progress, and the hold that follows a restore.
+//! Cloud restores, without I/O. `docs/restore.md` has the rules.
+//!
+//! A restore loses the part of the log that was not archived. Only *active* stores have received any of it
+//! ([`Activations`]), so the household is *held* until each of them has reported ([`RestoreState`]).
+//!
+//! A store's report is its ordinary upload, followed by [`Request::Report`]: it rewinds to the fork, uploads the lost
+//! writes and system items, and writes the decisions that it knows only from replies. Concurrent versions of a system
+//! item merge, so the authority's state is the union of the archive and the reports, whatever their order.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `\0restore` | [`RestoreState`]. Absent until the first restore. On a device it is also the generation fence |
+//! | `\0activations` | [`Activations`]. Private to the authority |
 
+mod activation;
 mod archive;
+mod state;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS};
-use crate::{DeviceId, Result, contract, view::ItemView};
+pub(crate) use self::{
+    activation::{ACTIVATIONS_KEY, Activation, Activations, Observation},
+    state::{Input, RestoreState},
+};
+pub use self::{
+    archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
+    state::{Generation, RestoreId, RestoreSource, StoreId},
+};
+use crate::{
+    DeviceId, Error, Position, Result, Role,
+    contract::{self, Cause, Event, Reason},
+    escrow::HolderId,
+    membership,
+    request::{self, Context},
+    system,
+    view::ItemView,
+};
 
-/// Identifies a restore. It is 0 before the first, and each restore takes a greater one from the archive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Generation(pub u64);
+pub const RESTORE_KEY: &str = "\0restore";
 
-/// What a household was restored from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RestoreSource {
-    /// The log contains every position that any authority was told is archived. Only the stores that it shows as
-    /// active can have more, so only they are awaited.
-    ArchiveEnd,
-    /// A backup without a continuous archive, or with one that was stopped. Every enrolled device is awaited.
-    Snapshot,
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// From a device: its earlier writes contain everything that the store `holder` had from before the restore `id`.
+    Report { id: RestoreId, holder: HolderId },
+    /// Operator only. Ends the hold without the missing reports.
+    OverrideHold,
+}
+
+pub(crate) fn get_state(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreState> {
+    Ok(system::read_value(view, RESTORE_KEY, RestoreState::merge)?.unwrap_or_default())
+}
+
+/// Returns the last restore that `view` shows. A store rejects every cluster of a lower generation.
+pub fn get_restore_id(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreId> {
+    Ok(get_state(view)?.id)
 }
 
 /// Returns the devices whose reports the household awaits, or `None` if it is not held.
 pub fn get_awaited_devices(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
-    Ok(contract::get_restore_hold(view)?.map(Vec::from_iter))
+    Ok(Some(get_state(view)?.list_awaited_devices()).filter(|devices| !devices.is_empty()))
+}
+
+/// Returns why the gate decides nothing, if the household is held.
+pub fn get_hold_cause(view: &mut dyn ItemView) -> Result<Option<Cause>> {
+    Ok(get_awaited_devices(view)?.map(|devices| {
+        let devices: Vec<String> = devices.iter().map(DeviceId::to_string).collect();
+        Cause::new(Reason::CloudRestored, format!("waiting for these devices to synchronize: {}", devices.join(", ")))
+    }))
+}
+
+/// Returns the position after which no write is confirmed, if the household is held. An older cluster may still commit
+/// an awaited store's action without those writes.
+pub fn get_confirmation_limit(view: &mut (impl ItemView + ?Sized)) -> Result<Option<Position>> {
+    let state = get_state(view)?;
+    Ok(state.is_held().then_some(state.start_position))
+}
+
+/// Returns the restore to which the store `holder` of `device` has yet to report.
+pub fn find_due_report(view: &mut dyn ItemView, device: DeviceId, holder: HolderId) -> Result<Option<RestoreId>> {
+    let state = get_state(view)?;
+    Ok(state.lacks_report(device, holder).then_some(state.id))
+}
+
+pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Result<()> {
+    let (device, role) = (context.principal.device, context.principal.role);
+    match request {
+        Request::Report { id, holder } => apply_input(context, Input::Report { id, device, holder }),
+        Request::OverrideHold if device == DeviceId::CLOUD && role == Role::Owner => {
+            apply_input(context, Input::Override)
+        }
+        Request::OverrideHold => {
+            Err(Error::PermissionDenied("only the operator may override the restore hold".to_owned()))
+        }
+    }
+}
+
+/// Fails if `request` would change a held household's membership or policy on behalf of a device. A missing report may
+/// contain that device's removal.
+pub(crate) fn check_owner_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
+    let is_owner_request = matches!(
+        request,
+        request::Request::Membership(_) | request::Request::Contract(contract::Request::SetPolicy(_))
+    );
+    if is_owner_request
+        && context.principal.device != DeviceId::CLOUD
+        && let Some(cause) = get_hold_cause(context.transaction)?
+    {
+        return Err(Error::PermissionDenied(format!(
+            "until the hold after a cloud restore ends, only the operator may change membership or policy; {}",
+            cause.detail
+        )));
+    }
+    Ok(())
+}
+
+/// Stores the state that follows `input`, and raises the contract events of the transition.
+pub(crate) fn apply_input(context: &mut Context<'_>, input: Input) -> Result<()> {
+    let previous = get_state(context.transaction)?;
+    let is_beginning = matches!(input, Input::Begin { .. });
+    if previous.id == RestoreId::default() && !is_beginning {
+        return Ok(());
+    }
+    let is_upload = input == Input::Upload;
+    let is_report = matches!(input, Input::Report { .. });
+    let next = previous.clone().apply(input, &membership::list_devices(context.transaction)?);
+    if next != previous {
+        system::write_value(context.transaction, RESTORE_KEY, &next)?;
+    }
+    if is_beginning || (next.is_held() && !previous.is_held()) {
+        contract::handle_event(context, Event::RestoreBegan)?;
+    }
+    match (previous.is_held() || is_beginning, next.is_held()) {
+        (true, false) => contract::handle_event(context, Event::RestoreEnded),
+        (false, false) if is_upload || (is_report && next != previous) => {
+            contract::handle_event(context, Event::LateReport)
+        }
+        _ => Ok(()),
+    }
 }

@@ -15,9 +15,11 @@ use super::{
 };
 use crate::{
     Cursor, Error, Position, Result, Version,
+    escrow::HolderId,
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
     request::{Request, Response},
+    restore::{self, Generation},
     wire::{CloseReason, Features, Hello, Message, Welcome, Writes},
 };
 
@@ -80,6 +82,9 @@ struct Exchange {
 #[derive(Debug)]
 pub struct Session {
     kind: SessionKind,
+    holder: Option<HolderId>,
+    /// Present once the cloud has answered `Hello`.
+    cloud_generation: Option<Generation>,
     exchange: Option<Exchange>,
     /// Present once a peer has sent its `Hello`.
     log_sender: Option<LogSender>,
@@ -106,6 +111,8 @@ impl Session {
     pub fn new(kind: SessionKind) -> Self {
         Self {
             kind,
+            holder: None,
+            cloud_generation: None,
             exchange: None,
             log_sender: None,
             log_receiver: LogReceiver::default(),
@@ -127,6 +134,11 @@ impl Session {
     /// Sets the link's round trip, before the first poll. It affects only pacing and compression.
     pub fn set_round_trip_ms(&mut self, round_trip_ms: u64) {
         self.round_trip_ms = round_trip_ms;
+    }
+
+    /// Sets the id under which the cloud activates the store, before the first poll.
+    pub fn set_holder(&mut self, holder: Option<HolderId>) {
+        self.holder = holder;
     }
 
     /// Sets the reading of a monotonic clock. It affects only pacing.
@@ -193,6 +205,25 @@ impl Session {
         Ok(())
     }
 
+    /// Reports whether `message` is a decision, a confirmation or a rewind from a cluster that a restore has replaced.
+    /// Since `Hello`, another session may have reported to the restored one.
+    pub fn is_fenced(&mut self, replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<bool> {
+        match message {
+            _ if self.kind == SessionKind::Peer => return Ok(false),
+            Message::Welcome(Welcome { generation, .. }) | Message::Diverged { generation, .. } => {
+                self.cloud_generation = Some(*generation);
+            }
+            Message::Response { .. }
+            | Message::Seen(_)
+            | Message::BacklogConfirmed { .. }
+            | Message::Pong { .. }
+            | Message::EarlyLedgers(_) => {}
+            _ => return Ok(false),
+        }
+        let Some(cloud_generation) = self.cloud_generation else { return Ok(false) };
+        Ok(restore::get_restore_id(replica)?.generation > cloud_generation)
+    }
+
     fn build_next_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
         let Some(exchange) = &mut self.exchange else { return self.start_exchange(replica).map(Some) };
         if let Some(message) =
@@ -243,6 +274,10 @@ impl Session {
             whole => Some(whole),
         };
         let Some(message) = message.map(unpack_message).transpose()? else { return Ok(()) };
+        if self.is_fenced(replica, &message)? {
+            self.events.push_back(Event::Closed(CloseReason::StaleGeneration));
+            return Ok(());
+        }
         self.statistics.received_writes += count_user_writes(&message);
         let is_peer = self.kind == SessionKind::Peer;
         match message {
@@ -252,7 +287,7 @@ impl Session {
                 self.exchange.iter_mut().for_each(|exchange| exchange.uploader.record_welcome());
                 self.events.push_back(Event::Welcomed { head });
             }
-            Message::Diverged { head, epochs } if !is_peer => self.rewind(replica, head, &epochs)?,
+            Message::Diverged { head, epochs, .. } if !is_peer => self.rewind(replica, head, &epochs)?,
             Message::Log(chunk) => {
                 self.log_receiver.receive_chunk(replica, &chunk)?;
                 self.advance_log_sender(chunk.through.position);
@@ -265,6 +300,7 @@ impl Session {
             Message::Seen(seen) => self.acknowledge(seen.iter()),
             Message::EarlyLedgers(ledgers) if !is_peer => replica.add_early_ledgers(ledgers),
             Message::Staged(staged) if !is_peer => self.acknowledge(staged.iter()),
+            Message::AwaitingArchive if !is_peer => {}
             Message::BacklogEnd if is_peer => {
                 self.control_messages.push_back(Message::BacklogConfirmed { head: 0 });
                 self.close_backlog(0);
@@ -307,6 +343,8 @@ impl Session {
                 as u32,
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
             recovery: replica.get_recovery()?,
+            holder: self.holder,
+            restore_id: restore::get_restore_id(replica)?,
         };
         self.log_receiver = LogReceiver::new(hello.staged);
         self.exchange = Some(Exchange {
@@ -323,7 +361,8 @@ impl Session {
             return Err(build_divergence_error());
         }
         let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
-        self.control_messages.push_back(Message::Welcome(Welcome { features: hello.features.negotiate(), head, seen }));
+        let welcome = Welcome { features: hello.features.negotiate(), head, seen, ..Welcome::default() };
+        self.control_messages.push_back(Message::Welcome(welcome));
         self.log_sender = Some(LogSender::new(replica, hello)?);
         self.acknowledge(hello.knowledge.unpositioned.iter());
         Ok(())

@@ -39,6 +39,7 @@ mod online;
 mod operations;
 mod plan;
 mod progress;
+mod report;
 mod session;
 
 pub use homestate_core::{

@@ -4,7 +4,7 @@ use homestate_core::{
     contract::{
         self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Fingerprint, Outcome, Permit, Reason,
     },
-    escrow,
+    escrow, restore,
     view::ItemView,
 };
 
@@ -136,17 +136,16 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
     }
     let id = entry.get_action_id(step.principal.device);
     // The gate may answer with a record that another instance of this store wrote.
-    let Some(decided_at_ms) = record.decided_at_ms else {
+    if record.decided_at_ms.is_none() {
         return Ok(contract::get_record(step.transaction, &id)?.is_some());
-    };
-    let is_due = step.transaction.get_knowledge()?.cursor.position > record.position
-        || contract::is_restored_after(step.transaction, decided_at_ms)?;
-    if is_due {
-        let restoration = contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
-        step.output.needs_session |= restoration.has_written;
-        entry.update(step.transaction, |progress| progress.is_replicated = restoration.is_complete)?;
     }
-    Ok(entry.progress.is_replicated)
+    let is_due = step.transaction.get_knowledge()?.cursor.position > record.position
+        || restore::find_due_report(step.transaction, id.device, step.process.holder)?.is_some();
+    if is_due {
+        step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
+        entry.update(step.transaction, |progress| progress.is_replicated = true)?;
+    }
+    Ok(is_due)
 }
 
 /// Ends an effect that this process is not running and will never get a permit for.

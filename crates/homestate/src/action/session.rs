@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use homestate_core::{
     self as core, Position,
     contract::{self, Attempt, Cause, Executor, Reason, Request, Response, Submission, Verdict},
-    escrow, request,
+    escrow, request, restore,
     sync::{Event, Session},
     view::ItemView,
     wire::CloseReason,
@@ -21,6 +21,7 @@ use super::{
     holder::ClockReading,
     operations::find_entry,
     progress::{abandon_forgotten_effects, adopt_decision, advance_actions, awaits_permit, set_hold_cause, use_permit},
+    report::Reporter,
 };
 use crate::{BootTime, Result, Store};
 
@@ -33,7 +34,7 @@ const MAX_CLOCK_LAG_MS: u64 = 15 * 60 * 1000;
 
 #[derive(Debug)]
 struct SentRequest {
-    /// `None` for [`Request::Settle`].
+    /// `None` for [`Request::Settle`] and for a report.
     request_id: Option<String>,
     is_cancellation: bool,
     sent_at: BootTime,
@@ -61,6 +62,7 @@ pub(crate) struct ActionSession {
     first_sent: Vec<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
+    reporter: Reporter,
     settled_budget_count: usize,
     /// With the position from which the replica shows their return. A ticket that is still open
     /// there was brought back by a cloud restore.
@@ -97,6 +99,7 @@ impl ActionSession {
             first_sent: Vec::new(),
             confirmed_at: None,
             is_removed: false,
+            reporter: Reporter::default(),
             settled_budget_count: 0,
             returned_tickets: BTreeMap::new(),
             unhandled_changes: None,
@@ -160,7 +163,7 @@ impl ActionSession {
         let Some(session) = session else { return Ok(()) };
         agent.revision += requests.len() as u64;
         for (request, sent) in requests {
-            self.in_flight.insert(session.send_request(request::Request::Contract(request)), sent);
+            self.in_flight.insert(session.send_request(request), sent);
         }
         Ok(())
     }
@@ -209,7 +212,8 @@ impl ActionSession {
                 Ok(request::Response::Contract(Response::Done { position, .. })) => {
                     self.returned_tickets.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
                 }
-                other => tracing::warn!(?other, "the authority did not settle the shares"),
+                Ok(request::Response::Done) => {}
+                other => tracing::warn!(?other, "the authority did not accept a report or settle the shares"),
             }
             return Ok(());
         };
@@ -241,10 +245,17 @@ impl ActionSession {
         &mut self,
         step: &mut Step<'_, '_>,
         entries: &mut [Entry],
-    ) -> Result<Vec<(Request, SentRequest)>> {
+    ) -> Result<Vec<(request::Request, SentRequest)>> {
         let (sent_at, cursor_position) = (step.now.boot_time, step.transaction.get_knowledge()?.cursor.position);
         let mut requests = Vec::new();
-        let budget_count = escrow::count_budgets(step.transaction)?;
+        if let Some(report) = self.reporter.take_request(step)? {
+            let sent = SentRequest { request_id: None, is_cancellation: false, sent_at, cursor_position };
+            requests.push((request::Request::Restore(report), sent));
+        }
+        // A held household settles nothing, so the request follows the end of the hold.
+        let is_held = restore::get_awaited_devices(step.transaction)?.is_some();
+        let budget_count = if is_held { 0 } else { escrow::count_budgets(step.transaction)? };
+        self.settled_budget_count = self.settled_budget_count.min(budget_count);
         let mut tickets = contract::list_tickets(step.transaction, step.principal.device)?;
         self.returned_tickets.retain(|_, position| *position > cursor_position);
         tickets.retain(|ticket| !self.returned_tickets.contains_key(ticket));
@@ -252,7 +263,7 @@ impl ActionSession {
         if budget_count > self.settled_budget_count || !tickets.is_empty() {
             self.settled_budget_count = budget_count;
             let sent = SentRequest { request_id: None, is_cancellation: false, sent_at, cursor_position };
-            requests.push((Request::Settle { holder: step.process.holder, tickets }, sent));
+            requests.push((request::Request::Contract(Request::Settle { holder: step.process.holder, tickets }), sent));
         }
         for entry in entries {
             if self.in_flight.len() + requests.len() >= MAX_REQUESTS_IN_FLIGHT {
@@ -269,7 +280,7 @@ impl ActionSession {
             step.holder.record_send(step.transaction)?;
             let is_cancellation = entry.progress.is_cancel_requested;
             let sent = SentRequest { request_id: Some(request_id), is_cancellation, sent_at, cursor_position };
-            requests.push((build_request(step, entry), sent));
+            requests.push((request::Request::Contract(build_request(step, entry)), sent));
         }
         Ok(requests)
     }

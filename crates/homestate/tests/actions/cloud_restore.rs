@@ -32,8 +32,7 @@ fn writes_of_a_lost_commit_apply_once_whether_or_not_another_device_has_them() {
         world.restore_cloud(backup);
         world.send_request(Request::HoldForRestore).unwrap();
         [LAPTOP, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
-        let expected_hold = (!is_downloaded_by_phone).then(|| vec![get_device_id(LAPTOP)]);
-        assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), expected_hold);
+        assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), None);
 
         [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
         let item = world.get_store(WATCH).get("trip/17").unwrap().item;
@@ -153,8 +152,8 @@ fn commit_after_the_hold_applies_its_writes_once_although_the_clock_went_backwar
     deliver_only_replies(&mut world);
     world.restore_cloud(backup);
     world.send_request(Request::HoldForRestore).unwrap();
-    [LAPTOP, PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
-    // The hold has ended, and the watch still sees the phase in which submitters repeat lost writes.
+    [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    // The hold has ended, and the watch still sees it.
     assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), Some(vec![get_device_id(LAPTOP)]));
     world.now_ms -= 2_000;
     assert_committed(&world.submit_and_sync(WATCH, build_trip("later")));

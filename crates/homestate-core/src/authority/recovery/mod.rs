@@ -19,7 +19,8 @@ pub(super) use self::repair::Repair;
 use self::upload::Upload;
 use super::{Household, ingest, overlay::Overlay, round::Evaluator};
 use crate::{
-    DeviceId, Error, Position, Principal, Result, contract, membership,
+    DeviceId, Error, Position, Principal, Result, Role, contract, membership,
+    restore::Input,
     system::{self, PURGE_HORIZON_KEY, REPAIR_HORIZON_KEY},
     view::ItemView,
 };
@@ -104,7 +105,14 @@ impl Evaluator<'_> {
         upload::discard_upload(&mut self.overlay, recovery.principal.device)?;
         self.overlay.replace_private_item(RECOVERY_KEY, None)?;
         *self.household = Household::load(&mut self.overlay)?;
-        upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)
+        upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)?;
+        // A device whose removal was lost may have submitted actions since the restore.
+        for device in membership::list_devices_removed_after(&mut self.overlay, recovery.start_position)? {
+            self.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::DeviceRemoved(device))?;
+        }
+        self.apply_restore_input(Input::Upload)?;
+        self.household.deadline_ms = contract::get_next_deadline_ms(&mut self.overlay)?;
+        Ok(())
     }
 
     fn append_uploaded_batches(&mut self, mut recovery: Recovery) -> Result<()> {

@@ -1,0 +1,157 @@
+//! What waits for the archive: the sessions of stores that are not active, and the replies that must outlive a restore.
+
+use super::{
+    Authority,
+    overlay::Overlay,
+    round::Evaluator,
+    session::{Phase, Session},
+};
+use crate::{
+    DeviceId, Position, Result,
+    restore::{ACTIVATIONS_KEY, Activation, Activations, ArchiveProgress, Generation, Observation, StoreId},
+    system,
+    wire::{Hello, KEEPALIVE_INTERVAL_MS, Message},
+};
+
+/// One session's standing with the archive.
+#[derive(Debug, Default)]
+pub(super) struct ArchiveWait {
+    /// From `Hello`, as soon as that is queued.
+    identity: Option<(StoreId, Generation)>,
+    /// `None` until a round with an archive has looked the store up.
+    activation: Option<Activation>,
+    /// In position order. Each is released once its position is archived.
+    deferred_replies: Vec<(Position, Message)>,
+    keepalive_at_ms: i64,
+}
+
+impl ArchiveWait {
+    pub fn record_hello(&mut self, device: DeviceId, hello: &Hello) {
+        self.identity.get_or_insert((StoreId { device, holder: hello.holder }, hello.restore_id.generation));
+    }
+
+    pub fn defer_reply(&mut self, position: Position, reply: Message) {
+        self.deferred_replies.push((position, reply));
+    }
+
+    pub fn get_last_deferred_position(&self) -> Option<Position> {
+        self.deferred_replies.last().map(|(position, _)| *position)
+    }
+}
+
+impl Session {
+    /// Reports whether the session's store is not active. It then gets no evaluation, no reply and no log.
+    pub fn is_withheld(&self, progress: ArchiveProgress) -> bool {
+        progress != ArchiveProgress::Disabled
+            && self.get_store().is_some()
+            && self.archive_wait.activation != Some(Activation::Archived)
+    }
+
+    /// Reports whether a round would change the activation of the session's store.
+    pub fn is_activation_due(&self, progress: ArchiveProgress) -> bool {
+        self.is_withheld(progress)
+            && self.get_activation_position().is_none_or(|position| position <= progress.get_position())
+    }
+
+    fn get_store(&self) -> Option<StoreId> {
+        self.archive_wait.identity.filter(|_| self.phase != Phase::Closed).map(|(store, _)| store)
+    }
+
+    fn get_activation_position(&self) -> Option<Position> {
+        match self.archive_wait.activation {
+            Some(Activation::Logged(position)) if self.phase != Phase::Closed => Some(position),
+            _ => None,
+        }
+    }
+
+    fn get_awaited_position(&self, progress: ArchiveProgress) -> Option<Position> {
+        let reply_position = self.archive_wait.deferred_replies.first().map(|(position, _)| *position);
+        self.get_activation_position().filter(|_| self.is_withheld(progress)).into_iter().chain(reply_position).min()
+    }
+
+    /// Returns when a device that waits for the archive is next told so.
+    pub fn get_keepalive_deadline_ms(&self, progress: ArchiveProgress) -> Option<i64> {
+        let is_waiting = self.principal.device != DeviceId::CLOUD
+            && self.get_awaited_position(progress).is_some_and(|position| position > progress.get_position());
+        is_waiting.then_some(self.archive_wait.keepalive_at_ms)
+    }
+
+    /// Reports whether [`Self::release_archive_output`] has anything to do.
+    pub fn has_archive_output(&self, progress: ArchiveProgress, now_ms: i64) -> bool {
+        self.archive_wait.deferred_replies.first().is_some_and(|(position, _)| *position <= progress.get_position())
+            || self.get_keepalive_deadline_ms(progress).is_some_and(|deadline_ms| deadline_ms <= now_ms)
+    }
+
+    /// No round may be in flight, so that a quorum has confirmed every deferred reply.
+    pub fn release_archive_output(&mut self, progress: ArchiveProgress, now_ms: i64) {
+        let deferred = &mut self.archive_wait.deferred_replies;
+        let archived = deferred.extract_if(.., |(position, _)| *position <= progress.get_position());
+        self.outbox.extend(archived.map(|(_, reply)| reply));
+        if self.get_keepalive_deadline_ms(progress).is_some_and(|deadline_ms| deadline_ms <= now_ms) {
+            self.archive_wait.keepalive_at_ms = now_ms.saturating_add_unsigned(KEEPALIVE_INTERVAL_MS);
+            if self.outbox.front() != Some(&Message::AwaitingArchive) {
+                self.outbox.push_front(Message::AwaitingArchive);
+            }
+        }
+    }
+
+    pub fn pop_reply(&mut self, progress: ArchiveProgress) -> Option<Message> {
+        let is_withheld = self.is_withheld(progress);
+        self.outbox.pop_front_if(|reply| !is_withheld || matches!(reply, Message::AwaitingArchive))
+    }
+}
+
+impl Authority {
+    /// The driver calls this before each round, and when the archive reaches [`Self::get_awaited_archive_position`].
+    /// Afterwards [`Self::has_work`] may hold.
+    pub fn set_archive_progress(&mut self, progress: ArchiveProgress) {
+        self.archive_progress = progress;
+    }
+
+    /// Returns the lowest position for whose archiving a session, a reply or a grant waits.
+    pub fn get_awaited_archive_position(&self) -> Option<Position> {
+        self.sessions.values().filter_map(|session| session.get_awaited_position(self.archive_progress)).min()
+    }
+
+    /// Replaces [`crate::restore::DEFAULT_STORE_IDLE_TIMEOUT_MS`].
+    pub fn set_store_idle_timeout_ms(&mut self, timeout_ms: u64) {
+        self.store_idle_timeout_ms = timeout_ms;
+    }
+}
+
+/// No device holds the item, so it never has concurrent versions.
+pub(super) fn read_activations(overlay: &mut Overlay<'_>) -> Result<Activations> {
+    Ok(system::read_value(overlay, ACTIVATIONS_KEY, |first, _| first)?.unwrap_or_default())
+}
+
+impl Evaluator<'_> {
+    /// Logs the activations of the sessions' stores and the deactivations that are due. Without an archive it does
+    /// nothing.
+    pub fn update_activations(&mut self, sessions: &mut [&mut Session], idle_timeout_ms: u64) -> Result<()> {
+        let ArchiveProgress::Through(archived_position) = self.archive_progress else { return Ok(()) };
+        for session in sessions.iter_mut().filter(|session| session.is_withheld(self.archive_progress)) {
+            let (store, generation) = session.archive_wait.identity.expect("a withheld session has sent Hello");
+            self.find_rejection(store.device, generation).into_iter().for_each(|reason| session.close(reason));
+        }
+        let household = &mut *self.household;
+        let activations = match &mut household.activations {
+            Some(activations) => activations,
+            unloaded => unloaded.insert(read_activations(&mut self.overlay)?),
+        };
+        let connected_stores: Vec<StoreId> = sessions.iter().filter_map(|session| session.get_store()).collect();
+        let (position, now_ms) = (self.overlay.get_head_position() + 1, self.overlay.now_ms);
+        let observation =
+            Observation { connected_stores: &connected_stores, position, archived_position, now_ms, idle_timeout_ms };
+        let is_abandoned = |store: StoreId| {
+            household.restore.is_overridden(store) || household.marker_rules.removed_devices.contains(&store.device)
+        };
+        if activations.update(&observation, is_abandoned) {
+            self.overlay.replace_private_item(ACTIVATIONS_KEY, Some(system::encode_value(activations)?))?;
+            assert_eq!(self.overlay.get_head_position(), position, "the activations take one position");
+        }
+        for session in sessions {
+            session.archive_wait.activation = session.get_store().and_then(|store| activations.get_activation(store));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! The stores that may receive the part of the log that is not archived.
+//!
+//! Invariant: whenever a store receives an unarchived record, either the archive lists the store here, or the archive
+//! contains a later deactivation, and so the record too. The clock decides only when a store is deactivated, and any
+//! time is safe.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::StoreId;
+use crate::{Position, system::SystemValue};
+
+pub(crate) const ACTIVATIONS_KEY: &str = "\0activations";
+/// Past this many, the stores that were connected least recently are deactivated early.
+const MAX_STORES: usize = 256;
+/// `seen_at_ms` is rewritten once it lags by the idle timeout divided by this.
+const REFRESH_DIVISOR: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Activation {
+    /// Logged at this position, which may not be archived yet.
+    Logged(Position),
+    /// It is stored, so that a new leader that cannot reach the archive still serves the store.
+    Archived,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Entry {
+    activation: Activation,
+    seen_at_ms: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Activations(BTreeMap<StoreId, Entry>);
+
+impl SystemValue for Activations {}
+
+/// What one round knows when it updates the [`Activations`].
+pub(crate) struct Observation<'a> {
+    pub connected_stores: &'a [StoreId],
+    /// The position at which a change would be logged.
+    pub position: Position,
+    pub archived_position: Position,
+    pub now_ms: i64,
+    pub idle_timeout_ms: u64,
+}
+
+impl Activations {
+    pub fn get_activation(&self, store: StoreId) -> Option<Activation> {
+        self.0.get(&store).map(|entry| entry.activation)
+    }
+
+    pub fn list_stores(&self) -> Vec<StoreId> {
+        self.0.keys().copied().collect()
+    }
+
+    /// Activates the connected stores, and deactivates each other one that is idle or that `is_abandoned` selects.
+    /// Returns whether anything changed, which the round must then log at `observation.position`.
+    pub fn update(&mut self, observation: &Observation<'_>, is_abandoned: impl Fn(StoreId) -> bool) -> bool {
+        let &Observation { connected_stores, position, archived_position, now_ms, idle_timeout_ms } = observation;
+        let get_age_ms = |entry: &Entry| u64::try_from(now_ms.saturating_sub(entry.seen_at_ms)).unwrap_or(0);
+        let refresh_interval_ms = idle_timeout_ms / REFRESH_DIVISOR;
+        let mut has_changed = false;
+        for &store in connected_stores {
+            let known = self.0.get(&store).copied();
+            let mut entry = known.unwrap_or(Entry { activation: Activation::Logged(position), seen_at_ms: now_ms });
+            if matches!(entry.activation, Activation::Logged(logged) if logged <= archived_position) {
+                entry.activation = Activation::Archived;
+            }
+            if get_age_ms(&entry) > refresh_interval_ms {
+                entry.seen_at_ms = now_ms;
+            }
+            has_changed |= self.0.insert(store, entry) != Some(entry);
+        }
+        let store_count = self.0.len();
+        let max_age_ms = idle_timeout_ms.saturating_add(refresh_interval_ms);
+        self.0.retain(|store, entry| {
+            connected_stores.contains(store) || (get_age_ms(entry) <= max_age_ms && !is_abandoned(*store))
+        });
+        while self.0.len() > MAX_STORES {
+            let disconnected = self.0.iter().filter(|(store, _)| !connected_stores.contains(store));
+            let Some((&oldest, _)) = disconnected.min_by_key(|(_, entry)| entry.seen_at_ms) else { break };
+            self.0.remove(&oldest);
+        }
+        has_changed || self.0.len() < store_count
+    }
+}

@@ -1,0 +1,170 @@
+//! Which stores a restored household awaits: a state with one pure transition function.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceId, Position, escrow::HolderId, membership::DeviceRecord, system::SystemValue};
+
+/// Identifies a restore. It is 0 before the first, and each restore takes a greater one from the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+/// Orders the losses of one household's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RestoreId {
+    pub generation: Generation,
+    /// Counts the losses within `generation` that no restore announced, such as a rollback of every replica's disk.
+    pub rollback_count: u32,
+}
+
+impl RestoreId {
+    pub(crate) fn add_rollback(self) -> Self {
+        Self { rollback_count: self.rollback_count.saturating_add(1), ..self }
+    }
+}
+
+/// What a household was restored from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreSource {
+    /// The log contains every position that any authority was told is archived. Only the stores that it shows as
+    /// active can have more, so only they are awaited.
+    ArchiveEnd,
+    /// A backup without a continuous archive, or with one that was stopped. Every enrolled device is awaited.
+    Snapshot,
+}
+
+/// One store of a device. A copy of a store is another holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StoreId {
+    pub device: DeviceId,
+    /// `None` if the holder is unknown. Any store of `device` then reports for it.
+    pub holder: Option<HolderId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum MissingReport {
+    Awaited,
+    /// The operator ended the hold without it. The store still reports when it returns.
+    Overridden,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RestoreState {
+    pub id: RestoreId,
+    /// The end of the log when the hold began.
+    pub start_position: Position,
+    /// The authority's clock when the restore began. No later request is evaluated at an earlier time.
+    pub start_time_ms: i64,
+    /// Never lists a removed device.
+    missing_reports: BTreeMap<StoreId, MissingReport>,
+    /// Present after a restore from a snapshot, which may lack enrollments. An enrolled device that is not listed here
+    /// becomes awaited.
+    known_devices: Option<BTreeSet<DeviceId>>,
+}
+
+impl SystemValue for RestoreState {}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Input {
+    /// The log was cut back to `position`, where it shows `active_stores`.
+    Begin {
+        id: RestoreId,
+        source: RestoreSource,
+        position: Position,
+        now_ms: i64,
+        active_stores: Vec<StoreId>,
+    },
+    Report {
+        id: RestoreId,
+        device: DeviceId,
+        holder: HolderId,
+    },
+    /// A rewound store's upload has been applied. It may contain enrollments and removals.
+    Upload,
+    /// This authority enrolled the device, so it has nothing to report.
+    Enrollment(DeviceId),
+    Removal,
+    Override,
+}
+
+impl RestoreState {
+    /// Returns the next state. `devices` is the household's current membership.
+    pub fn apply(mut self, input: Input, devices: &[DeviceRecord]) -> Self {
+        match input {
+            Input::Begin { id, source, position, now_ms, active_stores } => {
+                assert!(id > self.id, "restore {id:?} does not follow {:?}", self.id);
+                if !self.is_held() {
+                    self.start_position = position;
+                }
+                (self.id, self.start_time_ms) = (id, now_ms);
+                self.missing_reports.extend(active_stores.into_iter().map(|store| (store, MissingReport::Awaited)));
+                if source == RestoreSource::Snapshot {
+                    self.known_devices = Some(BTreeSet::new());
+                }
+            }
+            Input::Report { id, device, holder } if id == self.id => {
+                self.missing_reports.retain(|store, _| !store.is_reported_by(device, holder));
+            }
+            Input::Enrollment(device) => self.known_devices.iter_mut().for_each(|known| _ = known.insert(device)),
+            Input::Override => self.missing_reports.values_mut().for_each(|report| *report = MissingReport::Overridden),
+            Input::Report { .. } | Input::Upload | Input::Removal => {}
+        }
+        for record in devices {
+            if record.is_removed() {
+                self.missing_reports.retain(|store, _| store.device != record.device);
+            } else if self.known_devices.as_mut().is_some_and(|known| known.insert(record.device)) {
+                self.missing_reports.insert(StoreId { device: record.device, holder: None }, MissingReport::Awaited);
+            }
+        }
+        self
+    }
+
+    /// Converts the restore hold of format version 1, which awaited devices and had no generation.
+    pub fn from_version_1(
+        awaited: &BTreeSet<DeviceId>,
+        overridden: &BTreeSet<DeviceId>,
+        position: Position,
+        devices: &[DeviceRecord],
+    ) -> Self {
+        let build_entry = |report| move |&device: &DeviceId| (StoreId { device, holder: None }, report);
+        let overridden = overridden.iter().map(build_entry(MissingReport::Overridden));
+        Self {
+            id: RestoreId::default().add_rollback(),
+            start_position: position,
+            start_time_ms: 0,
+            missing_reports: overridden.chain(awaited.iter().map(build_entry(MissingReport::Awaited))).collect(),
+            known_devices: Some(devices.iter().map(|record| record.device).collect()),
+        }
+    }
+
+    /// A store uploads the state of an earlier restore if a later one lost it.
+    pub fn merge(self, other: Self) -> Self {
+        if other.id > self.id { other } else { self }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.missing_reports.values().any(|report| *report == MissingReport::Awaited)
+    }
+
+    pub fn list_awaited_devices(&self) -> Vec<DeviceId> {
+        let awaited = self.missing_reports.iter().filter(|(_, report)| **report == MissingReport::Awaited);
+        let mut devices: Vec<_> = awaited.map(|(store, _)| store.device).collect();
+        devices.dedup();
+        devices
+    }
+
+    pub fn is_overridden(&self, store: StoreId) -> bool {
+        self.missing_reports.get(&store) == Some(&MissingReport::Overridden)
+    }
+
+    pub fn lacks_report(&self, device: DeviceId, holder: HolderId) -> bool {
+        self.missing_reports.keys().any(|store| store.is_reported_by(device, holder))
+    }
+}
+
+impl StoreId {
+    fn is_reported_by(self, device: DeviceId, holder: HolderId) -> bool {
+        self.device == device && self.holder.is_none_or(|own| own == holder)
+    }
+}

@@ -26,6 +26,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A replica has corrupt or missing data and is being rebuilt. Check the disk."
+      - alert: HomestateHouseholdDamaged
+        expr: homestate_damaged_households > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "No replica has supplied an intact copy of a damaged household. The node's log names it."
+      - alert: HomestateClockWrong
+        expr: homestate_clock_error_seconds > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Most clocks differ from cluster time. Correct them, or if they are right, run `cluster confirm-clock`."
       - alert: HomestateShardDegraded
         expr: homestate_degraded_shards > 0
         for: 15m

@@ -31,6 +31,8 @@ pub enum Error {
     Timeout(String),
     #[error("write-ahead log: {0}")]
     Wal(String),
+    #[error("entry {index} of shard {shard} is missing from the write-ahead log, or has the wrong checksum")]
+    DamagedEntry { shard: ShardId, index: u64 },
     #[error("peer transport: {0}")]
     Transport(String),
     /// A proposal that gets this error may still commit.

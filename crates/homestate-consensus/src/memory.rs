@@ -17,8 +17,10 @@ use crate::{
 #[derive(Clone, Default)]
 struct WalContents {
     map: Option<Arc<ClusterMap>>,
+    time_ms: Option<u64>,
     replicas: BTreeMap<ShardId, (ReplicaRecord, VecDeque<LogEntry>)>,
     tombstones: BTreeMap<ShardId, Tombstone>,
+    damaged_entries: BTreeSet<(ShardId, u64)>,
 }
 
 /// The reference semantics of [`WalOperation`]. A clone is an independent copy of the disk.
@@ -50,7 +52,12 @@ impl MemoryWal {
                 contents.tombstones.insert(shard, tombstone);
             }
             WalOperation::SetMap(map) => contents.map = Some(map),
+            WalOperation::SetTime(time_ms) => contents.time_ms = Some(time_ms),
         }
+    }
+
+    pub fn damage_entry(&self, shard: ShardId, index: u64) {
+        self.0.lock().damaged_entries.insert((shard, index));
     }
 
     pub fn load_state(&self) -> StoredState {
@@ -58,7 +65,12 @@ impl MemoryWal {
         let replicas = contents.replicas.iter().map(|(shard, (record, log))| {
             (*shard, StoredReplica { record: record.clone(), entries: log.iter().map(LogEntry::summarize).collect() })
         });
-        StoredState { map: contents.map.clone(), replicas: replicas.collect(), tombstones: contents.tombstones.clone() }
+        StoredState {
+            map: contents.map.clone(),
+            time_ms: contents.time_ms,
+            replicas: replicas.collect(),
+            tombstones: contents.tombstones.clone(),
+        }
     }
 }
 
@@ -68,7 +80,9 @@ impl LogReader for MemoryWal {
         let entry = contents.replicas.get(&shard).and_then(|(record, log)| {
             log.get(index.checked_sub(record.truncated.index + 1)? as usize).map(|entry| entry.data.clone())
         });
-        entry.ok_or_else(|| Error::Wal(format!("shard {shard} has no entry {index}")))
+        entry
+            .filter(|_| !contents.damaged_entries.contains(&(shard, index)))
+            .ok_or(Error::DamagedEntry { shard, index })
     }
 }
 
@@ -83,6 +97,7 @@ struct ShardContents {
 struct StateMachineContents {
     shards: BTreeMap<ShardId, ShardContents>,
     corrupt_shards: BTreeSet<ShardId>,
+    damaged_parts: BTreeSet<(ShardId, u64)>,
     is_disk_full: bool,
 }
 
@@ -112,13 +127,24 @@ impl MemoryStateMachine {
         self.0.lock().corrupt_shards.insert(shard);
     }
 
+    /// Reports `part` as damaged, and refuses to send it or its shard, until it is repaired or the shard is replaced.
+    pub fn mark_part_damaged(&self, shard: ShardId, part: u64) {
+        self.0.lock().damaged_parts.insert((shard, part));
+    }
+
     pub fn set_disk_full(&self, is_disk_full: bool) {
         self.0.lock().is_disk_full = is_disk_full;
+    }
+
+    fn open_source(&self, shard: ShardId, is_intact: bool) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        let payloads = is_intact.then(|| self.get_payloads(shard)).ok_or("the data is damaged")?;
+        Ok(Box::new(MemorySource { index: payloads.len() as u64, data: postcard::to_stdvec(&payloads)?.into() }))
     }
 
     fn replace_shard(&self, shard: ShardId, payloads: Vec<Bytes>) {
         let mut contents = self.0.lock();
         contents.corrupt_shards.remove(&shard);
+        contents.damaged_parts.retain(|(damaged_shard, _)| *damaged_shard != shard);
         contents.shards.insert(shard, ShardContents { durable_count: payloads.len(), payloads });
     }
 }
@@ -143,7 +169,8 @@ impl StateMachine for MemoryStateMachine {
     fn get_health(&self) -> StateMachineHealth {
         let contents = self.0.lock();
         let corrupt_shards = contents.corrupt_shards.iter().copied().collect();
-        StateMachineHealth { is_backlogged: false, is_disk_full: contents.is_disk_full, corrupt_shards }
+        let (is_disk_full, damaged_parts) = (contents.is_disk_full, contents.damaged_parts.clone());
+        StateMachineHealth { is_backlogged: false, is_disk_full, corrupt_shards, damaged_parts }
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {
@@ -152,12 +179,21 @@ impl StateMachine for MemoryStateMachine {
     }
 
     fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
-        let payloads = self.get_payloads(shard);
-        Ok(Box::new(MemorySource { index: payloads.len() as u64, data: postcard::to_stdvec(&payloads)?.into() }))
+        self.open_source(shard, self.get_health().count_damaged_parts(shard) == 0)
+    }
+
+    /// Every part holds all payloads.
+    fn open_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        self.open_source(shard, !self.get_health().damaged_parts.contains(&(shard, part)))
+    }
+
+    fn receive_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
+        let repair = Some((part, self.get_applied_index(shard)));
+        Ok(Box::new(MemorySink { state_machine: self.clone(), shard, repair, data: Vec::new() }))
     }
 
     fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
-        Ok(Box::new(MemorySink { state_machine: self.clone(), shard, data: Vec::new() }))
+        Ok(Box::new(MemorySink { state_machine: self.clone(), shard, repair: None, data: Vec::new() }))
     }
 
     fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError> {
@@ -188,6 +224,8 @@ impl SnapshotSource for MemorySource {
 struct MemorySink {
     state_machine: MemoryStateMachine,
     shard: ShardId,
+    /// The part to repair, and the applied index at the start.
+    repair: Option<(u64, u64)>,
     data: Vec<u8>,
 }
 
@@ -199,7 +237,15 @@ impl SnapshotSink for MemorySink {
     }
 
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
-        self.state_machine.replace_shard(self.shard, postcard::from_bytes(&self.data)?);
+        let payloads: Vec<Bytes> = postcard::from_bytes(&self.data)?;
+        let Some((part, start_index)) = self.repair else {
+            self.state_machine.replace_shard(self.shard, payloads);
+            return Ok(());
+        };
+        if self.state_machine.0.lock().damaged_parts.remove(&(self.shard, part)) {
+            assert!(payloads.len() as u64 >= start_index, "the copy is older than the repair");
+            assert!(self.state_machine.get_payloads(self.shard).starts_with(&payloads), "the copy is ahead");
+        }
         Ok(())
     }
 }

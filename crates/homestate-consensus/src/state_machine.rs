@@ -1,5 +1,7 @@
 //! The interface to the replicated state.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use crate::ShardId;
@@ -23,6 +25,14 @@ pub struct StateMachineHealth {
     pub is_disk_full: bool,
     /// Shards whose data is damaged. Each is rebuilt from a snapshot, which must remove it from this list.
     pub corrupt_shards: Vec<ShardId>,
+    /// Parts whose data is damaged, in shards that still apply entries. Each is copied from another replica.
+    pub damaged_parts: BTreeSet<(ShardId, u64)>,
+}
+
+impl StateMachineHealth {
+    pub(crate) fn count_damaged_parts(&self, shard: ShardId) -> usize {
+        self.damaged_parts.range((shard, 0)..=(shard, u64::MAX)).count()
+    }
 }
 
 /// The state of all shards of a node.
@@ -53,6 +63,17 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Starts to stage a snapshot from offset 0. Dropping the sink leaves the shard unchanged.
     fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError>;
 
+    /// As [`open_snapshot`](Self::open_snapshot), for one part. It fails unless the part is intact.
+    fn open_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        Err(format!("shard {shard} has no part {part}").into())
+    }
+
+    /// Starts to stage a copy of a damaged part. The copy's index is between the shard's applied index at this call
+    /// and that at `finish`, which must apply the later entries to the copy. Entries are applied meanwhile.
+    fn receive_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
+        Err(format!("shard {shard} has no part {part}").into())
+    }
+
     /// Deletes the shard's data. The replica has moved to another node.
     fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError>;
 }
@@ -71,6 +92,11 @@ pub trait SnapshotSource: Send {
 pub trait SnapshotSink: Send {
     /// Chunks arrive in order, each once.
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError>;
+
+    /// Checks and syncs what was received, after the last chunk. It changes no state.
+    fn verify(&mut self) -> Result<(), StateMachineError> {
+        Ok(())
+    }
 
     /// Replaces the shard atomically and durably. Its applied and durable index become the snapshot's.
     fn finish(self: Box<Self>) -> Result<(), StateMachineError>;

@@ -34,8 +34,10 @@ pub struct ReplicaStatus {
     pub previous_voters: Vec<NodeId>,
     /// On the leader: the voters, itself included, that are reachable, recovered and caught up.
     pub ready_voters: Vec<NodeId>,
-    /// On the leader: the membership differs from the target placement, or a change is uncommitted.
+    /// On the leader: the membership differs from the target placement, or a change is not stored as committed.
     pub is_changing_membership: bool,
+    /// The parts of the state that wait for a copy from another replica.
+    pub damaged_part_count: usize,
     /// On the leader: it is about to hand leadership to the preferred node.
     pub is_moving_leadership: bool,
 }
@@ -45,6 +47,8 @@ pub struct ReplicaStatus {
 pub struct NodeReport {
     pub node: NodeId,
     pub map_version: u64,
+    /// The median wall clock minus cluster time, while that does not follow it.
+    pub clock_error_ms: Option<i64>,
     /// The shortest of the recent WAL syncs.
     pub sync_latency_ms: u64,
     pub replicas: Vec<ReplicaStatus>,
@@ -58,6 +62,8 @@ pub struct NodeStatus {
     pub state: NodeState,
     pub leader_count: usize,
     pub replica_count: usize,
+    /// As in [`NodeReport`].
+    pub clock_error_ms: Option<i64>,
     /// The version of the node's map, or 0 if it is down.
     pub map_version: u64,
     /// Every group of which the node may be a voter is known to keep a ready quorum without it.
@@ -76,7 +82,7 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// Groups with no leader or no ready quorum. It may include [`METADATA_SHARD`].
     pub stalled_shards: Vec<ShardId>,
-    /// Groups with a leader, and either a voter that is not ready or a pending membership change.
+    /// Groups with a leader, and a voter that is not ready, a damaged part or a pending membership change.
     pub degraded_shards: Vec<ShardId>,
 }
 
@@ -99,8 +105,14 @@ impl ClusterStatus {
         let has_quorum = |leader: &&ReplicaStatus| keeps_quorum(leader, None);
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
         let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
-        let is_degraded =
-            |leader: &&&ReplicaStatus| leader.is_changing_membership || leader.ready_voters.len() < leader.voters.len();
+        let replicas = reports.values().flat_map(|report| &report.replicas);
+        let damaged_shards: BTreeSet<_> =
+            replicas.filter(|replica| replica.damaged_part_count > 0).map(|replica| replica.shard).collect();
+        let is_degraded = |leader: &&&ReplicaStatus| {
+            leader.is_changing_membership
+                || leader.ready_voters.len() < leader.voters.len()
+                || damaged_shards.contains(&leader.shard)
+        };
         let degraded_shards: Vec<_> = leaders.values().filter(is_degraded).map(|leader| leader.shard).collect();
 
         let leaderless_count = (map.shard_count as usize + 1).saturating_sub(leaders.len());
@@ -122,6 +134,7 @@ impl ClusterStatus {
             NodeStatus {
                 id,
                 up: report.is_some(),
+                clock_error_ms: report.and_then(|report| report.clock_error_ms),
                 state: record.state,
                 leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
                 replica_count: data_replicas().count(),

@@ -95,7 +95,7 @@ async fn isolated_leader_neither_commits_nor_confirms() {
     cluster.wait_until_converged().await;
     let leader = cluster.get_handle(1).find_leader(0).await.unwrap();
     let handle = cluster.get_handle(leader.node).clone();
-    assert!(handle.get_median_time_ms(0).is_some());
+    assert!(handle.get_cluster_time_ms().is_some());
     handle.set_faults(FaultInjection { is_isolated: true, ..Default::default() });
     let proposal = handle.propose(0, leader.term, Bytes::from("uncommitted"), Priority::Interactive);
     let (proposal, barrier) = tokio::join!(proposal, handle.read_barrier(0, leader.term));

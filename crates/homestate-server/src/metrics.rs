@@ -121,6 +121,16 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
             count(|replica| replica.role == ReplicaRole::Recovering),
         ),
         ("damaged_replicas", "Replicas that await a rebuild", count(|replica| replica.role == ReplicaRole::Damaged)),
+        (
+            "damaged_households",
+            "Households that await a copy from another replica",
+            data_replicas().map(|replica| replica.damaged_part_count as u64).sum(),
+        ),
+        (
+            "clock_error_seconds",
+            "How far the median wall clock is from cluster time, while that does not follow it",
+            report.clock_error_ms.map_or(0, |error_ms| error_ms.unsigned_abs() / 1_000),
+        ),
         ("degraded_shards", "Led shards with a voter that is not caught up", count(is_degraded)),
         ("raft_log_bytes", "Entries not yet truncated", data_replicas().map(|replica| replica.log_bytes).sum()),
         ("metadata_log_index", "Entries ever appended to the metadata group, on its replicas", metadata_log_index),

@@ -170,9 +170,9 @@ impl Node {
         NodeError::Unavailable(format!("node {} no longer leads shard {shard}", self.get_id()))
     }
 
-    /// Returns the median wall clock of the shard's replicas.
+    /// Returns cluster time. A node that leads `shard` always has it.
     pub(crate) fn get_time_ms(&self, shard: ShardId) -> NodeResult<i64> {
-        let time_ms = self.consensus.get_median_time_ms(shard);
+        let time_ms = self.consensus.get_cluster_time_ms();
         time_ms.map(|time_ms| time_ms as i64).ok_or_else(|| self.build_not_leader(shard))
     }
 

@@ -71,6 +71,7 @@ impl StateMachine for StorageStateMachine {
             is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
             is_disk_full: self.storage.is_write_failing(),
             corrupt_shards: self.storage.list_corrupt_shards(),
+            ..StateMachineHealth::default()
         }
     }
 

@@ -18,6 +18,8 @@ use crate::{NodeId, files};
 pub struct TestControls {
     /// Added to the wall clock of budget periods and expiry. Certificates use the real clock.
     pub clock_offset_ms: i64,
+    /// Confirms a step of `clock_offset_ms`, as `cluster confirm-clock` does.
+    pub confirms_clock: bool,
     /// Delays each Raft message that this node sends.
     pub peer_delay_us: u64,
     /// Nothing is exchanged with these nodes. Devices and HTTP clients still reach this node.

@@ -42,8 +42,10 @@ fn copy_store(device: &Device, source: &Path, destination: &Path) {
 
 fn set_cloud_time(fixture: &Fixture, time_ms: i64) {
     let clock_offset_ms = time_ms - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
-    let (admin, controls) =
-        (fixture.cluster.build_admin_client().unwrap(), TestControls { clock_offset_ms, ..Default::default() });
+    let (admin, controls) = (
+        fixture.cluster.build_admin_client().unwrap(),
+        TestControls { clock_offset_ms, confirms_clock: true, ..Default::default() },
+    );
     (1..=3).for_each(|node| fixture.runtime.block_on(admin.set_test_controls(node, &controls)).unwrap());
 }
 

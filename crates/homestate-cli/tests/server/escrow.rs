@@ -71,7 +71,7 @@ async fn batched_releases_of_several_devices_are_committed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn period_follows_the_median_clock_and_the_offset_survives_a_restart() {
+async fn period_follows_a_step_of_the_median_clock_only_once_it_is_confirmed() {
     const WEEK_MS: i64 = 7 * 86_400_000;
     let mut cluster = Cluster::start().await;
     let device = join_device(&cluster, "hub").await;
@@ -90,6 +90,12 @@ async fn period_follows_the_median_clock_and_the_offset_survives_a_restart() {
     assert!(get_period_count() <= 1);
 
     cluster.admin.set_test_controls(follower, &build_controls(10)).await.unwrap();
+    wait_until("the median is ahead", async || cluster.read_metric(follower, "clock_error_seconds").await > 0).await;
+    device.sync().await.unwrap();
+    assert!(get_period_count() <= 1);
+
+    let confirmation = TestControls { confirms_clock: true, ..build_controls(10) };
+    cluster.admin.set_test_controls(follower, &confirmation).await.unwrap();
     wait_until("the period has advanced", async || {
         device.sync().await.unwrap();
         get_period_count() >= 10

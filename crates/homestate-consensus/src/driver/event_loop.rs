@@ -86,7 +86,7 @@ pub(super) fn start(
         initial_map,
         log_reader: wal.get_reader(),
     };
-    let node = Node::new(node_config, stored, &*state_machine, shared.get_time());
+    let node = Node::new(node_config, stored, &*state_machine, shared.get_time())?;
 
     let convert_error = |error: std::io::Error| Error::Transport(error.to_string());
     config.listener.set_nonblocking(true).map_err(convert_error)?;
@@ -188,7 +188,11 @@ impl EventLoop {
 
     fn handle_outputs(&mut self) {
         let mut failed_shards = BTreeSet::new();
-        let now_ms = self.shared.get_time().monotonic_ms;
+        let used_time_ms = self.shared.get_used_time_ms();
+        let time = self.shared.get_time();
+        let now_ms = time.monotonic_ms;
+        self.node.set_time(time);
+        used_time_ms.into_iter().for_each(|time_ms| self.node.report_used_time(time_ms));
         for output in self.node.flush() {
             match output {
                 Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
@@ -218,7 +222,7 @@ impl EventLoop {
                     self.transport.update_addresses(&map);
                     self.shared.map.send_replace(map);
                 }
-                Output::ClocksChanged(table) => self.shared.set_clocks(table),
+                Output::ClockChanged(clock) => self.shared.set_cluster_clock(clock),
             }
         }
         if !failed_shards.is_empty() {

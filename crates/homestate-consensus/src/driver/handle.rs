@@ -92,11 +92,17 @@ impl Consensus {
         call!(self, Request::FindLeader { shard }, Reply::Leader)
     }
 
-    /// The median wall clock of the shard's voters, in Unix milliseconds, or `None` if the shard has no replica
-    /// here or fewer than a majority of clocks are known. It never decreases on this node; another leader's
-    /// value can be lower, so the state machine must keep its own maximum.
-    pub fn get_median_time_ms(&self, shard: ShardId) -> Option<u64> {
-        self.shared.get_median_time_ms(shard)
+    /// [Cluster time](crate::node::ClusterClock) in Unix milliseconds. It is never below a value that was read, on any
+    /// node, before an entry or a barrier that this node's leaderships follow. It is `None` only on a node that leads
+    /// nothing and has neither stored nor heard a time.
+    pub fn get_cluster_time_ms(&self) -> Option<u64> {
+        self.shared.read_cluster_time_ms()
+    }
+
+    /// The operator's assertion that it is now `time_ms`. Cluster time then follows a median that is within 10 minutes
+    /// of that, however far ahead. It cannot be undone.
+    pub async fn confirm_time(&self, time_ms: u64) -> Result<()> {
+        self.submit_request(Request::ConfirmTime { time_ms }).await.map(drop)
     }
 
     pub fn get_cluster_map(&self) -> Arc<ClusterMap> {

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Instant,
+    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::{Clock, Config, FaultInjection};
 use crate::{
     ClusterMap, Leader, METADATA_SHARD, NodeId, ShardId,
-    node::{ClockTable, Time},
+    node::{ClusterClock, Time},
 };
 
 pub(super) struct Shared {
@@ -20,13 +20,13 @@ pub(super) struct Shared {
     pub peer_address: Option<String>,
     /// Those of the map, and this node once a peer has refused it as revoked.
     pub revoked_nodes: watch::Sender<BTreeSet<NodeId>>,
-    started: Instant,
+    started: Duration,
     clock: Arc<dyn Clock>,
     pub map: watch::Sender<Arc<ClusterMap>>,
     pub led_shards: watch::Sender<BTreeMap<ShardId, u64>>,
     leaders: RwLock<BTreeMap<ShardId, watch::Sender<Option<Leader>>>>,
-    /// The table, and the highest median returned for each shard.
-    clocks: Mutex<(ClockTable, BTreeMap<ShardId, u64>)>,
+    /// With the highest time that was read from it.
+    cluster_clock: Mutex<(ClusterClock, Option<u64>)>,
     pub faults: RwLock<FaultInjection>,
     pub is_stopped: watch::Sender<bool>,
 }
@@ -37,19 +37,23 @@ impl Shared {
             node: config.node,
             peer_address: config.peer_address.clone(),
             revoked_nodes: watch::Sender::new(map.list_revoked_nodes()),
-            started: Instant::now(),
+            started: read_boot_clock(),
             clock: config.clock.clone(),
             map: watch::Sender::new(map),
             led_shards: watch::Sender::default(),
             leaders: RwLock::default(),
-            clocks: Mutex::default(),
+            cluster_clock: Mutex::default(),
             faults: RwLock::new(config.faults.clone()),
             is_stopped: watch::Sender::new(false),
         }
     }
 
+    pub fn get_monotonic_ms(&self) -> u64 {
+        (read_boot_clock() - self.started).as_millis() as u64
+    }
+
     pub fn get_time(&self) -> Time {
-        Time { monotonic_ms: self.started.elapsed().as_millis() as u64, wall_ms: self.clock.get_wall_time_ms() }
+        Time { monotonic_ms: self.get_monotonic_ms(), wall_ms: self.clock.get_wall_time_ms() }
     }
 
     pub fn is_blocked(&self, peer: NodeId) -> bool {
@@ -93,17 +97,19 @@ impl Shared {
         sender.send_replace(leader);
     }
 
-    pub fn set_clocks(&self, table: ClockTable) {
-        self.clocks.lock().0 = table;
+    pub fn set_cluster_clock(&self, clock: ClusterClock) {
+        self.cluster_clock.lock().0 = clock;
     }
 
-    pub fn get_median_time_ms(&self, shard: ShardId) -> Option<u64> {
-        let time = self.get_time();
-        let (table, highest) = &mut *self.clocks.lock();
-        let median_ms = table.compute_median_ms(shard, time)?;
-        let highest_ms = highest.entry(shard).or_default();
-        *highest_ms = median_ms.max(*highest_ms);
-        Some(*highest_ms)
+    pub fn read_cluster_time_ms(&self) -> Option<u64> {
+        let monotonic_ms = self.get_monotonic_ms();
+        let (clock, highest_ms) = &mut *self.cluster_clock.lock();
+        *highest_ms = clock.get_time_ms(monotonic_ms).max(*highest_ms);
+        *highest_ms
+    }
+
+    pub fn get_used_time_ms(&self) -> Option<u64> {
+        self.cluster_clock.lock().1
     }
 
     pub fn mark_stopped(&self) {
@@ -111,4 +117,13 @@ impl Shared {
         shards.into_iter().for_each(|shard| self.set_leader(shard, None));
         self.is_stopped.send_replace(true);
     }
+}
+
+/// Unlike `Instant`, it counts the time for which the machine was suspended, which is no step of the wall clock.
+fn read_boot_clock() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = rustix::time::ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = rustix::time::ClockId::Monotonic;
+    rustix::time::clock_gettime(clock).try_into().expect("a monotonic clock is not negative")
 }

@@ -6,7 +6,7 @@ use std::{
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::sync::mpsc::UnboundedSender;
@@ -24,6 +24,9 @@ use crate::{
 
 /// The time without writes after which the WAL deletes its surplus files.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
+/// Freed entries leave the files this long after a start, and then at every `ERASE_INTERVAL`.
+const FIRST_ERASE_DELAY: Duration = Duration::from_secs(600);
+const ERASE_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The channels need no bound: the node has one write, one checkpoint and one task per transfer outstanding.
@@ -109,10 +112,10 @@ fn run_writes(
     events: &UnboundedSender<Event>,
 ) {
     set_time_slice(RAFT_TIME_SLICE);
-    let mut is_idle = false;
+    let (mut is_idle, mut erase_time) = (false, Instant::now() + FIRST_ERASE_DELAY);
     loop {
         let received = match (wal.has_surplus_files(), is_idle) {
-            (false, _) => writes.recv().map_err(RecvTimeoutError::from),
+            (false, _) => writes.recv_timeout(erase_time.saturating_duration_since(Instant::now())),
             (true, false) => writes.recv_timeout(IDLE_DELAY),
             (true, true) => writes.recv_timeout(Duration::ZERO),
         };
@@ -122,8 +125,15 @@ fn run_writes(
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        if let Err(error) = wal.reclaim_space(is_idle) {
+        let result = if Instant::now() >= erase_time {
+            erase_time = Instant::now() + ERASE_INTERVAL;
+            wal.start_erasure()
+        } else {
+            wal.reclaim_space(is_idle)
+        };
+        if let Err(error) = result {
             tracing::warn!(%error, "cannot reclaim WAL space");
+            is_idle = false;
         }
     }
 }

@@ -222,6 +222,7 @@ impl Replica {
         if leadership.ready_since_ms.is_none() && self.raw.raft.apply_to_current_term() {
             leadership.ready_since_ms = Some(context.get_now_ms());
             context.has_leadership_change = true;
+            context.follow_median_clock(true);
             context.set_leader(self.shard, Some(Leader { node: context.node, term: leadership.term }));
         }
         let requests = &mut leadership.requests;

@@ -1,51 +1,129 @@
-//! The median wall clock of a shard's voters.
-
-use std::collections::BTreeMap;
+//! Cluster time: it follows the median wall clock of a node and its peers, never moves backward, and never jumps far
+//! ahead of the monotonic clock without an operator's confirmation.
+//!
+//! Every packet and every WAL write carries the time, and a node adopts any later time that it receives or loads. A
+//! quorum therefore holds a time no earlier than that of each committed entry, and a new leader has heard from it.
 
 use super::Time;
-use crate::{NodeId, ShardId};
 
-/// A copy of what the median needs, so that other threads can compute it without asking the node.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ClockTable {
-    pub(super) node: NodeId,
-    /// Each peer's wall clock minus this node's monotonic clock. A silent peer keeps its last offset.
-    pub(super) offsets_ms: BTreeMap<NodeId, i64>,
-    pub(super) voters: BTreeMap<ShardId, Vec<NodeId>>,
+/// The largest forward step of the median that is followed without confirmation.
+const MAX_STEP_MS: i64 = 600_000;
+/// No monotonic clock measures the time for which all nodes were stopped, so that step may be this large.
+const MAX_DOWNTIME_MS: i64 = 35 * 86_400_000;
+/// A median that is further behind is wrong. The time falls back to a closer one by running at `SLOW_RATE_PERCENT`.
+const MAX_LAG_MS: i64 = 86_400_000;
+const SLOW_RATE_PERCENT: u64 = 90;
+/// A node that writes nothing else stores its time at this interval.
+const STORE_INTERVAL_MS: u64 = 3_600_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// A new or empty disk that has heard no time.
+    #[default]
+    None,
+    /// Continued from a stored time, so behind by an unknown downtime.
+    Stored,
+    /// Has agreed with a median since.
+    Median,
 }
 
-impl ClockTable {
-    /// `None` unless a majority of the voters' clocks are known. An even count yields the lower middle value, so
-    /// that one clock cannot move the result forward. The result can decrease when a clock is stepped.
-    pub fn compute_median_ms(&self, shard: ShardId, time: Time) -> Option<u64> {
-        let voters = self.voters.get(&shard)?;
-        let read_clock = |voter: &NodeId| match *voter == self.node {
-            true => Some(time.wall_ms),
-            false => self.offsets_ms.get(voter).map(|offset| time.monotonic_ms.saturating_add_signed(*offset)),
-        };
-        let mut clocks: Vec<u64> = voters.iter().filter_map(read_clock).collect();
-        clocks.sort_unstable();
-        (clocks.len() > voters.len() / 2).then(|| clocks[(clocks.len() - 1) / 2])
+/// It is a function of the monotonic clock alone, so that other threads can read a copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClusterClock {
+    source: Source,
+    /// The time to follow, minus the monotonic clock.
+    offset_ms: i64,
+    /// The highest `offset_ms` so far. A median may always return to it.
+    highest_offset_ms: i64,
+    confirmed_offset_ms: Option<i64>,
+    /// A time that was reached, and the monotonic clock at that moment.
+    floor_ms: (u64, u64),
+    stored_ms: u64,
+    /// The median minus the time, while the median is not followed.
+    error_ms: Option<i64>,
+}
+
+impl ClusterClock {
+    /// Unix milliseconds, or `None` until a leader has set the time.
+    pub fn get_time_ms(&self, monotonic_ms: u64) -> Option<u64> {
+        let (floor_ms, since_ms) = self.floor_ms;
+        let slow_ms = floor_ms + monotonic_ms.saturating_sub(since_ms) * SLOW_RATE_PERCENT / 100;
+        (self.source != Source::None).then(|| slow_ms.max(monotonic_ms.saturating_add_signed(self.offset_ms)))
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    pub fn get_error_ms(&self) -> Option<i64> {
+        self.error_ms
+    }
 
-    #[test]
-    fn one_wrong_clock_does_not_move_the_median_forward() {
-        let compute = |offsets: &[(NodeId, i64)], wall_ms| {
-            let table = ClockTable {
-                node: 1,
-                offsets_ms: offsets.iter().copied().collect(),
-                voters: [(0, vec![1, 2, 3])].into(),
-            };
-            table.compute_median_ms(0, Time { monotonic_ms: 100, wall_ms })
+    pub(super) fn has_followed_median(&self) -> bool {
+        self.source == Source::Median
+    }
+
+    fn set_offset(&mut self, offset_ms: i64, source: Source, monotonic_ms: u64) {
+        let previous_ms = self.get_time_ms(monotonic_ms);
+        self.highest_offset_ms = previous_ms.map_or(offset_ms, |_| self.highest_offset_ms.max(offset_ms));
+        (self.offset_ms, self.source) = (offset_ms, source);
+        // Moving the floor only when it matters keeps its rounding from accumulating.
+        if self.get_time_ms(monotonic_ms) < previous_ms {
+            self.floor_ms = (previous_ms.unwrap_or(0), monotonic_ms);
+        }
+    }
+
+    /// Adopts a time that this node has stored or used, or that a peer has sent.
+    pub(super) fn raise_time(&mut self, time_ms: u64, has_followed_median: bool, monotonic_ms: u64) {
+        let source = if has_followed_median { Source::Median } else { Source::Stored };
+        let lead_ms = time_ms as i64 - self.get_time_ms(monotonic_ms).unwrap_or(0) as i64;
+        if source > self.source || lead_ms > MAX_STEP_MS || lead_ms > 0 && self.source != Source::Median {
+            self.set_offset(time_ms as i64 - monotonic_ms as i64, source.max(self.source), monotonic_ms);
+        } else if lead_ms > 0 {
+            self.floor_ms = (time_ms, monotonic_ms);
+        }
+    }
+
+    /// Allows a step to a median that is close to `time_ms`.
+    pub(super) fn confirm_time(&mut self, time_ms: u64, monotonic_ms: u64) {
+        self.confirmed_offset_ms = Some(time_ms as i64 - monotonic_ms as i64);
+    }
+
+    /// `peer_offsets_ms` are the peers' wall clocks minus the monotonic clock. Only a leader ends a downtime or sets
+    /// the first time, because only a leader is sure to have heard the latest time.
+    pub(super) fn follow_median(&mut self, peer_offsets_ms: impl Iterator<Item = i64>, is_leader: bool, time: Time) {
+        if !is_leader && self.source != Source::Median {
+            return;
+        }
+        let own_offset_ms = time.wall_ms as i64 - time.monotonic_ms as i64;
+        let mut offsets_ms: Vec<_> = peer_offsets_ms.chain([own_offset_ms]).collect();
+        // An even count yields the lower middle value, so that half of the clocks cannot move the time forward.
+        let middle_index = (offsets_ms.len() - 1) / 2;
+        let median_ms = *offsets_ms.select_nth_unstable(middle_index).1;
+        let step_ms = median_ms.saturating_sub(self.highest_offset_ms);
+        let is_plausible = match self.source {
+            Source::None => true,
+            Source::Stored => (-MAX_LAG_MS..=MAX_DOWNTIME_MS).contains(&step_ms),
+            Source::Median => (-MAX_LAG_MS..=MAX_STEP_MS).contains(&step_ms),
         };
-        assert_eq!(compute(&[(2, 5_000), (3, 5_200)], u64::MAX), Some(5_300));
-        assert_eq!(compute(&[(2, 5_000), (3, 5_200)], 0), Some(5_100));
-        assert_eq!(compute(&[(2, 5_000)], u64::MAX), Some(5_100));
-        assert_eq!(compute(&[], 5_000), None);
+        let is_confirmed = step_ms > 0
+            && self.confirmed_offset_ms.is_some_and(|confirmed| confirmed.abs_diff(median_ms) <= MAX_STEP_MS as u64);
+        let error_ms = (!is_plausible && !is_confirmed).then(|| median_ms.saturating_sub(self.offset_ms));
+        match (std::mem::replace(&mut self.error_ms, error_ms), error_ms) {
+            (None, Some(error_ms)) => tracing::error!(
+                error_ms,
+                "the median wall clock differs from cluster time, which does not follow it; correct the clocks, or if \
+                 they are right, run `cluster confirm-clock`"
+            ),
+            (Some(_), None) => tracing::info!("cluster time follows the median wall clock again"),
+            _ => {}
+        }
+        if error_ms.is_none() {
+            self.set_offset(median_ms, Source::Median, time.monotonic_ms);
+        }
+    }
+
+    /// Returns the time to store with the next write, or alone once the stored one is old.
+    pub(super) fn take_time_to_store(&mut self, has_write: bool, monotonic_ms: u64) -> Option<u64> {
+        let interval_ms = if has_write { 1 } else { STORE_INTERVAL_MS };
+        let time_ms = self.get_time_ms(monotonic_ms).filter(|time_ms| *time_ms >= self.stored_ms + interval_ms)?;
+        self.stored_ms = time_ms;
+        Some(time_ms)
     }
 }

@@ -8,8 +8,8 @@ use std::{
 use rand::{Rng, rngs::SmallRng};
 
 use super::{
-    Header, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time, WalOperation, admission::BulkBudget,
-    peers::Peers,
+    ClusterClock, Header, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time, WalOperation,
+    admission::BulkBudget, peers::Peers,
 };
 use crate::{ClusterMap, Leader, NodeId, Options, Result, ShardId, StateMachineHealth, placement::Placement};
 
@@ -38,8 +38,14 @@ impl WalQueue {
         self.durable_sequence + 1 + u64::from(self.outstanding_since_ms.is_some())
     }
 
-    fn start_write(&mut self, now_ms: u64) -> Option<Vec<WalOperation>> {
-        if self.outstanding_since_ms.is_some() || self.operations.is_empty() {
+    fn start_write(&mut self, clock: &mut ClusterClock, now_ms: u64) -> Option<Vec<WalOperation>> {
+        if self.outstanding_since_ms.is_some() {
+            return None;
+        }
+        // First, so that no entry is durable without it.
+        let time_ms = clock.take_time_to_store(!self.operations.is_empty(), now_ms);
+        self.operations.splice(..0, time_ms.map(WalOperation::SetTime));
+        if self.operations.is_empty() {
             return None;
         }
         (self.outstanding_since_ms, self.queued_bytes) = (Some(now_ms), 0);
@@ -76,6 +82,7 @@ pub(super) struct Context {
     pub node: NodeId,
     pub boot_id: u64,
     pub time: Time,
+    pub clock: ClusterClock,
     pub options: Options,
     pub random: SmallRng,
     pub log_reader: Arc<dyn LogReader>,
@@ -106,6 +113,11 @@ pub(super) struct Context {
 impl Context {
     pub fn get_now_ms(&self) -> u64 {
         self.time.monotonic_ms
+    }
+
+    pub fn follow_median_clock(&mut self, is_leader: bool) {
+        let offsets_ms = self.peers.table.values().filter_map(|peer| peer.clock_offset_ms);
+        self.clock.follow_median(offsets_ms, is_leader, self.time);
     }
 
     /// Never 0.
@@ -171,11 +183,13 @@ impl Context {
     /// Turns the WAL queue and the outbox into outputs.
     pub fn emit_io(&mut self) {
         let now_ms = self.get_now_ms();
-        self.outputs.extend(self.wal.start_write(now_ms).map(Output::Write));
+        self.outputs.extend(self.wal.start_write(&mut self.clock, now_ms).map(Output::Write));
         let header = Header {
             boot_id: self.boot_id,
             map_version: self.map.version,
             wall_time_ms: self.time.wall_ms,
+            cluster_time_ms: self.clock.get_time_ms(now_ms),
+            has_followed_median: self.clock.has_followed_median(),
             sync_latency_ms: self.wal.get_latency_ms(now_ms),
             last_sync_ms: self.wal.get_last_latency_ms(now_ms),
             accepts_leadership: self.accepts_leadership(),

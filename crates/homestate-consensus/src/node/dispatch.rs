@@ -6,6 +6,8 @@ use super::{
 use crate::{Error, NodeId, Result, ShardId};
 
 const RESIGN_TIMEOUT_MS: u64 = 2_000;
+/// The end of the year 9999.
+const MAX_TIME_MS: u64 = 253_402_300_800_000;
 
 impl Node {
     /// `from` must be authenticated.
@@ -21,6 +23,9 @@ impl Node {
             self.process_pending_work();
         }
         let reachability = self.context.peers.record_packet(from, header, self.context.time);
+        if let Some(time_ms) = header.cluster_time_ms.filter(|time_ms| *time_ms <= MAX_TIME_MS) {
+            self.context.clock.raise_time(time_ms, header.has_followed_median, self.context.get_now_ms());
+        }
         if known_boot_id != header.boot_id || reachability.is_some() {
             self.handle_peer_change(from, has_restarted);
         }
@@ -58,6 +63,9 @@ impl Node {
             Message::LeaderList(list) => self.receive_leader_list(from, &list),
             Message::SnapshotChunk { header, offset, data } => self.receive_snapshot_chunk(from, *header, offset, data),
             Message::SnapshotReply { transfer_id, progress, .. } => self.receive_snapshot_reply(transfer_id, progress),
+            Message::RepairRequest(request) => self.receive_repair_request(from, request),
+            Message::RepairChunk(chunk) => self.receive_repair_chunk(from, chunk),
+            Message::RepairRefusal { transfer_id } => self.receive_repair_refusal(from, transfer_id),
             Message::MapRequest => self.context.send(from, Message::Map(self.context.map.clone())),
             Message::Map(map) => self.adopt_map(map),
             Message::ChangeRequest { change_id, change } => self.receive_change_request(from, change_id, change),
@@ -114,6 +122,11 @@ impl Node {
                 let intact = self.replicas.values_mut().filter(|replica| !replica.is_damaged);
                 let shards = intact.filter_map(|replica| replica.recovery.confirm_disk().then_some(replica.shard));
                 self.context.reply(request_id, Ok(Reply::Shards(shards.collect())));
+            }
+            Request::ConfirmTime { time_ms } => {
+                self.context.clock.confirm_time(time_ms.min(MAX_TIME_MS), self.context.get_now_ms());
+                self.update_clock();
+                self.context.reply(request_id, Ok(Reply::Done));
             }
             Request::Resign => {
                 self.context.is_resigning = true;

@@ -86,6 +86,8 @@ pub enum WalOperation {
         tombstone: Tombstone,
     },
     SetMap(Arc<ClusterMap>),
+    /// Cluster time, in Unix milliseconds.
+    SetTime(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,13 +101,14 @@ pub struct StoredReplica {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoredState {
     pub map: Option<Arc<ClusterMap>>,
+    pub time_ms: Option<u64>,
     pub replicas: BTreeMap<ShardId, StoredReplica>,
     pub tombstones: BTreeMap<ShardId, Tombstone>,
 }
 
 /// Reads durable entries: at a start, and for a follower that is behind the entries in memory.
 pub trait LogReader: Send + Sync {
-    /// Returns the payload of one entry. An error marks the replica as damaged.
+    /// Returns the payload of one entry. Only [`DamagedEntry`](crate::Error::DamagedEntry) is permanent.
     fn read_payload(&self, shard: ShardId, index: u64) -> Result<Bytes>;
 }
 

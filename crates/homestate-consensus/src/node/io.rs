@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{ClockTable, Lane, Packet, Task, WalOperation};
+use super::{ClusterClock, Lane, Packet, Task, WalOperation};
 use crate::{
     ClusterChange, ClusterMap, ClusterStatus, CommittedEntry, Leader, NodeId, NodeReport, Priority, Result, ShardId,
 };
@@ -13,7 +13,7 @@ use crate::{
 pub struct Time {
     /// Never decreases within one boot.
     pub monotonic_ms: u64,
-    /// Only contributes to the median clock.
+    /// Only contributes to the median that cluster time follows.
     pub wall_ms: u64,
 }
 
@@ -44,6 +44,9 @@ pub enum Request {
         node: NodeId,
     },
     ConfirmDisk,
+    ConfirmTime {
+        time_ms: u64,
+    },
     /// Hands over every leadership and accepts no new one. The reply comes when none is left, or after a timeout.
     Resign,
 }
@@ -88,5 +91,5 @@ pub enum Output {
         leader: Option<Leader>,
     },
     MapChanged(Arc<ClusterMap>),
-    ClocksChanged(ClockTable),
+    ClockChanged(ClusterClock),
 }

@@ -13,8 +13,21 @@ pub(super) const LIVE_WINDOW: usize = 64;
 /// A leader steps down if its oldest request waits this long, although a quorum of nodes is reachable.
 const STALL_TIMEOUT_MS: u64 = 5_000;
 
+/// A follower that has installed a snapshot keeps the log for as long as its lag shrinks within this time.
+const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
+
+/// The log that the recipient of a snapshot needs, which no size limit truncates.
+#[derive(Clone, Copy)]
+pub(super) struct Retention {
+    /// The snapshot includes at least the entries through this index.
+    pub index: u64,
+    /// The fewest entries that the follower has lacked since the installation, and when.
+    min_lag: (u64, u64),
+}
+
 #[derive(Default)]
 pub(super) struct Follower {
+    pub retention: Option<Retention>,
     is_live: bool,
     /// The node says that it does not have this replica.
     pub is_absent: bool,
@@ -138,7 +151,7 @@ impl Replica {
         let Some((follower, progress)) = self.get_follower_mut(id) else { return };
         *progress = Progress::new(last_index + 1, 1);
         progress.pause();
-        *follower = Follower { is_absent, ..Follower::default() };
+        *follower = Follower { is_absent, retention: follower.retention, ..Follower::default() };
     }
 
     /// A reply to an append from before the current membership may predate the creation of the replica.
@@ -152,8 +165,10 @@ impl Replica {
     }
 
     /// Pauses replication for a snapshot.
-    pub fn begin_snapshot(&mut self, id: ReplicaId) {
-        if let Some((_, progress)) = self.get_follower_mut(id) {
+    pub fn begin_snapshot(&mut self, id: ReplicaId, now_ms: u64) {
+        let retention = Retention { index: self.applied_index, min_lag: (u64::MAX, now_ms) };
+        if let Some((follower, progress)) = self.get_follower_mut(id) {
+            follower.retention = Some(retention);
             progress.become_snapshot(u64::MAX);
         }
         self.update_follower_window(id);
@@ -162,6 +177,33 @@ impl Replica {
     pub fn end_snapshot(&mut self, id: ReplicaId, context: &mut Context) {
         self.reset_follower(id, false);
         self.probe_follower(id, context);
+    }
+
+    /// Ends the retention for each follower that has caught up, or has stopped catching up.
+    pub fn expire_retentions(&mut self, now_ms: u64) {
+        let raft = &self.raw.raft;
+        for (id, follower) in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
+            let Some((retention, progress)) = follower.retention.as_mut().zip(raft.prs().get(id.0)) else { continue };
+            let lag = raft.raft_log.last_index() - progress.matched;
+            if progress.state == ProgressState::Snapshot {
+                retention.min_lag = (u64::MAX, now_ms);
+            } else if lag < retention.min_lag.0 {
+                retention.min_lag = (lag, now_ms);
+            }
+            if follower.is_live || now_ms - retention.min_lag.1 > CATCH_UP_TIMEOUT_MS {
+                follower.retention = None;
+            }
+        }
+    }
+
+    /// Whether every ready voter has stored that the current membership is committed. Until then, a restart may
+    /// have to wait for a removed voter.
+    pub fn is_membership_durable(&self, context: &Context) -> bool {
+        let index = self.membership.position.index;
+        self.membership_write_sequence <= context.wal.durable_sequence
+            && self
+                .iter_followers()
+                .all(|(_, follower, progress)| !follower.is_live || progress.committed_index >= index)
     }
 
     /// Sends an append, which also tells the follower who leads.

@@ -28,7 +28,8 @@ pub(super) struct Log {
     /// The membership entries of `summaries`, in order.
     pub memberships: VecDeque<Membership>,
     pub total_bytes: u64,
-    pub has_read_error: Cell<bool>,
+    /// The highest entry whose stored payload was found damaged, or 0. It is applied, or it would be in memory.
+    pub damaged_index: Cell<u64>,
 }
 
 impl Log {
@@ -42,7 +43,7 @@ impl Log {
             payloads: VecDeque::new(),
             memberships: VecDeque::new(),
             total_bytes: 0,
-            has_read_error: Cell::new(false),
+            damaged_index: Cell::new(0),
         }
     }
 
@@ -53,7 +54,8 @@ impl Log {
                 let data = self.reader.read_payload(self.shard, index)?;
                 if summary.is_membership {
                     let membership = postcard::from_bytes(&data);
-                    self.memberships.push_back(membership.map_err(|error| Error::Wal(error.to_string()))?);
+                    self.memberships
+                        .push_back(membership.map_err(|_| Error::DamagedEntry { shard: self.shard, index })?);
                 }
                 if index > applied_index {
                     self.payloads.push_back(data);
@@ -113,7 +115,9 @@ impl Log {
         }
         self.reader.read_payload(self.shard, index).map_err(|error| {
             tracing::error!(shard = self.shard, index, %error, "cannot read a log entry");
-            self.has_read_error.set(true);
+            if matches!(error, Error::DamagedEntry { .. }) {
+                self.damaged_index.set(self.damaged_index.get().max(index));
+            }
             StorageError::LogTemporarilyUnavailable.into()
         })
     }

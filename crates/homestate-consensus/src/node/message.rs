@@ -31,6 +31,9 @@ pub struct Header {
     pub recipient_boot_id: u64,
     pub map_version: u64,
     pub wall_time_ms: u64,
+    pub cluster_time_ms: Option<u64>,
+    /// False if `cluster_time_ms` only continues a stored time.
+    pub has_followed_median: bool,
     /// The shortest of the recent WAL syncs.
     pub sync_latency_ms: u64,
     /// The latest WAL sync, or the outstanding one if that is longer.
@@ -86,6 +89,12 @@ pub enum Message {
         shard: ShardId,
         transfer_id: u64,
         progress: SnapshotProgress,
+    },
+    RepairRequest(RepairRequest),
+    RepairChunk(RepairChunk),
+    /// The sender has no intact copy that is new enough, or no longer has the transfer.
+    RepairRefusal {
+        transfer_id: u64,
     },
     MapRequest,
     Map(Arc<ClusterMap>),
@@ -147,6 +156,27 @@ pub enum SnapshotProgress {
     /// The offset that the recipient needs next.
     Offset(u64),
     Installed,
+}
+
+/// Asks for the bytes from `offset` of a copy of one part that includes the entries through `min_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairRequest {
+    pub transfer_id: u64,
+    pub shard: ShardId,
+    pub part: u64,
+    pub recipient: ReplicaId,
+    pub min_index: u64,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairChunk {
+    pub transfer_id: u64,
+    /// The last entry that the copy includes.
+    pub index: u64,
+    pub offset: u64,
+    pub data: Bytes,
+    pub is_last: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -251,7 +281,7 @@ impl Message {
     pub(super) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Raft(message) => message.get_payload_bytes(),
-            Self::SnapshotChunk { data, .. } => data.len(),
+            Self::SnapshotChunk { data, .. } | Self::RepairChunk(RepairChunk { data, .. }) => data.len(),
             _ => 0,
         }
     }

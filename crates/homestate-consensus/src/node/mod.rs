@@ -20,6 +20,7 @@ mod metadata;
 mod peers;
 mod reconfiguration;
 mod recovery;
+mod repair;
 mod replica;
 mod report;
 mod routing;
@@ -36,18 +37,18 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub use self::{
-    clock::ClockTable,
+    clock::ClusterClock,
     durable::{EntrySummary, LogEntry, LogReader, ReplicaRecord, StoredReplica, StoredState, Tombstone, WalOperation},
     io::{Output, Reply, Request, RequestId, Time},
     membership::{LogPosition, Membership},
     message::{
-        Header, Lane, LedShard, Message, Packet, RaftMessage, RaftMessageKind, ReplicaState, SnapshotHeader,
-        SnapshotProgress,
+        Header, Lane, LedShard, Message, Packet, RaftMessage, RaftMessageKind, RepairChunk, RepairRequest,
+        ReplicaState, SnapshotHeader, SnapshotProgress,
     },
     task::{Task, TaskResult, TaskRunner},
 };
 use self::{context::Context, peers::Peers, replica::Replica};
-use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, ShardId, StateMachine};
+use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, Result, ShardId, StateMachine};
 
 /// Leader lists, truncation and automatic map changes run once in this many ticks.
 const MAINTENANCE_TICK_COUNT: u64 = 5;
@@ -80,22 +81,27 @@ pub struct Node {
     /// Replicas that wait for a WAL write.
     writing_shards: BTreeSet<ShardId>,
     snapshots: snapshot::Snapshots,
+    repairs: repair::Repairs,
     metadata: metadata::Metadata,
     lookups: BTreeMap<ShardId, routing::Lookup>,
     collections: BTreeMap<u64, report::Collection>,
     /// `Resign` requests with their deadlines.
     resignations: Vec<(RequestId, u64)>,
     is_checkpointing: bool,
+    published_clock: ClusterClock,
     last_tick_ms: u64,
     tick_count: u64,
 }
 
 impl Node {
     /// Only the non-blocking getters of `state_machine` are called, here and in [`tick`](Self::tick).
-    pub fn new(config: NodeConfig, stored: StoredState, state_machine: &dyn StateMachine, time: Time) -> Self {
+    pub fn new(config: NodeConfig, stored: StoredState, state_machine: &dyn StateMachine, time: Time) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(config.seed);
         let map = stored.map.unwrap_or(config.initial_map);
+        let mut clock = ClusterClock::default();
+        stored.time_ms.into_iter().for_each(|time_ms| clock.raise_time(time_ms, false, time.monotonic_ms));
         let context = Context {
+            clock,
             node: config.node,
             boot_id: random.random::<u64>() | 1,
             time,
@@ -133,11 +139,13 @@ impl Node {
             active_shards: BTreeSet::new(),
             writing_shards: BTreeSet::new(),
             snapshots: Default::default(),
+            repairs: Default::default(),
             metadata: Default::default(),
             lookups: BTreeMap::new(),
             collections: BTreeMap::new(),
             resignations: Vec::new(),
             is_checkpointing: false,
+            published_clock: ClusterClock::default(),
             last_tick_ms: time.monotonic_ms,
             tick_count: 0,
         };
@@ -146,15 +154,21 @@ impl Node {
                 METADATA_SHARD => stored.record.truncated.index,
                 _ => state_machine.get_durable_index(shard),
             };
-            let replica = Replica::load(shard, stored, durable_index, &mut node.context);
+            let replica = Replica::load(shard, stored, durable_index, &mut node.context)?;
             node.insert_replica(replica);
         }
         node.plan_bootstraps();
-        node
+        Ok(node)
     }
 
     pub fn set_time(&mut self, time: Time) {
         self.context.time = time;
+    }
+
+    /// The driver has computed `time_ms` from a [`ClusterClock`], which may have been outdated. Call it before the
+    /// flush of a request that depends on that time.
+    pub fn report_used_time(&mut self, time_ms: u64) {
+        self.context.clock.raise_time(time_ms, false, self.context.get_now_ms());
     }
 
     /// Call it every `Options::tick_interval_ms`.
@@ -166,6 +180,7 @@ impl Node {
             self.handle_peer_change(node, false);
         }
         self.update_health(state_machine);
+        self.update_clock();
         for shard in std::mem::take(&mut self.active_shards) {
             if let Some(replica) = self.replicas.get_mut(&shard) {
                 self.active_shards.extend(replica.tick(&mut self.context).then_some(shard));
@@ -175,6 +190,7 @@ impl Node {
         let get_durable_index = |shard| state_machine.get_durable_index(shard);
         self.tick_bootstraps(&get_durable_index);
         self.tick_snapshots(elapsed_ms);
+        self.tick_repairs();
         self.tick_changes();
         self.tick_lookups();
         self.advance_collections();
@@ -190,6 +206,11 @@ impl Node {
         for (node, _) in self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored()) {
             self.context.outbox.entry((*node, Lane::Live)).or_default();
         }
+    }
+
+    fn update_clock(&mut self) {
+        let is_leader = self.context.leaders.values().any(|leader| leader.node == self.context.node);
+        self.context.follow_median_clock(is_leader);
     }
 
     fn update_health(&mut self, state_machine: &dyn StateMachine) {
@@ -247,7 +268,9 @@ impl Node {
 
     pub fn complete_task(&mut self, result: TaskResult) {
         self.is_checkpointing &= result != TaskResult::CheckpointEnded;
-        self.complete_snapshot_task(result);
+        if let Some(result) = self.complete_repair_task(result) {
+            self.complete_snapshot_task(result);
+        }
     }
 
     /// Processes the inputs so far. More inputs per flush mean larger WAL writes and packets.
@@ -279,15 +302,16 @@ impl Node {
         let has_leadership_change = std::mem::take(&mut self.context.has_leadership_change);
         if std::mem::take(&mut self.context.has_membership_change) || has_leadership_change {
             self.update_needed_peers();
-            self.context.peers.has_clock_change = true;
-        }
-        if std::mem::take(&mut self.context.peers.has_clock_change) {
-            self.publish_clocks();
         }
         if has_leadership_change {
             self.broadcast_leader_list();
         }
         self.context.emit_io();
+        if std::mem::replace(&mut self.published_clock, self.context.clock) != self.context.clock {
+            // First, so that the time is current when a new leadership is announced.
+            self.context.outputs.retain(|output| !matches!(output, Output::ClockChanged(_)));
+            self.context.outputs.insert(0, Output::ClockChanged(self.context.clock));
+        }
     }
 
     fn process_replica(&mut self, shard: ShardId) {
@@ -325,18 +349,5 @@ impl Node {
         needed.extend(successors.chain(&context.map.nodes).take(RING_NEIGHBOR_COUNT).map(|(node, _)| node));
         needed.remove(&context.node);
         context.peers.set_needed(&needed);
-    }
-
-    fn publish_clocks(&mut self) {
-        let peers = self.context.peers.table.iter();
-        let list_voters = |replica: &Replica| replica.membership.voters.iter().map(|voter| voter.get_node()).collect();
-        let table = ClockTable {
-            node: self.context.node,
-            offsets_ms: peers.filter_map(|(node, peer)| Some((*node, peer.clock_offset_ms?))).collect(),
-            voters: self.replicas.iter().map(|(shard, replica)| (*shard, list_voters(replica))).collect(),
-        };
-        // First, so that the median is available by the time a new leadership is announced.
-        self.context.outputs.retain(|output| !matches!(output, Output::ClocksChanged(_)));
-        self.context.outputs.insert(0, Output::ClocksChanged(table));
     }
 }

@@ -39,12 +39,11 @@ impl Peer {
 pub(super) struct Peers {
     pub table: BTreeMap<NodeId, Peer>,
     timeout_ms: u64,
-    pub has_clock_change: bool,
 }
 
 impl Peers {
     pub fn new(timeout_ms: u64) -> Self {
-        Self { table: BTreeMap::new(), timeout_ms, has_clock_change: false }
+        Self { table: BTreeMap::new(), timeout_ms }
     }
 
     /// True for this node itself, and for a node that is not monitored.
@@ -85,7 +84,6 @@ impl Peers {
         let offset_ms = (header.wall_time_ms as i64).wrapping_sub(time.monotonic_ms as i64);
         if peer.clock_offset_ms.is_none_or(|known| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS) {
             peer.clock_offset_ms = Some(offset_ms);
-            self.has_clock_change = true;
         }
         match (was_reachable, header.is_receiving) {
             (true, false) => tracing::warn!(peer = node, cause = "it receives nothing from this node", "lost a peer"),

@@ -156,8 +156,10 @@ impl Replica {
         let has_all_replies = |voters: &&[ReplicaId]| !voters.contains(&self.id) || voters.iter().all(has_replied);
         let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0))
             && (!can_be_sole_shared_voter(self.id, &voter_sets) || voter_sets.iter().all(has_all_replies));
+        // A former voter may not be monitored, so a node counts as silent unless it has been heard.
+        let is_silent = |node: NodeId| context.peers.get_uptime_ms(node, context.get_now_ms()).is_none();
         let is_overridden = self.recovery.is_disk_confirmed
-            && unanswered.iter().all(|node| round.replies.contains_key(node) || !context.peers.is_reachable(*node));
+            && unanswered.iter().all(|node| round.replies.contains_key(node) || is_silent(*node));
         if is_covered || is_overridden {
             // A log that cannot campaign would block every election. Its committed entries are in one that can.
             let floor = states.iter().filter(|state| state.is_electable).map(|state| state.last_position).max();

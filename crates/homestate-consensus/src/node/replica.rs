@@ -19,7 +19,7 @@ use super::{
     log::{ENTRY_OVERHEAD_BYTES, Log},
     recovery::Recovery,
 };
-use crate::{CommittedEntry, Leader, METADATA_SHARD, ReplicaId, ShardId};
+use crate::{CommittedEntry, Error, Leader, METADATA_SHARD, ReplicaId, Result, ShardId};
 
 /// Larger appends are dropped while the state machine is backlogged, and use the background lane in a catch-up.
 const SMALL_APPEND_BYTES: usize = 16 << 10;
@@ -47,6 +47,8 @@ pub(super) struct Replica {
     pub last_write_sequence: u64,
     /// The write that holds the current term and vote.
     vote_write_sequence: u64,
+    /// The write that holds the commit of the newest membership.
+    pub membership_write_sequence: u64,
     /// Write sequence numbers, with the `Ready` number that each completes.
     unpersisted: VecDeque<(u64, u64)>,
     /// Applied entries of the metadata group, for the node to adopt.
@@ -54,13 +56,17 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    /// `durable_index` is the state machine's.
-    pub fn load(shard: ShardId, stored: StoredReplica, durable_index: u64, context: &mut Context) -> Self {
+    /// `durable_index` is the state machine's. It fails if the WAL cannot be read for a reason other than damage.
+    pub fn load(shard: ShardId, stored: StoredReplica, durable_index: u64, context: &mut Context) -> Result<Self> {
         let StoredReplica { mut record, entries } = stored;
         let mut is_damaged = durable_index < record.truncated.index;
         let applied_index = durable_index.min(record.commit_index).max(record.truncated.index);
         let mut log = Log::new(shard, context.log_reader.clone(), record.truncated);
-        if log.load_entries(entries, applied_index).is_err() || log.get_last_index() < record.commit_index {
+        let has_damaged_entry = match log.load_entries(entries, applied_index) {
+            Err(Error::DamagedEntry { .. }) => true,
+            result => result.map(|()| false)?,
+        };
+        if has_damaged_entry || log.get_last_index() < record.commit_index {
             log = Log::new(shard, context.log_reader.clone(), record.truncated);
             (is_damaged, record.commit_index) = (true, record.truncated.index);
         }
@@ -90,7 +96,7 @@ impl Replica {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         context.has_membership_change = true;
-        Self {
+        Ok(Self {
             shard,
             id: record.replica,
             raw: RawNode::new(&config, log, &logger).expect("the configuration and the membership are valid"),
@@ -105,16 +111,18 @@ impl Replica {
             needs_write: false,
             last_write_sequence: 0,
             vote_write_sequence: 0,
+            membership_write_sequence: 0,
             unpersisted: VecDeque::new(),
             applied_map: None,
-        }
+        })
     }
 
     /// A replica with an empty log, which replaces whatever the WAL holds for the shard.
     pub fn create(shard: ShardId, record: ReplicaRecord, context: &mut Context) -> Self {
         let operation = WalOperation::Update { shard, is_reset: true, record: record.clone(), entries: Vec::new() };
         let durable_index = record.truncated.index;
-        let mut replica = Self::load(shard, StoredReplica { record, entries: Vec::new() }, durable_index, context);
+        let mut replica = Self::load(shard, StoredReplica { record, entries: Vec::new() }, durable_index, context)
+            .expect("an empty log is not read");
         replica.last_write_sequence = context.wal.push_operation(operation);
         replica.vote_write_sequence = replica.last_write_sequence;
         replica
@@ -127,6 +135,11 @@ impl Replica {
     pub fn get_last_position(&self) -> LogPosition {
         let log = &self.raw.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// The last entry that the state machine includes.
+    pub fn get_state_index(&self) -> u64 {
+        self.applied_index.max(self.skip_index)
     }
 
     /// Whether the replica may vote and acknowledge.
@@ -239,9 +252,6 @@ impl Replica {
 
     /// Turns what `raw` has ready into WAL operations, messages and applied entries.
     pub fn process_ready(&mut self, context: &mut Context) {
-        if self.raw.store().has_read_error.get() {
-            self.mark_damaged(context);
-        }
         if self.is_damaged || self.is_frozen {
             return;
         }
@@ -253,8 +263,12 @@ impl Replica {
             }
             let mut ready = self.raw.ready();
             let entries: Vec<_> = ready.take_entries().into_iter().map(LogEntry::from_raft).collect();
-            if std::mem::take(&mut self.needs_write) || ready.must_sync() {
+            let commits_membership = ready.hs().is_some() && self.has_unstored_membership_commit();
+            if std::mem::take(&mut self.needs_write) || ready.must_sync() || commits_membership {
                 self.write_update(entries, context);
+            }
+            if commits_membership {
+                self.membership_write_sequence = self.last_write_sequence;
             }
             for message in ready.take_messages() {
                 self.send_raft_message(message, self.vote_write_sequence, context);
@@ -277,6 +291,13 @@ impl Replica {
         let needed_index = self.get_lowest_live_index();
         self.raw.mut_store().evict_payloads(self.applied_index.min(needed_index));
         self.publish_followed_leader(context);
+    }
+
+    /// The commit index is otherwise stored only with the next entry, which an idle group never gets.
+    fn has_unstored_membership_commit(&self) -> bool {
+        let log = &self.raw.raft.raft_log;
+        let unstored = log.store.initial_state.hard_state.commit + 1..=log.committed;
+        log.store.memberships.iter().any(|membership| unstored.contains(&membership.position.index))
     }
 
     fn write_update(&mut self, entries: Vec<LogEntry>, context: &mut Context) {

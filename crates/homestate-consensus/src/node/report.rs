@@ -39,7 +39,11 @@ impl Replica {
             learners: list_nodes(&self.membership.learners),
             previous_voters: list_nodes(&self.membership.previous_voters),
             ready_voters: ready.map(|voter| voter.get_node()).collect(),
-            is_changing_membership: is_leader && (self.has_pending_membership() || !self.matches_targets(&targets)),
+            is_changing_membership: is_leader
+                && (self.has_pending_membership()
+                    || !self.matches_targets(&targets)
+                    || !self.is_membership_durable(context)),
+            damaged_part_count: context.health.count_damaged_parts(self.shard),
             is_moving_leadership: is_leader && self.select_successor(&targets, context).is_some(),
         }
     }
@@ -51,6 +55,7 @@ impl Node {
         NodeReport {
             node: context.node,
             map_version: context.map.version,
+            clock_error_ms: context.clock.get_error_ms(),
             sync_latency_ms: context.wal.get_latency_ms(context.get_now_ms()),
             replicas: self.replicas.values().map(|replica| replica.build_status(context)).collect(),
         }

@@ -52,6 +52,11 @@ impl Snapshots {
     pub fn is_receiving(&self, shard: ShardId) -> bool {
         self.incoming.contains_key(&shard)
     }
+
+    fn find_incoming(&mut self, transfer_id: u64) -> Option<(ShardId, &mut Incoming)> {
+        let incoming = self.incoming.values_mut().find(|incoming| incoming.header.transfer_id == transfer_id)?;
+        Some((incoming.header.shard, incoming))
+    }
 }
 
 impl Replica {
@@ -105,9 +110,11 @@ impl Node {
         // A transfer to an unreachable node is kept for resumption, but does not occupy a slot.
         let is_running = |outgoing: &&Outgoing| context.peers.is_reachable(outgoing.recipient.get_node());
         let has_slot = self.snapshots.outgoing.values().filter(is_running).count() < context.options.max_snapshot_count;
-        let Some(replica) = self.replicas.get_mut(&shard).filter(|_| has_slot) else { return };
+        let is_intact = context.health.count_damaged_parts(shard) == 0;
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|_| has_slot && is_intact) else { return };
         let Some(recipient) = replica.find_snapshot_recipient(|node| context.peers.is_reachable(node)) else { return };
-        replica.begin_snapshot(recipient);
+        tracing::info!(shard, recipient = recipient.get_node(), "sending a snapshot");
+        replica.begin_snapshot(recipient, context.get_now_ms());
         let (transfer_id, term, now_ms) = (context.generate_nonce(), replica.get_term(), context.get_now_ms());
         let outgoing = Outgoing {
             shard,
@@ -133,6 +140,7 @@ impl Node {
         let is_current = |replica: &Replica| replica.is_sending_snapshot(outgoing.recipient, outgoing.term);
         let is_expired = !outgoing.is_task_running && now_ms - outgoing.progress_ms > TRANSFER_TIMEOUT_MS;
         if is_expired || !self.replicas.get(&outgoing.shard).is_some_and(is_current) {
+            tracing::warn!(shard = outgoing.shard, recipient = outgoing.recipient.get_node(), "abandoning a snapshot");
             return self.close_outgoing(transfer_id);
         }
         let is_due = !outgoing.is_task_running
@@ -191,12 +199,13 @@ impl Node {
                 let message = Message::SnapshotChunk { header, offset, data };
                 self.context.send_on_lane(outgoing.recipient.get_node(), Lane::Background, message);
             }
-            TaskResult::ChunkWritten { transfer_id } => self.complete_chunk(transfer_id, true),
+            TaskResult::ChunkWritten { transfer_id } => self.complete_chunk(transfer_id),
             TaskResult::TransferFailed { transfer_id } => {
                 self.close_outgoing(transfer_id);
-                self.complete_chunk(transfer_id, false);
+                self.fail_incoming(transfer_id, false);
             }
-            TaskResult::CheckpointEnded => {}
+            TaskResult::InstallationFailed { transfer_id } => self.fail_incoming(transfer_id, true),
+            TaskResult::CheckpointEnded | TaskResult::RepairBegun { .. } => {}
         }
     }
 
@@ -278,7 +287,7 @@ impl Node {
             });
         }
         if shard == METADATA_SHARD {
-            self.complete_chunk(transfer_id, true);
+            self.complete_chunk(transfer_id);
         } else {
             self.context.outputs.push(Output::Task(Task::WriteChunk { transfer_id, shard, offset, data, is_last }));
         }
@@ -297,25 +306,24 @@ impl Node {
         }
     }
 
-    fn complete_chunk(&mut self, transfer_id: u64, is_written: bool) {
-        let mut transfers = self.snapshots.incoming.iter_mut();
-        let Some((&shard, incoming)) = transfers.find(|(_, entry)| entry.header.transfer_id == transfer_id) else {
-            return;
-        };
+    fn fail_incoming(&mut self, transfer_id: u64, is_state_unknown: bool) {
+        let Some((shard, _)) = self.snapshots.find_incoming(transfer_id) else { return };
+        self.close_incoming(shard);
+        self.update_replica(shard, |replica, context| {
+            replica.is_frozen = false;
+            if is_state_unknown {
+                replica.mark_damaged(context);
+            }
+        });
+    }
+
+    fn complete_chunk(&mut self, transfer_id: u64) {
+        let Some((shard, incoming)) = self.snapshots.find_incoming(transfer_id) else { return };
         let (sender, is_last) = (incoming.sender, incoming.offset == incoming.header.length);
         (incoming.is_task_running, incoming.progress_ms) = (false, self.context.get_now_ms());
-        let progress = if !is_written {
-            self.close_incoming(shard);
-            if is_last {
-                // The state machine may or may not have been replaced.
-                self.update_replica(shard, |replica, context| {
-                    replica.is_frozen = false;
-                    replica.mark_damaged(context);
-                });
-            }
-            return;
-        } else if is_last {
+        let progress = if is_last {
             let header = self.close_incoming(shard).header;
+            tracing::info!(shard, sender, length = header.length, "installed a snapshot");
             self.install_replica(header);
             SnapshotProgress::Installed
         } else {

@@ -14,6 +14,18 @@ pub enum Task {
         transfer_id: u64,
         shard: ShardId,
     },
+    /// As `OpenSnapshot`, for one part.
+    OpenPart {
+        transfer_id: u64,
+        shard: ShardId,
+        part: u64,
+    },
+    /// The transfer's chunks then replace that part, not the shard.
+    BeginRepair {
+        transfer_id: u64,
+        shard: ShardId,
+        part: u64,
+    },
     ReadChunk {
         transfer_id: u64,
         offset: u64,
@@ -52,9 +64,31 @@ pub enum TaskResult {
     ChunkWritten {
         transfer_id: u64,
     },
+    RepairBegun {
+        transfer_id: u64,
+    },
+    /// The state machine is unchanged.
     TransferFailed {
         transfer_id: u64,
     },
+    /// The state machine may or may not have been replaced.
+    InstallationFailed {
+        transfer_id: u64,
+    },
+}
+
+impl TaskResult {
+    pub(super) fn get_transfer_id(&self) -> Option<u64> {
+        match *self {
+            Self::CheckpointEnded => None,
+            Self::SnapshotOpened { transfer_id, .. }
+            | Self::ChunkRead { transfer_id, .. }
+            | Self::ChunkWritten { transfer_id }
+            | Self::RepairBegun { transfer_id }
+            | Self::TransferFailed { transfer_id }
+            | Self::InstallationFailed { transfer_id } => Some(transfer_id),
+        }
+    }
 }
 
 /// Runs tasks, and holds the open snapshots between them.
@@ -66,23 +100,33 @@ pub struct TaskRunner {
 
 impl TaskRunner {
     pub fn run_task(&mut self, task: Task, state_machine: &dyn StateMachine) -> Option<TaskResult> {
-        let failure = match task {
+        let mut failure = match task {
             Task::Checkpoint => Some(TaskResult::CheckpointEnded),
             Task::OpenSnapshot { transfer_id, .. }
+            | Task::OpenPart { transfer_id, .. }
+            | Task::BeginRepair { transfer_id, .. }
             | Task::ReadChunk { transfer_id, .. }
             | Task::WriteChunk { transfer_id, .. } => Some(TaskResult::TransferFailed { transfer_id }),
             Task::CloseTransfer { .. } | Task::RemoveShard { .. } => None,
         };
-        self.try_run_task(task, state_machine).unwrap_or_else(|error| {
+        self.try_run_task(task, state_machine, &mut failure).unwrap_or_else(|error| {
             tracing::warn!(%error, "a state machine task failed");
             failure
         })
     }
 
+    fn insert_source(&mut self, transfer_id: u64, source: Box<dyn SnapshotSource>) -> TaskResult {
+        let (index, length) = (source.get_index(), source.get_length());
+        self.sources.insert(transfer_id, source);
+        TaskResult::SnapshotOpened { transfer_id, index, length }
+    }
+
+    /// `failure` is the task's result if this returns an error.
     fn try_run_task(
         &mut self,
         task: Task,
         state_machine: &dyn StateMachine,
+        failure: &mut Option<TaskResult>,
     ) -> Result<Option<TaskResult>, StateMachineError> {
         Ok(match task {
             Task::Checkpoint => {
@@ -90,10 +134,14 @@ impl TaskRunner {
                 Some(TaskResult::CheckpointEnded)
             }
             Task::OpenSnapshot { transfer_id, shard } => {
-                let source = state_machine.open_snapshot(shard)?;
-                let (index, length) = (source.get_index(), source.get_length());
-                self.sources.insert(transfer_id, source);
-                Some(TaskResult::SnapshotOpened { transfer_id, index, length })
+                Some(self.insert_source(transfer_id, state_machine.open_snapshot(shard)?))
+            }
+            Task::OpenPart { transfer_id, shard, part } => {
+                Some(self.insert_source(transfer_id, state_machine.open_part(shard, part)?))
+            }
+            Task::BeginRepair { transfer_id, shard, part } => {
+                self.sinks.insert(transfer_id, state_machine.receive_part(shard, part)?);
+                Some(TaskResult::RepairBegun { transfer_id })
             }
             Task::ReadChunk { transfer_id, offset, max_length } => {
                 let source = self.sources.get_mut(&transfer_id).ok_or("the snapshot is closed")?;
@@ -108,6 +156,8 @@ impl TaskRunner {
                 };
                 sink.get_mut().write_chunk(offset, &data)?;
                 if is_last {
+                    sink.get_mut().verify()?;
+                    *failure = Some(TaskResult::InstallationFailed { transfer_id });
                     sink.remove().finish()?;
                 }
                 Some(TaskResult::ChunkWritten { transfer_id })

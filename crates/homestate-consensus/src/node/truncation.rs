@@ -9,22 +9,30 @@ const IDLE_CHECKPOINT_MS: u64 = 2_000;
 const CATCH_UP_FACTOR: u64 = 4;
 /// A follower retains its log for this long after a member's return, in case it becomes the leader.
 const RETURN_GRACE_MS: u64 = 5_000;
+/// No log is kept for a member that has been silent for this long, because its entries hold superseded values.
+const MAX_ABSENCE_MS: u64 = 6 * 3_600_000;
 
 impl Replica {
     /// The highest index that no other member needs, given the bytes in all logs of the node.
     fn get_unneeded_index(&self, node_log_bytes: u64, context: &Context) -> u64 {
         let retained_bytes = context.options.retained_log_bytes;
+        let is_gone = |node| context.peers.table.get(&node).is_some_and(|peer| peer.silence_ms > MAX_ABSENCE_MS);
         if self.leadership.is_none() {
             let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
             let mut others = self.membership.iter_members().filter(|member| *member != self.id);
-            let is_unneeded = node_log_bytes > retained_bytes || others.all(|member| has_returned(member.get_node()));
+            let is_unneeded = node_log_bytes > retained_bytes
+                || others.all(|member| has_returned(member.get_node()) || is_gone(member.get_node()));
             return if is_unneeded { u64::MAX } else { 0 };
         }
-        let retained = self.iter_followers().filter(|(id, _, _)| {
+        let needed = self.iter_followers().filter_map(|(id, follower, progress)| {
+            if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
+                return Some(retention.index.max(progress.matched));
+            }
             let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
-            node_log_bytes <= retained_bytes.saturating_mul(factor)
+            let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
+            is_retained.then_some(progress.matched)
         });
-        retained.map(|(_, _, progress)| progress.matched).min().unwrap_or(u64::MAX)
+        needed.min().unwrap_or(u64::MAX)
     }
 }
 
@@ -34,6 +42,7 @@ impl Node {
         let node_log_bytes = self.replicas.values().map(|replica| replica.raw.store().total_bytes).sum();
         let mut has_volatile_entries = false;
         for (&shard, replica) in &mut self.replicas {
+            replica.expire_retentions(context.get_now_ms());
             let truncated_index = replica.raw.store().truncated.index;
             if replica.applied_index == truncated_index || replica.is_damaged || replica.is_frozen {
                 continue;
@@ -41,8 +50,10 @@ impl Node {
             // An applied map precedes the truncation in the WAL.
             let durable_index = if shard == METADATA_SHARD { u64::MAX } else { get_durable_index(shard) };
             has_volatile_entries |= durable_index < replica.applied_index;
-            let index =
-                durable_index.min(replica.applied_index).min(replica.get_unneeded_index(node_log_bytes, context));
+            // A follower that needs a damaged entry gets a snapshot instead.
+            let damaged_index = replica.raw.store().damaged_index.get();
+            let unneeded_index = replica.get_unneeded_index(node_log_bytes, context).max(damaged_index);
+            let index = durable_index.min(replica.applied_index).min(unneeded_index);
             if index > truncated_index {
                 replica.raw.mut_store().truncate_prefix(index);
                 replica.needs_write = true;

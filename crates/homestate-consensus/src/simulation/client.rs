@@ -53,8 +53,20 @@ impl World {
         self.list_leaders(shard).into_iter().max_by_key(|leader| leader.term).expect("the shard has a leader")
     }
 
-    pub fn get_median_time_ms(&self, node: NodeId, shard: ShardId) -> Option<u64> {
-        self.get_running(node)?.clocks.compute_median_ms(shard, self.get_time(node))
+    pub fn get_cluster_time_ms(&self, node: NodeId) -> Option<u64> {
+        self.get_running(node)?.clock.get_time_ms(self.now_ms)
+    }
+
+    pub fn get_median_time_ms(&self, node: NodeId, _shard: ShardId) -> Option<u64> {
+        Some(self.get_cluster_time_ms(node)?.max(self.get_time(node).wall_ms))
+    }
+
+    /// Steps every wall clock forward, and confirms the step on each running node.
+    pub fn advance_clocks(&mut self, duration_ms: u64) {
+        for node in self.list_nodes() {
+            self.get_machine(node).clock_offset_ms += duration_ms;
+            self.submit_request(node, Request::ConfirmTime { time_ms: self.get_time(node).wall_ms });
+        }
     }
 
     pub fn build_reports(&mut self) -> Vec<NodeReport> {

@@ -36,7 +36,7 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
     let [node, other] = [(); 2].map(|()| *nodes.choose(&mut world.random).unwrap());
     let shard = world.random.random_range(0..world.map.shard_count);
     let mut change = None;
-    match world.random.random_range(0..30) {
+    match world.random.random_range(0..31) {
         0 => world.kill_node(node),
         1 => world.cut_power(node),
         2 => world.restart_with_disk(node, &world.machines[&node].disk.clone()),
@@ -76,6 +76,9 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
         29 if world.random.random_bool(0.3) => {
             nodes.iter().for_each(|node| world.cut_power(*node));
             nodes.iter().for_each(|node| world.start_node(*node));
+        }
+        30 if world.get_replica(victim, shard).is_some() => {
+            world.machines[&victim].disk.state_machine.mark_part_damaged(shard, node);
         }
         _ => {}
     }

@@ -17,7 +17,7 @@ use super::Checker;
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    wal: Arc<MemoryWal>,
+    pub wal: Arc<MemoryWal>,
     pub state_machine: MemoryStateMachine,
 }
 
@@ -43,7 +43,7 @@ pub(super) struct Process {
     last_task_ms: u64,
     write: Vec<WalOperation>,
     pub leaders: BTreeMap<ShardId, Leader>,
-    pub clocks: ClockTable,
+    pub clock: ClusterClock,
     /// The events that arrived during a pause.
     backlog: Option<Vec<Event>>,
 }
@@ -157,13 +157,13 @@ impl World {
         let (options, initial_map) = (self.options.clone(), self.initial_map.clone());
         let config = NodeConfig { node, seed: boot_number, options, initial_map, log_reader: disk.wal.clone() };
         self.get_machine(node).process = Some(Process {
-            node: Node::new(config, disk.wal.load_state(), &disk.state_machine, self.get_time(node)),
+            node: Node::new(config, disk.wal.load_state(), &disk.state_machine, self.get_time(node)).unwrap(),
             boot_number,
             runner: TaskRunner::default(),
             last_task_ms: 0,
             write: Vec::new(),
             leaders: BTreeMap::new(),
-            clocks: ClockTable::default(),
+            clock: ClusterClock::default(),
             backlog: None,
         });
         let delay_ms = self.random.random_range(1..=self.options.tick_interval_ms);
@@ -298,7 +298,7 @@ impl World {
                     self.map = std::cmp::max_by_key(map.clone(), self.map.clone(), |map| map.version);
                     self.checker.check_map(map);
                 }
-                Output::ClocksChanged(clocks) => process.clocks = clocks,
+                Output::ClockChanged(clock) => process.clock = clock,
                 Output::Reconnect(_) => {}
             }
         }

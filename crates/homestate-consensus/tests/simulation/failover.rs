@@ -164,13 +164,3 @@ fn idle_groups_send_no_packets_and_write_nothing() {
     };
     assert_eq!([measure(1), measure(500)], [(200, 0); 2]);
 }
-
-#[test]
-fn median_clock_ignores_a_leader_that_is_years_ahead() {
-    let mut world = World::start(1, 3, 1, Options::default());
-    let leader = world.get_leader(0).node;
-    world.get_machine(leader).clock_offset_ms = 100_000_000_000;
-    world.get_machine(leader % 3 + 1).clock_offset_ms = 5_000;
-    world.run_for(200);
-    assert!(world.get_median_time_ms(leader, 0).unwrap().abs_diff(world.now_ms + 5_000) <= 25);
-}

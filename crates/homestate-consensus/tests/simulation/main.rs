@@ -1,5 +1,7 @@
 //! The sans-I/O node under a seeded network, clocks and disks. All times are simulated.
 
+mod clock;
+mod damage;
 mod elasticity;
 mod failover;
 mod randomized;

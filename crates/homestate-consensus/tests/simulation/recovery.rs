@@ -249,3 +249,40 @@ fn recovery_waits_for_a_removed_voter_that_can_still_campaign() {
     world.run_for(3_000);
     assert_ne!(world.get_replica(restarted, 0).unwrap().role, ReplicaRole::Recovering);
 }
+
+/// Returns a cluster in which node 4 has replaced node 3 until `is_done`, and then all nodes have lost power and only
+/// node 3 has not returned.
+fn replace_node_and_restart(seed: u64, is_done: impl FnMut(&mut World) -> bool) -> World {
+    let mut world = World::start(seed, 3, 24, Options::default());
+    world.start_node(4);
+    world.call(1, Request::ChangeCluster(ClusterChange::AddNode(build_node_info(4)))).unwrap();
+    world.wait_until_settled();
+    world.call(1, Request::ChangeCluster(ClusterChange::DrainNode(3))).unwrap();
+    world.run_for(10);
+    world.wait_until("the removal", 1, is_done);
+    (1..=4).for_each(|node| world.cut_power(node));
+    [1, 2, 4].into_iter().for_each(|node| world.start_node(node));
+    world.run_for(5_000);
+    world
+}
+
+#[test]
+fn restart_right_after_a_healthy_status_does_not_wait_for_the_removed_node() {
+    for seed in 0..5 {
+        let mut world = replace_node_and_restart(seed, |world| world.get_status().healthy);
+        assert_eq!(world.get_status().stalled_shards, [0; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn confirmed_disk_ends_the_wait_for_a_removed_voter() {
+    let mut world = replace_node_and_restart(1, |world| {
+        let reports = world.build_reports();
+        let mut replicas = reports.iter().flat_map(|report| &report.replicas);
+        replicas.any(|replica| replica.is_changing_membership && !replica.voters.contains(&3))
+    });
+    assert_ne!(world.get_status().stalled_shards, [0; 0]);
+    [1, 2, 4].into_iter().for_each(|node| drop(world.call(node, Request::ConfirmDisk).unwrap()));
+    world.run_for(5_000);
+    assert_eq!(world.get_status().stalled_shards, [0; 0]);
+}

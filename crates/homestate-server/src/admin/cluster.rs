@@ -119,8 +119,12 @@ pub async fn set_test_controls(
 ) -> NodeResult<Json<Done>> {
     let denied = || Error::PermissionDenied("the node's configuration does not enable test controls".to_owned());
     let active = node.test_controls.as_ref().ok_or_else(denied)?;
+    let confirms_clock = controls.confirms_clock;
     let is_clock_stepped = block_in_place(|| active.replace(controls)).map_err(NodeError::from_storage)?;
     node.consensus.set_faults(active.get_faults());
+    if confirms_clock {
+        node.consensus.confirm_time(homestate_consensus::Clock::get_wall_time_ms(&**active)).await?;
+    }
     if is_clock_stepped {
         tokio::spawn(async move {
             tokio::time::sleep(CLOCK_PROPAGATION_DELAY).await;

@@ -47,6 +47,8 @@ pub(super) enum Record {
         tombstone: Tombstone,
     },
     Map(Arc<ClusterMap>),
+    /// Since format 2.
+    Time(u64),
 }
 
 pub(super) fn encode_record(record: &Record, output: &mut Vec<u8>) {
@@ -69,6 +71,7 @@ pub(super) fn encode_operation(operation: &WalOperation, output: &mut Vec<u8>) {
             encode_record(&Record::Tombstone { shard, tombstone: tombstone.clone() }, output);
         }
         WalOperation::SetMap(ref map) => encode_record(&Record::Map(map.clone()), output),
+        WalOperation::SetTime(time_ms) => encode_record(&Record::Time(time_ms), output),
     }
 }
 

@@ -33,6 +33,7 @@ struct ShardIndex {
 pub(super) struct Index {
     shards: BTreeMap<ShardId, ShardIndex>,
     map: Option<(FileId, Arc<ClusterMap>)>,
+    time_ms: Option<(FileId, u64)>,
     /// The bytes of the live entries in each file. A file with none has no key.
     pub live_bytes: BTreeMap<FileId, u64>,
 }
@@ -60,6 +61,7 @@ impl Index {
     fn apply_record(&mut self, record: Record, file: FileId, offset: u64, payload: &[u8]) {
         let (shard, truncated_index) = match record {
             Record::Map(map) => return self.map = Some((file, map)),
+            Record::Time(time_ms) => return self.time_ms = Some((file, time_ms)),
             Record::Entry { shard, position, is_membership, is_relocated, length } => {
                 let entries = &mut self.shards.entry(shard).or_default().entries;
                 if entries.last_key_value().is_some_and(|(last_index, _)| *last_index >= position.index) {
@@ -96,7 +98,8 @@ impl Index {
     /// The live records other than entries in `files`.
     pub fn list_records(&self, files: &[FileId]) -> Vec<Record> {
         let map = self.map.clone().map(|(file, map)| (file, Record::Map(map)));
-        let records = self.shards.values().filter_map(|shard| shard.state.as_ref()).chain(&map);
+        let time = self.time_ms.map(|(file, time_ms)| (file, Record::Time(time_ms)));
+        let records = self.shards.values().filter_map(|shard| shard.state.as_ref()).chain(&map).chain(&time);
         records.filter(|(file, _)| files.contains(file)).map(|(_, record)| record.clone()).collect()
     }
 
@@ -110,7 +113,11 @@ impl Index {
 
     /// Returns `None` if a log has a gap.
     pub fn build_stored_state(&self) -> Option<StoredState> {
-        let mut stored = StoredState { map: self.map.clone().map(|(_, map)| map), ..StoredState::default() };
+        let mut stored = StoredState {
+            map: self.map.clone().map(|(_, map)| map),
+            time_ms: self.time_ms.map(|(_, time_ms)| time_ms),
+            ..StoredState::default()
+        };
         for (&shard, contents) in &self.shards {
             match contents.state.clone()?.1 {
                 Record::Replica { record, .. } => {
@@ -120,7 +127,9 @@ impl Index {
                     stored.replicas.insert(shard, StoredReplica { record, entries });
                 }
                 Record::Tombstone { tombstone, .. } => drop(stored.tombstones.insert(shard, tombstone)),
-                Record::Entry { .. } | Record::Map(_) => unreachable!("not stored as a shard's state"),
+                Record::Entry { .. } | Record::Map(_) | Record::Time(_) => {
+                    unreachable!("not stored as a shard's state")
+                }
             }
         }
         Some(stored)

@@ -13,7 +13,7 @@ mod tests;
 use std::{
     collections::VecDeque,
     fs::{self, File},
-    io,
+    io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -60,7 +60,7 @@ impl Reader {
         File::open(get_file_path(&self.directory, location.file))?.read_exact_at(&mut data, location.offset)?;
         match crc32fast::hash(&data) == location.checksum {
             true => Ok(data.into()),
-            false => Err(io::Error::new(io::ErrorKind::InvalidData, "an entry has the wrong checksum")),
+            false => Err(io::Error::new(ErrorKind::InvalidData, "an entry has the wrong checksum")),
         }
     }
 
@@ -74,8 +74,13 @@ impl LogReader for Reader {
         // Held during the read, so that the file is not reused meanwhile.
         let guard = self.index.read();
         let location = guard.find_entry(shard, index);
-        let location = location.ok_or_else(|| Error::Wal(format!("shard {shard} has no entry {index}")))?;
-        self.read_location(location).map_err(|error| self.convert_error(error))
+        let location = location.ok_or(Error::DamagedEntry { shard, index })?;
+        self.read_location(location).map_err(|error| match error.kind() {
+            ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
+                Error::DamagedEntry { shard, index }
+            }
+            _ => self.convert_error(error),
+        })
     }
 }
 
@@ -91,6 +96,9 @@ pub(super) struct Wal {
     /// With the time at which each was freed, oldest first.
     free_files: VecDeque<(FileId, Instant)>,
     next_file: FileId,
+    /// The segments that start below this frame number are relocated, and their files are not reused.
+    erased_number: u64,
+    erased_files: Vec<FileId>,
     _lock: File,
 }
 
@@ -122,6 +130,8 @@ impl Wal {
             next_number,
             free_files,
             next_file,
+            erased_number: 0,
+            erased_files: Vec::new(),
             _lock: lock,
         };
         Ok((wal, stored))
@@ -165,7 +175,12 @@ impl Wal {
         buffer.truncate(end);
         buffer.drain(..end - end % PAGE_BYTES);
         buffer.shrink_to(SEGMENT_BYTES as usize);
-        self.free_files.extend(self.segments.drain(..freed_count).map(|segment| (segment.file, Instant::now())));
+        for segment in self.segments.drain(..freed_count) {
+            match segment.first_number < self.erased_number {
+                true => self.erased_files.push(segment.file),
+                false => self.free_files.push_back((segment.file, Instant::now())),
+            }
+        }
         Ok(())
     }
 
@@ -185,7 +200,7 @@ impl Wal {
     }
 
     pub fn has_surplus_files(&self) -> bool {
-        self.free_files.len() > MIN_FREE_FILE_COUNT
+        self.free_files.len() > MIN_FREE_FILE_COUNT || self.is_erasing()
     }
 
     /// Does a bounded amount of work, and usually none. Call it after each write, and repeatedly while idle.
@@ -194,13 +209,36 @@ impl Wal {
         freed.and(deleted).map_err(|error| self.reader.convert_error(error))
     }
 
+    /// Starts to remove every byte that is not live from the directory: entries hold values that were since deleted.
+    /// Call [`Self::reclaim_space`] while [`Self::has_surplus_files`] to finish.
+    pub fn start_erasure(&mut self) -> Result<()> {
+        let mut start = || {
+            replay::remove_old_quarantine(&self.reader.directory)?;
+            while let Some((file, _)) = self.free_files.back() {
+                fs::remove_file(get_file_path(&self.reader.directory, *file))?;
+                self.free_files.pop_back();
+            }
+            (self.active, self.erased_number) = (None, self.next_number);
+            self.write_frame(0, |_| ())
+        };
+        start().map_err(|error| self.reader.convert_error(error))
+    }
+
+    fn is_erasing(&self) -> bool {
+        !self.erased_files.is_empty()
+            || self.segments.front().is_some_and(|segment| segment.first_number < self.erased_number)
+    }
+
     fn free_segments(&mut self) -> io::Result<()> {
         let index = self.reader.index.read();
         let sealed = self.segments.iter().take(self.segments.len().saturating_sub(1)).map(|segment| segment.file);
         let mut files: Vec<_> = sealed.clone().take_while(|file| !index.live_bytes.contains_key(file)).collect();
         let mut entries = Vec::new();
         let total_bytes: u64 = self.segments.iter().map(|segment| segment.length).sum();
-        if files.is_empty() && total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_BYTES {
+        let is_sparse = total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_BYTES;
+        if files.is_empty()
+            && (is_sparse || self.segments.front().is_some_and(|oldest| oldest.first_number < self.erased_number))
+        {
             files.extend(sealed.take(1));
             for (shard, entry_index, location) in files.iter().flat_map(|file| index.list_entries(*file)) {
                 let position = LogPosition { term: location.summary.term, index: entry_index };
@@ -220,7 +258,10 @@ impl Wal {
     }
 
     fn delete_free_file(&mut self, is_idle: bool) -> io::Result<()> {
-        let has_surplus = self.has_surplus_files();
+        if let Some(file) = self.erased_files.pop() {
+            return fs::remove_file(get_file_path(&self.reader.directory, file));
+        }
+        let has_surplus = self.free_files.len() > MIN_FREE_FILE_COUNT;
         match self
             .free_files
             .pop_front_if(|(_, freed)| has_surplus && (is_idle || freed.elapsed() > FREE_FILE_LIFETIME))

@@ -8,6 +8,7 @@ use std::{
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use super::{
@@ -19,7 +20,11 @@ use crate::node::StoredState;
 
 /// Holds the format version, and is locked while the WAL is open.
 const FORMAT_FILE: &str = "format";
-const FORMAT: &str = "homestate-wal 1\n";
+const FORMAT: &str = "homestate-wal 2\n";
+/// It lacks only a kind of record, so its files are valid in the current format.
+const FORMAT_1: &str = "homestate-wal 1\n";
+const QUARANTINE_DIRECTORY: &str = "corrupt";
+const QUARANTINE_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 pub(super) fn get_file_path(directory: &Path, file: FileId) -> PathBuf {
     directory.join(format!("{file}.wal"))
@@ -36,7 +41,8 @@ pub(super) fn lock_directory(directory: &Path) -> io::Result<File> {
     let lock = File::options().read(true).append(true).create(true).open(&path)?;
     lock.try_lock().map_err(|error| io::Error::other(format!("another process may have it open: {error}")))?;
     let format = fs::read_to_string(&path)?;
-    if format.is_empty() {
+    if format.is_empty() || format == FORMAT_1 {
+        // A crash before the sync leaves an empty file or either version.
         fs::write(&path, FORMAT)?;
         lock.sync_all()?;
         // The ancestors may be new too. One that cannot be opened was not created here.
@@ -122,7 +128,7 @@ pub(super) fn replay_files(directory: &Path, files: &[FileId]) -> io::Result<Opt
 
 /// Moves corrupt files to `corrupt/`, for inspection. The node then has an empty disk, and is rebuilt.
 pub(super) fn quarantine_files(directory: &Path, files: &[FileId]) -> io::Result<()> {
-    let quarantine = directory.join("corrupt");
+    let quarantine = directory.join(QUARANTINE_DIRECTORY);
     tracing::error!(?quarantine, "the WAL is corrupt; moving it aside and rebuilding all replicas from their peers");
     if quarantine.exists() {
         fs::remove_dir_all(&quarantine)?;
@@ -132,4 +138,14 @@ pub(super) fn quarantine_files(directory: &Path, files: &[FileId]) -> io::Result
         fs::rename(get_file_path(directory, file), get_file_path(&quarantine, file))?;
     }
     sync_directory(directory)
+}
+
+pub(super) fn remove_old_quarantine(directory: &Path) -> io::Result<()> {
+    let quarantine = directory.join(QUARANTINE_DIRECTORY);
+    match quarantine.metadata().and_then(|metadata| metadata.modified()) {
+        Ok(time) if time.elapsed().is_ok_and(|age| age < QUARANTINE_LIFETIME) => Ok(()),
+        Ok(_) => fs::remove_dir_all(&quarantine),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
 }

@@ -44,6 +44,7 @@ fn generate_operation(random: &mut SmallRng, model: &StoredState) -> WalOperatio
         0 => build_update(shard, first, random.random_range(first..=last) + 1, payloads),
         10..17 => build_update(shard, random.random_range(first..=last), 0, vec![]),
         17 => WalOperation::Remove { shard, tombstone: Tombstone { term: last, membership: build_membership() } },
+        19 if last.is_multiple_of(5) => WalOperation::SetTime(random.random()),
         18 => {
             let mut operation = build_update(shard, random.random_range(0..100), 0, vec![]);
             if let WalOperation::Update { is_reset, .. } = &mut operation {
@@ -154,8 +155,8 @@ fn second_process_and_newer_format_are_refused() {
     let wal = write_entries(directory.path(), 1..=1);
     assert!(get_error().contains("another process"));
     drop(wal);
-    fs::write(directory.path().join("format"), "homestate-wal 2\n").unwrap();
-    assert!(get_error().contains("homestate-wal 2"));
+    fs::write(directory.path().join("format"), "homestate-wal 3\n").unwrap();
+    assert!(get_error().contains("homestate-wal 3"));
     assert_eq!(replay::list_files(directory.path()).unwrap(), [0]);
 }
 
@@ -168,4 +169,29 @@ fn format_1_is_stable() {
     let (header, body) = hexadecimal.split_at(2 * HEADER_BYTES);
     assert_eq!(header, "210e1e311a000000090000000000000005000000000000000400000000000000");
     assert_eq!(body, "0007000101000201020000000101000001070103000003616263");
+}
+
+#[test]
+fn erasure_removes_truncated_entries_from_every_file_and_keeps_the_live_ones() {
+    let directory = TempDir::new().unwrap();
+    let mut wal = write_entries(directory.path(), 1..=30);
+    wal.write_operations(&[build_update(0, 22, 0, vec![])]).unwrap();
+    (0..30).for_each(|_| wal.reclaim_space(true).unwrap());
+    let list_stored_entries = || {
+        let files = replay::list_files(directory.path()).unwrap();
+        let contents: Vec<_> =
+            files.iter().map(|file| fs::read(get_file_path(directory.path(), *file)).unwrap()).collect();
+        let is_stored = |index: &u8| contents.iter().any(|bytes| bytes.windows(64).any(|run| run == [*index; 64]));
+        (1..=30).filter(is_stored).collect::<Vec<u8>>()
+    };
+    assert!(list_stored_entries().contains(&22));
+    wal.start_erasure().unwrap();
+    while wal.has_surplus_files() {
+        wal.reclaim_space(true).unwrap();
+    }
+    assert_eq!(list_stored_entries(), Vec::from_iter(23..=30));
+    drop(wal);
+    let (wal, stored) = Wal::open(directory.path()).unwrap();
+    assert_eq!(stored.replicas[&0].entries.len(), 8);
+    assert_eq!(wal.get_reader().read_payload(0, 23).unwrap(), vec![23; 5_000]);
 }

@@ -158,6 +158,7 @@ impl Servers<'_> {
     pub(super) fn build_controls(&self, server: &Server) -> TestControls {
         let mut controls = TestControls {
             clock_offset_ms: (*self.clock_offset_s.lock() * 1e3 + server.clock_skew_ms) as i64,
+            confirms_clock: true,
             peer_delay_us: (self.workload.servers.round_trip_ms * 1e3 / 2.0) as u64,
             ..TestControls::default()
         };

@@ -1,0 +1,256 @@
+//! The repair of one damaged part of a shard's state, from any member whose copy of that part is intact.
+//!
+//! The replica keeps its log, its vote and its leadership meanwhile, so damage costs the shard no quorum, and
+//! replicas that are damaged in different parts repair each other. The damaged node pulls one chunk at a time.
+//!
+//! The state machine records the part's changes from the start of a repair. The copy must be at least that new, and
+//! is installed only once this replica has applied as much, so the recorded changes bring it up to date.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{Lane, Message, Node, Output, RepairChunk, RepairRequest, Task, TaskResult};
+use crate::{NodeId, ReplicaId, ShardId};
+
+/// A transfer with no progress for this long is abandoned. The sender verifies the part before its first chunk.
+const TRANSFER_TIMEOUT_MS: u64 = 30_000;
+const MAX_RETRY_INTERVAL_MS: u64 = 10_000;
+
+enum Phase {
+    /// The state machine is starting to record changes.
+    Beginning,
+    Requesting {
+        next_send_ms: u64,
+    },
+    Writing {
+        is_last: bool,
+    },
+    /// The last chunk waits until this replica has applied the index of the copy.
+    Waiting(RepairChunk),
+}
+
+struct Incoming {
+    shard: ShardId,
+    part: u64,
+    source: NodeId,
+    min_index: u64,
+    offset: u64,
+    phase: Phase,
+    progress_ms: u64,
+}
+
+struct Outgoing {
+    recipient: NodeId,
+    /// The index and the length of the copy, once it is open.
+    extent: Option<(u64, u64)>,
+    is_task_running: bool,
+    progress_ms: u64,
+}
+
+#[derive(Default)]
+struct Attempts {
+    count: usize,
+    next_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// By transfer id, as is `outgoing`.
+    incoming: BTreeMap<u64, Incoming>,
+    outgoing: BTreeMap<u64, Outgoing>,
+    attempts: BTreeMap<(ShardId, u64), Attempts>,
+}
+
+impl Node {
+    pub(super) fn tick_repairs(&mut self) {
+        let (now_ms, context) = (self.context.get_now_ms(), &mut self.context);
+        let is_expired = |progress_ms: u64| now_ms - progress_ms > TRANSFER_TIMEOUT_MS;
+        for (transfer_id, _) in self.repairs.outgoing.extract_if(.., |_, outgoing| is_expired(outgoing.progress_ms)) {
+            context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
+        }
+        self.repairs.attempts.retain(|part, _| context.health.damaged_parts.contains(part));
+        for transfer_id in self.repairs.incoming.keys().copied().collect::<Vec<_>>() {
+            let incoming = &self.repairs.incoming[&transfer_id];
+            if is_expired(incoming.progress_ms) || !self.context.peers.is_reachable(incoming.source) {
+                self.close_repair(transfer_id);
+            } else {
+                self.advance_repair(transfer_id);
+            }
+        }
+        self.start_repairs();
+    }
+
+    /// Each attempt asks the next member, and a part that nobody has delays no other.
+    fn start_repairs(&mut self) {
+        let (context, Repairs { incoming, attempts, .. }) = (&mut self.context, &mut self.repairs);
+        let now_ms = context.get_now_ms();
+        for (shard, part) in context.health.damaged_parts.clone() {
+            if incoming.len() >= context.options.max_snapshot_count || context.health.is_disk_full {
+                return;
+            }
+            let attempts = attempts.entry((shard, part)).or_default();
+            let is_running = incoming.values().any(|running| (running.shard, running.part) == (shard, part));
+            let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_damaged && !replica.is_frozen)
+            else {
+                continue;
+            };
+            let members = replica.membership.iter_members().map(ReplicaId::get_node);
+            let sources: Vec<_> =
+                members.filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect();
+            if is_running || now_ms < attempts.next_ms || sources.is_empty() {
+                continue;
+            }
+            let source = sources[attempts.count % sources.len()];
+            let interval_ms = context.options.tick_interval_ms << (attempts.count / sources.len()).min(8);
+            *attempts =
+                Attempts { count: attempts.count + 1, next_ms: now_ms + interval_ms.min(MAX_RETRY_INTERVAL_MS) };
+            let (transfer_id, phase) = (context.generate_nonce(), Phase::Beginning);
+            incoming.insert(
+                transfer_id,
+                Incoming { shard, part, source, min_index: 0, offset: 0, phase, progress_ms: now_ms },
+            );
+            context.outputs.push(Output::Task(Task::BeginRepair { transfer_id, shard, part }));
+        }
+    }
+
+    fn advance_repair(&mut self, transfer_id: u64) {
+        let incoming = self.repairs.incoming.get_mut(&transfer_id).expect("checked by the caller");
+        let Incoming { shard, part, min_index, offset, .. } = *incoming;
+        let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_damaged && !replica.is_frozen)
+        else {
+            return self.close_repair(transfer_id);
+        };
+        match &mut incoming.phase {
+            Phase::Requesting { next_send_ms } if self.context.get_now_ms() >= *next_send_ms => {
+                *next_send_ms = self.context.generate_deadline_ms(2 * self.context.options.peer_timeout_ms);
+                let request = RepairRequest { transfer_id, shard, part, recipient: replica.id, min_index, offset };
+                self.context.send(incoming.source, Message::RepairRequest(request));
+            }
+            Phase::Waiting(chunk) if chunk.index <= replica.get_state_index() => {
+                let task = Task::WriteChunk { transfer_id, shard, offset, data: chunk.data.clone(), is_last: true };
+                incoming.phase = Phase::Writing { is_last: true };
+                self.context.outputs.push(Output::Task(task));
+            }
+            _ => {}
+        }
+    }
+
+    fn close_repair(&mut self, transfer_id: u64) {
+        self.repairs.incoming.remove(&transfer_id);
+        self.context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
+    }
+
+    pub(super) fn receive_repair_request(&mut self, from: NodeId, request: RepairRequest) {
+        let RepairRequest { transfer_id, shard, part, recipient, min_index, offset } = request;
+        let now_ms = self.context.get_now_ms();
+        if let Some(outgoing) = self.repairs.outgoing.get_mut(&transfer_id) {
+            if outgoing.recipient == from && !std::mem::replace(&mut outgoing.is_task_running, true) {
+                outgoing.progress_ms = now_ms;
+                self.read_repair_chunk(transfer_id, offset);
+            }
+            return;
+        }
+        let has_copy = self.replicas.get(&shard).is_some_and(|replica| {
+            replica.membership.find_member(from) == Some(recipient)
+                && !replica.is_damaged
+                && !replica.is_frozen
+                && replica.get_state_index() >= min_index
+        });
+        if !has_copy || offset > 0 || self.context.health.damaged_parts.contains(&(shard, part)) {
+            return self.context.send(from, Message::RepairRefusal { transfer_id });
+        }
+        let outgoing = Outgoing { recipient: from, extent: None, is_task_running: true, progress_ms: now_ms };
+        self.repairs.outgoing.insert(transfer_id, outgoing);
+        self.context.outputs.push(Output::Task(Task::OpenPart { transfer_id, shard, part }));
+    }
+
+    fn read_repair_chunk(&mut self, transfer_id: u64, offset: u64) {
+        let max_length = 4 * self.context.options.max_message_bytes;
+        self.context.outputs.push(Output::Task(Task::ReadChunk { transfer_id, offset, max_length }));
+    }
+
+    pub(super) fn receive_repair_chunk(&mut self, from: NodeId, chunk: RepairChunk) {
+        let transfer_id = chunk.transfer_id;
+        let Some(incoming) = self.repairs.incoming.get_mut(&transfer_id).filter(|incoming| {
+            matches!(incoming.phase, Phase::Requesting { .. })
+                && (incoming.source, incoming.offset) == (from, chunk.offset)
+                && chunk.index >= incoming.min_index
+        }) else {
+            return;
+        };
+        incoming.progress_ms = self.context.get_now_ms();
+        if chunk.is_last {
+            incoming.phase = Phase::Waiting(chunk);
+            return self.advance_repair(transfer_id);
+        }
+        let RepairChunk { offset, data, .. } = chunk;
+        (incoming.offset, incoming.phase) = (offset + data.len() as u64, Phase::Writing { is_last: false });
+        let task = Task::WriteChunk { transfer_id, shard: incoming.shard, offset, data, is_last: false };
+        self.context.outputs.push(Output::Task(task));
+    }
+
+    pub(super) fn receive_repair_refusal(&mut self, from: NodeId, transfer_id: u64) {
+        let is_refused =
+            |incoming: &Incoming| incoming.source == from && matches!(incoming.phase, Phase::Requesting { .. });
+        if self.repairs.incoming.get(&transfer_id).is_some_and(is_refused) {
+            self.close_repair(transfer_id);
+        }
+    }
+
+    /// Returns `result` if it belongs to no repair.
+    pub(super) fn complete_repair_task(&mut self, result: TaskResult) -> Option<TaskResult> {
+        match result.get_transfer_id() {
+            Some(id) if self.repairs.incoming.contains_key(&id) => self.complete_incoming_task(id, &result),
+            Some(id) if self.repairs.outgoing.contains_key(&id) => self.complete_outgoing_task(id, result),
+            _ => return Some(result),
+        }
+        None
+    }
+
+    fn complete_incoming_task(&mut self, transfer_id: u64, result: &TaskResult) {
+        let incoming = self.repairs.incoming.get_mut(&transfer_id).expect("checked by the caller");
+        let Incoming { shard, part, source, .. } = *incoming;
+        match (result, &incoming.phase, self.replicas.get(&shard)) {
+            (TaskResult::RepairBegun { .. }, _, Some(replica)) => incoming.min_index = replica.get_state_index(),
+            (TaskResult::ChunkWritten { .. }, Phase::Writing { is_last: false }, _) => {}
+            (TaskResult::ChunkWritten { .. }, ..) => {
+                tracing::info!(shard, part, source, "repaired a damaged part of the shard");
+                self.context.health.damaged_parts.remove(&(shard, part));
+                self.close_repair(transfer_id);
+                return self.start_repairs();
+            }
+            _ => return self.close_repair(transfer_id),
+        }
+        (incoming.phase, incoming.progress_ms) = (Phase::Requesting { next_send_ms: 0 }, self.context.get_now_ms());
+        self.advance_repair(transfer_id);
+    }
+
+    fn complete_outgoing_task(&mut self, transfer_id: u64, result: TaskResult) {
+        let outgoing = self.repairs.outgoing.get_mut(&transfer_id).expect("checked by the caller");
+        let recipient = outgoing.recipient;
+        let build_chunk = |(index, length), offset: u64, data: Bytes| RepairChunk {
+            transfer_id,
+            index,
+            offset,
+            is_last: offset.saturating_add(data.len() as u64) >= length,
+            data,
+        };
+        let message = match (result, outgoing.extent) {
+            (TaskResult::SnapshotOpened { index, length, .. }, _) => {
+                outgoing.extent = Some((index, length));
+                return self.read_repair_chunk(transfer_id, 0);
+            }
+            (TaskResult::ChunkRead { offset, data, .. }, Some(extent)) => {
+                Message::RepairChunk(build_chunk(extent, offset, data))
+            }
+            _ => Message::RepairRefusal { transfer_id },
+        };
+        outgoing.is_task_running = false;
+        if !matches!(&message, Message::RepairChunk(chunk) if !chunk.is_last) {
+            self.repairs.outgoing.remove(&transfer_id);
+            self.context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
+        }
+        self.context.send_on_lane(recipient, Lane::Background, message);
+    }
+}

@@ -1,0 +1,122 @@
+//! Cluster time under wrong wall clocks.
+
+use homestate_consensus::{
+    ClusterMap, NodeId, Options,
+    node::Request,
+    simulation::{World, build_node_info},
+};
+
+const DAY_MS: i64 = 86_400_000;
+const YEAR_MS: i64 = 365 * DAY_MS;
+const ORIGIN_MS: i64 = 57 * YEAR_MS;
+
+/// Returns the leader and the two followers.
+fn start_world() -> (World, [NodeId; 3]) {
+    let map = ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap();
+    let mut world = World::new(1, map, Options::default());
+    set_clocks(&mut world, &[1, 2, 3], 0);
+    world.wait_until_settled();
+    let leader = world.get_leader(0).node;
+    (world, [leader, leader % 3 + 1, (leader + 1) % 3 + 1])
+}
+
+fn set_clocks(world: &mut World, nodes: &[NodeId], error_ms: i64) {
+    nodes.iter().for_each(|node| world.get_machine(*node).clock_offset_ms = (ORIGIN_MS + error_ms) as u64);
+}
+
+fn read_time_ms(world: &World) -> u64 {
+    world.get_cluster_time_ms(world.get_leader(0).node).unwrap()
+}
+
+#[track_caller]
+fn assert_time(world: &mut World, expected_error_ms: i64, has_clock_error: bool) {
+    world.run_for(500);
+    let error_ms = read_time_ms(world) as i64 - ORIGIN_MS - world.now_ms as i64;
+    assert!(error_ms.abs_diff(expected_error_ms) <= 100, "the time is off by {error_ms} ms");
+    assert_eq!(world.get_status().nodes.iter().any(|node| node.clock_error_ms.is_some()), has_clock_error);
+}
+
+fn restart_cluster(world: &mut World) {
+    world.commit_entry(0, 8);
+    (1..=3).for_each(|node| world.cut_power(node));
+    (1..=3).for_each(|node| world.start_node(node));
+    world.wait_until_settled();
+}
+
+#[test]
+fn median_clock_ignores_a_leader_that_is_years_ahead() {
+    let (mut world, [leader, follower, _]) = start_world();
+    set_clocks(&mut world, &[leader], 3 * YEAR_MS);
+    set_clocks(&mut world, &[follower], 5_000);
+    world.run_for(200);
+    assert!(read_time_ms(&world).abs_diff(world.now_ms + ORIGIN_MS as u64 + 5_000) <= 25);
+}
+
+#[test]
+fn majority_that_is_far_ahead_or_behind_neither_moves_nor_stops_the_time() {
+    for (error_ms, wrong_count) in [(YEAR_MS, 2), (YEAR_MS, 3), (3_600_000, 2), (-ORIGIN_MS, 2), (-ORIGIN_MS, 3)] {
+        let (mut world, nodes) = start_world();
+        set_clocks(&mut world, &nodes[..wrong_count], error_ms);
+        world.run_for(20_000);
+        assert_time(&mut world, 0, true);
+        world.kill_node(nodes[0]);
+        world.start_node(nodes[0]);
+        world.wait_until_settled();
+        assert_time(&mut world, 0, true);
+        set_clocks(&mut world, &nodes, 0);
+        assert_time(&mut world, 0, false);
+    }
+}
+
+#[test]
+fn confirmed_step_is_followed_by_every_node_and_a_wrong_confirmation_changes_nothing() {
+    let (mut world, nodes @ [_, follower, _]) = start_world();
+    set_clocks(&mut world, &nodes, YEAR_MS);
+    for (confirmed_ms, expected_ms) in [(2 * YEAR_MS, 0), (YEAR_MS, YEAR_MS)] {
+        let time_ms = (ORIGIN_MS + confirmed_ms) as u64 + world.now_ms;
+        world.call(follower, Request::ConfirmTime { time_ms }).unwrap();
+        assert_time(&mut world, expected_ms, expected_ms == 0);
+    }
+}
+
+#[test]
+fn restart_of_all_nodes_accepts_days_of_downtime_but_not_a_year() {
+    let (mut world, nodes) = start_world();
+    world.commit_entry(0, 8);
+    nodes.iter().for_each(|node| world.cut_power(*node));
+    world.run_for(10);
+    set_clocks(&mut world, &nodes, YEAR_MS);
+    nodes.iter().for_each(|node| world.start_node(*node));
+    world.wait_until_settled();
+    assert_time(&mut world, 0, true);
+    set_clocks(&mut world, &nodes, 20 * DAY_MS);
+    assert_time(&mut world, 20 * DAY_MS, false);
+    set_clocks(&mut world, &nodes, 21 * DAY_MS);
+    assert_time(&mut world, 20 * DAY_MS, true);
+}
+
+#[test]
+fn time_of_a_commit_is_never_undone_and_the_lead_decays() {
+    for is_full_restart in [false, true] {
+        let (mut world, nodes @ [leader, follower, _]) = start_world();
+        set_clocks(&mut world, &[leader, follower], 30_000);
+        assert_time(&mut world, 30_000, false);
+        let commit_time_ms = read_time_ms(&world);
+        set_clocks(&mut world, &nodes, 0);
+        if is_full_restart {
+            restart_cluster(&mut world);
+        } else {
+            world.commit_entry(0, 8);
+            world.kill_node(leader);
+            world.commit_entry(0, 8);
+        }
+        let mut previous_ms = commit_time_ms;
+        for _ in 0..4_000 {
+            world.run_for(100);
+            let time_ms = read_time_ms(&world);
+            assert!(time_ms > previous_ms, "the time went from {previous_ms} to {time_ms}");
+            previous_ms = time_ms;
+        }
+        assert_time(&mut world, 0, false);
+    }
+}

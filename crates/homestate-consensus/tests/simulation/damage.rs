@@ -1,0 +1,80 @@
+//! Damaged parts and entries, and snapshots that are slower than the log's growth. Each test has one shard.
+
+use homestate_consensus::{
+    NodeId, Options, ReplicaRole, StateMachine,
+    simulation::{Disk, World},
+};
+
+fn count_damaged_parts(world: &World) -> usize {
+    world.machines.values().map(|machine| machine.disk.state_machine.get_health().damaged_parts.len()).sum()
+}
+
+/// Returns the leader and the two followers.
+fn start_world(options: Options) -> (World, [NodeId; 3]) {
+    let mut world = World::start(1, 3, 1, options);
+    (0..20).for_each(|_| _ = world.commit_entry(0, 1_000));
+    let leader = world.get_leader(0).node;
+    (world, [leader, leader % 3 + 1, (leader + 1) % 3 + 1])
+}
+
+#[test]
+fn replicas_that_are_damaged_in_different_parts_repair_each_other_and_an_empty_disk() {
+    let (mut world, [leader, damaged, emptied]) = start_world(Options { max_message_bytes: 500, ..Options::default() });
+    let term = world.get_leader(0).term;
+    world.machines[&leader].disk.state_machine.mark_part_damaged(0, 1);
+    world.machines[&damaged].disk.state_machine.mark_part_damaged(0, 2);
+    world.restart_with_disk(emptied, &Disk::default());
+    world.wait_until("the repair", 1, |world| {
+        assert!(world.commit_entry(0, 8) < 50);
+        count_damaged_parts(world) == 0
+    });
+    world.wait_until_settled();
+    world.check_convergence();
+    assert_eq!(world.get_leader(0).term, term);
+}
+
+#[test]
+fn part_that_no_replica_has_delays_no_commit_and_no_other_repair() {
+    let (mut world, nodes) = start_world(Options { max_snapshot_count: 1, ..Options::default() });
+    nodes.iter().for_each(|node| world.machines[node].disk.state_machine.mark_part_damaged(0, 1));
+    world.machines[&nodes[0]].disk.state_machine.mark_part_damaged(0, 2);
+    world.run_for(5_000);
+    assert_eq!(count_damaged_parts(&world), 3);
+    assert!(world.commit_entry(0, 8) < 50);
+    assert_eq!(world.get_status().degraded_shards, [0]);
+}
+
+#[test]
+fn slow_snapshot_under_steady_writes_is_sent_once() {
+    let options = Options {
+        snapshot_bytes_per_second: 2_000,
+        max_message_bytes: 500,
+        checkpoint_bytes: 1,
+        retained_log_bytes: 100,
+        ..Options::default()
+    };
+    let (mut world, [_, emptied, _]) = start_world(options);
+    world.restart_with_disk(emptied, &Disk::default());
+    world.wait_until("the rebuilt replica", 100, |world| {
+        world.commit_entry(0, 100);
+        world.get_replica(emptied, 0).is_some_and(|replica| replica.role == ReplicaRole::Follower)
+    });
+    assert!((20_000..30_000).contains(&world.snapshot_bytes), "{} bytes", world.snapshot_bytes);
+}
+
+#[test]
+fn follower_that_needs_a_damaged_entry_gets_a_snapshot_from_the_same_leader() {
+    let (mut world, [leader, lagging, other]) = start_world(Options::default());
+    let term = world.get_leader(0).term;
+    world.cut_power(lagging);
+    world.commit_entry(0, 8);
+    let index = world.get_replica(leader, 0).unwrap().last_index;
+    world.run_for(1_000);
+    world.machines[&leader].disk.wal.damage_entry(0, index);
+    world.start_node(lagging);
+    world.check_convergence();
+    assert!(world.snapshot_bytes > 0);
+    world.cut_power(other);
+    world.commit_entry(0, 8);
+    assert_eq!(world.get_leader(0).term, term);
+}

@@ -107,11 +107,15 @@ impl Driver {
             if let Some(proposal) = step.proposal {
                 self.submit_proposal(proposal);
             }
-            if let Some(class) = step.permit_class {
-                self.permit_request = Some(self.node.admission.acquire_permit(class).boxed());
+            let mut wake_ms = step.wake_ms;
+            if let Some(request) = step.permit_request {
+                self.permit_request = Some(self.node.admission.acquire_permit(request.class).boxed());
                 self.poll_permit(context);
+                if self.node.admission.get_waiter_count() > 0 {
+                    wake_ms = wake_ms.into_iter().chain([request.keepalive_ms]).min();
+                }
             }
-            if !step.has_more && self.permit.is_none() && !self.poll_timer(context, step.wake_ms) {
+            if !step.has_more && self.permit.is_none() && !self.poll_timer(context, wake_ms) {
                 return Poll::Pending;
             }
         }

@@ -1,6 +1,6 @@
 //! Orders a household's transfers: live pushes at once, and bulk uploads and downloads one permit at a time.
 
-use super::{Class, Ending, Host, HostIo, Limits, OutputBuffer, session::Session};
+use super::{Class, Ending, Host, HostIo, Limits, OutputBuffer, PermitRequest, session::Session};
 use crate::NodeResult;
 
 impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> {
@@ -37,8 +37,8 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         })
     }
 
-    /// Returns the class of a permit to request, if a session has bulk work. Refuses new sessions under overload.
-    pub(super) fn request_permit(&mut self, io: &impl HostIo, now_ms: u64) -> Option<Class> {
+    /// Requests a permit if a session has bulk work. Refuses new sessions under overload.
+    pub(super) fn request_permit(&mut self, io: &impl HostIo, now_ms: u64) -> Option<PermitRequest> {
         if self.keepalive_start_ms.is_some() {
             return None;
         }
@@ -55,8 +55,10 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 best_class = Some(best_class.map_or(class, |best| class.min(best)));
             }
         }
-        self.keepalive_start_ms = best_class.map(|_| now_ms + io.get_limits().first_keepalive_delay_ms);
-        best_class
+        let request =
+            PermitRequest { class: best_class?, keepalive_ms: now_ms + io.get_limits().first_keepalive_delay_ms };
+        self.keepalive_start_ms = Some(request.keepalive_ms);
+        Some(request)
     }
 
     /// Admits one upload or sends one chunk. The session then goes last, so sessions take turns.

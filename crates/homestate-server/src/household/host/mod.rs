@@ -53,14 +53,21 @@ pub struct Input {
 pub struct Step {
     /// To submit in the term in which the host was created. At most one is in flight.
     pub proposal: Option<Proposal>,
-    /// The class of a permit to request. At most one request is outstanding.
-    pub permit_class: Option<Class>,
+    /// At most one request is outstanding.
+    pub permit_request: Option<PermitRequest>,
     /// The monotonic time of the next step, unless something else causes one.
     pub wake_ms: Option<u64>,
     /// Another step may find work.
     pub has_more: bool,
     /// The household has been unused for [`Limits::idle_timeout_ms`], so the driver may drop the host.
     pub is_idle: bool,
+}
+
+#[derive(Debug)]
+pub struct PermitRequest {
+    pub class: Class,
+    /// The monotonic time of a step that sends keepalives. It is needed only if the request has to queue.
+    pub keepalive_ms: u64,
 }
 
 #[derive(Debug)]
@@ -215,7 +222,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             self.run_bulk_step(io)?;
             step.has_more = true;
         } else {
-            step.permit_class = self.request_permit(io, now_ms);
+            step.permit_request = self.request_permit(io, now_ms);
             keepalive_ms = (self.keepalive_start_ms)
                 .and_then(|start_ms| keepalive::send_keepalives(io, &mut self.sessions, start_ms, now_ms));
         }

@@ -3,6 +3,8 @@
 //! Only the caller can tell a retry from a second write of the same value, so it names the
 //! transaction with a request id.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -11,7 +13,13 @@ use super::{
     check_write_permission,
 };
 use crate::{
-    DeviceId, Error, Result, Version, item::PreparedWrite, limits, request::Context, system, view::Transaction,
+    DeviceId, Error, Position, Result, Version,
+    item::PreparedWrite,
+    limits,
+    request::Context,
+    system,
+    token::SelectorSet,
+    view::{ItemView, Transaction},
 };
 
 const RECEIPT_PREFIX: &str = "\0receipt/";
@@ -73,5 +81,39 @@ pub(crate) fn save_writes(
     match id {
         Some(id) => id.save_once(context.transaction, principal.device, save),
         None => save(context.transaction),
+    }
+}
+
+impl WriteId {
+    /// Returns the live writes after `position`, with their receipts, of each transaction that the authority had already
+    /// stored by then. A store uploads such an original if the cloud service repeated the transaction after a restore.
+    pub(crate) fn find_duplicate_writes(view: &mut dyn ItemView, position: Position) -> Result<Vec<(String, Version)>> {
+        let scan = |view: &mut dyn ItemView, prefix| {
+            let (selectors, mut writes) = (SelectorSet { prefixes: vec![prefix], ..Default::default() }, Vec::new());
+            view.scan_changes(position, &selectors, &mut |key, version| writes.push((key.to_owned(), version)))
+                .map(|()| writes)
+        };
+        let (mut duplicates, mut versions) = (Vec::new(), BTreeSet::new());
+        for (key, version) in scan(view, RECEIPT_PREFIX)? {
+            let (mut uploaded, mut stored) = (None, Vec::new());
+            for live in view.get_item(&key)?.versions.iter().filter(|live| live.device == DeviceId::CLOUD) {
+                let Some(receipt) = live.value.as_deref().map(system::decode_value::<Receipt>).transpose()? else {
+                    continue;
+                };
+                if live.version == version {
+                    uploaded = Some(receipt);
+                } else if live.position <= Some(position) {
+                    stored.push(receipt.content_hash);
+                }
+            }
+            if let Some(receipt) = uploaded.filter(|receipt| stored.contains(&receipt.content_hash)) {
+                versions.extend(receipt.versions);
+                duplicates.push((key, version));
+            }
+        }
+        if !versions.is_empty() {
+            duplicates.extend(scan(view, "")?.into_iter().filter(|(_, version)| versions.contains(version)));
+        }
+        Ok(duplicates)
     }
 }

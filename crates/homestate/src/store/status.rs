@@ -1,9 +1,11 @@
 //! What the store holds and how much of it the cloud has.
 
-use homestate_core::{Position, Version, knowledge::VersionVector};
+use homestate_core::{
+    Position, Version, knowledge::VersionVector, log::LogSource, restore, token::SelectorSet, view::ItemView,
+};
 
 use super::{
-    Store, database,
+    Store, StoreTransaction, database,
     index::{self, KeyRange},
     pending,
 };
@@ -37,6 +39,7 @@ impl Store {
     pub fn get_status(&self) -> Result<Status> {
         self.read(|transaction| {
             let held_actions = crate::action::count_held_actions(transaction)?;
+            let relayed_count = count_unconfirmed_log_writes(transaction)?;
             let (connection, state) = (transaction.connection, &transaction.state);
             let unsynced_counts = state.unpositioned.iter().map(|Version { actor, .. }| {
                 pending::count_writes_after(
@@ -45,7 +48,7 @@ impl Store {
                 )
             });
             Ok(Status {
-                unsynced_writes: unsynced_counts.sum::<Result<u64>>()?,
+                unsynced_writes: unsynced_counts.sum::<Result<u64>>()? + relayed_count,
                 held_actions,
                 conflict_count: index::count_conflicts(connection, &KeyRange::for_prefix("", None), u32::MAX)?,
                 stored_bytes: self.get_stored_bytes(),
@@ -73,7 +76,10 @@ impl Store {
 
     /// Reports whether the write `version` has reached the cloud, and is not only saved.
     pub fn is_confirmed(&self, version: Version) -> Result<bool> {
-        self.read(|transaction| transaction.is_confirmed(version))
+        self.read(|transaction| {
+            Ok(transaction.is_confirmed(version)?
+                && list_unconfirmed_actors(transaction)?.get_sequence(version.actor) == 0)
+        })
     }
 
     pub fn get_version_summary(&self) -> Result<VersionSummary> {
@@ -87,7 +93,26 @@ impl Store {
                 actor,
                 sequence: sequence.min(visible.get_sequence(actor)),
             }));
+            let unconfirmed = list_unconfirmed_actors(transaction)?;
+            confirmed.retain(|version| unconfirmed.get_sequence(version.actor) == 0);
             Ok(VersionSummary { visible, confirmed })
         })
     }
+}
+
+/// Returns the actors that have written to the log during the hold after a cloud restore, with their last sequences
+/// there. The cloud relays those writes, and confirms them only when the hold ends.
+fn list_unconfirmed_actors(transaction: &mut StoreTransaction<'_>) -> Result<VersionVector> {
+    let Some(limit) = restore::get_confirmation_limit(transaction)? else { return Ok(VersionVector::default()) };
+    let entries = transaction.get_actor_changes(limit)?.into_iter();
+    Ok(entries.map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect())
+}
+
+fn count_unconfirmed_log_writes(transaction: &mut StoreTransaction<'_>) -> Result<u64> {
+    let Some(limit) = restore::get_confirmation_limit(transaction)? else { return Ok(0) };
+    let (positioned, mut write_count) = (list_unconfirmed_actors(transaction)?, 0);
+    let user_keys = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
+    transaction
+        .scan_changes(limit, &user_keys, &mut |_, version| write_count += u64::from(positioned.contains(version)))?;
+    Ok(write_count)
 }

@@ -1,10 +1,12 @@
 //! Contracts, effects and escrow, between real stores and a real authority.
 
+mod archive;
 mod cloud_restore;
 mod contracts;
 mod effects;
 mod escrow;
 mod random;
+mod restore_rules;
 mod restores;
 mod slow_links;
 mod world;

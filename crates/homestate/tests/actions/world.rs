@@ -10,12 +10,13 @@ use homestate::{
     },
     core::{
         self, EpochId,
-        authority::{Authority, Round},
+        authority::{Authority, Round, begin_generation},
         contract, escrow,
         log::LogSource,
         membership,
         memory_log::MemoryLog,
         request::{Request, Response},
+        restore::{Generation, RestoreSource},
         wire::Message,
     },
     exchange::Event,
@@ -48,11 +49,11 @@ pub struct TestDevice {
     pub store: Store,
     pub guard: Arc<MemoryGuard>,
     pub clock: Arc<TestClock>,
-    link: Option<Link>,
+    pub link: Option<Link>,
 }
 
-struct Link {
-    exchange: Exchange,
+pub struct Link {
+    pub exchange: Exchange,
     session: u64,
     is_sync_complete: bool,
 }
@@ -67,7 +68,7 @@ pub struct World {
     pub effect_outcome: Option<Outcome>,
     /// What the devices take for the round trip of their next sessions.
     pub round_trip: Duration,
-    authority: Authority,
+    pub authority: Authority,
     last_id: u64,
 }
 
@@ -122,29 +123,33 @@ impl World {
             time_zone,
             setup: vec![],
         });
-        for index in 0..device_count {
-            let (member, role) = if index == WATCH { ("kim", Role::Member) } else { ("gisela", Role::Owner) };
-            let (device, secret_hash, member) = (get_device_id(index), [index as u8; 32], member.to_owned());
-            world.change_membership(membership::Request::CreateInvite {
-                secret_hash,
-                member: member.clone(),
-                role,
-                lifetime_ms: 1,
-            });
-            world.change_membership(membership::Request::Enroll {
-                secret_hash,
-                device,
-                name: "device".into(),
-                key_hash: secret_hash,
-            });
-            let (guard, clock) = Default::default();
-            let store =
-                Store::create_in_memory(Principal { device, member, role }, &world.build_options(&guard, &clock));
-            world.devices.push(TestDevice { store: store.unwrap(), guard, clock, link: None });
-            world.register_handler(index);
-        }
+        (0..device_count).for_each(|_| _ = world.enroll_device());
         world.set_policy(r#"{"kinds": {"buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#);
         world
+    }
+
+    /// Enrolls a device that has not synchronized, and returns its index.
+    pub fn enroll_device(&mut self) -> usize {
+        let index = self.devices.len();
+        let (member, role) = if index == WATCH { ("kim", Role::Member) } else { ("gisela", Role::Owner) };
+        let (device, secret_hash, member) = (get_device_id(index), [index as u8; 32], member.to_owned());
+        self.change_membership(membership::Request::CreateInvite {
+            secret_hash,
+            member: member.clone(),
+            role,
+            lifetime_ms: 1,
+        });
+        self.change_membership(membership::Request::Enroll {
+            secret_hash,
+            device,
+            name: "device".into(),
+            key_hash: secret_hash,
+        });
+        let (guard, clock) = Default::default();
+        let store = Store::create_in_memory(Principal { device, member, role }, &self.build_options(&guard, &clock));
+        self.devices.push(TestDevice { store: store.unwrap(), guard, clock, link: None });
+        self.register_handler(index);
+        index
     }
 
     /// As [`Self::create`], with a weekly budget of 1,000 of which the devices hold `shares`.
@@ -207,12 +212,21 @@ impl World {
         self.devices.len() - 1
     }
 
-    /// Replaces the cloud's log, as a restore from backup does. It does not start the restore hold.
+    /// Replaces the cloud's log without beginning a generation, as a rollback of every replica's disk does.
     pub fn restore_cloud(&mut self, backup: MemoryLog) {
         (0..self.devices.len()).for_each(|index| self.disconnect(index));
         self.last_id += 1;
         self.advance_time(1);
         (self.log, self.authority) = (backup, Authority::new(EpochId(self.last_id)));
+    }
+
+    /// Restores a backup that has no archive, in the next generation.
+    pub fn restore_snapshot(&mut self, mut backup: MemoryLog) {
+        self.last_id += 1;
+        let (generation, epoch) = (Generation(self.last_id), EpochId(self.last_id));
+        let append = begin_generation(&mut backup, generation, RestoreSource::Snapshot, epoch, self.now_ms);
+        assert!(backup.apply(&append.unwrap().unwrap()).unwrap());
+        self.restore_cloud(backup);
     }
 
     pub fn advance_time(&mut self, duration_ms: i64) {
@@ -224,7 +238,7 @@ impl World {
         }
     }
 
-    fn run_rounds(&mut self) {
+    pub fn run_rounds(&mut self) {
         while let Some(round) = self.authority.prepare_round(&mut self.log, self.now_ms).unwrap() {
             if let Round::Append(append) = round {
                 assert!(self.log.apply(&append).unwrap());

@@ -94,6 +94,8 @@ impl Evaluator<'_> {
             return Ok(());
         }
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            let duplicates = contract::WriteId::find_duplicate_writes(overlay, recovery.start_position)?;
+            duplicates.into_iter().try_for_each(|(key, version)| overlay.retire(&key, version))?;
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {
                 // Above the fork, a position of the lost log means nothing in this one.

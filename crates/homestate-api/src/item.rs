@@ -5,11 +5,11 @@ use std::collections::HashSet;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
-    DeviceId, Knowledge, Version,
+    DeviceId, Version,
     contract::WriteId,
     item::{self, LiveVersion},
     limits,
-    token::ReadToken,
+    token::{ReadPoint, ReadToken},
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,8 @@ pub struct Item {
 }
 
 impl Item {
-    pub fn new(item: item::Item, knowledge: Knowledge) -> Self {
-        let token = ReadToken::for_item(&item, knowledge);
+    pub fn new(item: item::Item, point: ReadPoint) -> Self {
+        let token = ReadToken::for_item(&item, point);
         let versions = if item.is_absent() { Vec::new() } else { item.versions.iter().map(Into::into).collect() };
         Self { conflict: item.is_conflict(), key: item.key, versions, token }
     }

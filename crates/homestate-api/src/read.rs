@@ -9,7 +9,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use homestate_core::{
     item, limits,
     system::get_purge_horizon,
-    token::{ReadToken, Selector, SelectorSet, has_seen},
+    token::{Coverage, ReadPoint, ReadToken, Selector, SelectorSet, has_seen},
     view::ItemView,
 };
 use schemars::JsonSchema;
@@ -78,18 +78,19 @@ pub struct ChangePage {
 
 pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {
     limits::validate_key(&request.key)?;
-    Ok(Item::new(view.get_item(&request.key)?, view.get_knowledge()?))
+    Ok(Item::new(view.get_item(&request.key)?, view.get_read_point()?))
 }
 
 pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
     limits::validate_prefix(&request.prefix)?;
     let mut page = PageBuilder::new(request.limit)?;
-    let knowledge = view.get_knowledge()?;
+    let point = view.get_read_point()?;
     let (mut token, mut after_key) = match &request.page {
-        None => (ReadToken::for_prefix(&request.prefix, false, knowledge.clone()), None),
+        None => (ReadToken::for_prefix(&request.prefix, false, point.clone()).with_coverage(Coverage::NoItems), None),
         Some(text) => decode_page(text).map(|(token, key)| (token, Some(key)))?,
     };
     validate_token_prefix(&token, &request.prefix)?;
+    token.point.check_origin(view)?;
     loop {
         let fetch_count = FETCH_ITEMS.min(page.limit - page.items.len() + 1);
         let items = view.list_items(&request.prefix, after_key.as_deref(), fetch_count)?;
@@ -100,10 +101,14 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
                 return Ok(ItemPage { items: page.items, token: None, next_page });
             }
             token.read.is_flagged |= item.is_conflict();
-            page.push(item, &knowledge);
+            page.push(item, &point);
         }
         if is_exhausted {
-            return Ok(ItemPage { items: page.items, token: Some(token), next_page: None });
+            return Ok(ItemPage {
+                items: page.items,
+                token: Some(token.with_coverage(Coverage::AllItems)),
+                next_page: None,
+            });
         }
         after_key = page.items.last().map(|item| item.key.clone());
     }
@@ -114,8 +119,8 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
 pub fn list_changes(view: &mut dyn ItemView, request: &Changes) -> Result<ChangePage> {
     limits::validate_prefix(&request.prefix)?;
     let mut page = PageBuilder::new(request.limit)?;
-    let knowledge = view.get_knowledge()?;
-    let current = ReadToken::for_prefix(&request.prefix, false, knowledge.clone());
+    let point = view.get_read_point()?;
+    let current = ReadToken::for_prefix(&request.prefix, false, point.clone()).with_coverage(Coverage::NoItems);
     let finish =
         |items, cursor: &ReadToken, reset| ChangePage { items, cursor: cursor.to_string(), has_more: false, reset };
     let (base, (target, after_key)): (ReadToken, _) = match request.after.as_deref() {
@@ -126,13 +131,14 @@ pub fn list_changes(view: &mut dyn ItemView, request: &Changes) -> Result<Change
         },
     };
     validate_token_prefix(&base, &request.prefix)?;
-    if base.knowledge.cursor.position < get_purge_horizon(view)? || !has_seen(view, &base.knowledge)? {
+    let seen = base.point.resolve_knowledge(view)?;
+    if seen.cursor.position < get_purge_horizon(view)? || !has_seen(view, &seen)? {
         return Ok(finish(Vec::new(), &current, true));
     }
     let mut keys = BTreeSet::new();
     let selectors = SelectorSet { prefixes: vec![&request.prefix], ..SelectorSet::default() };
-    view.scan_changes(base.knowledge.cursor.position, &selectors, &mut |key, version| {
-        if !base.knowledge.unpositioned.contains(version) {
+    view.scan_changes(seen.cursor.position, &selectors, &mut |key, version| {
+        if !seen.unpositioned.contains(version) {
             keys.insert(key.to_owned());
         }
     })?;
@@ -141,7 +147,7 @@ pub fn list_changes(view: &mut dyn ItemView, request: &Changes) -> Result<Change
             let cursor = format!("{base}.{}", encode_page(&target, last_key));
             return Ok(ChangePage { items: page.items, cursor, has_more: true, reset: false });
         }
-        page.push(view.get_item(key)?, &knowledge);
+        page.push(view.get_item(key)?, &point);
     }
     // Keys before `after_key` may have changed since the first page.
     Ok(ChangePage { has_more: target != current, ..finish(page.items, &target, false) })
@@ -158,9 +164,9 @@ impl PageBuilder {
         Ok(Self { items: Vec::new(), limit: resolve_limit(limit)?, value_bytes: 0 })
     }
 
-    fn push(&mut self, item: item::Item, knowledge: &homestate_core::Knowledge) {
+    fn push(&mut self, item: item::Item, point: &ReadPoint) {
         self.value_bytes += item.iter_values().map(|value| value.len()).sum::<usize>();
-        self.items.push(Item::new(item, knowledge.clone()));
+        self.items.push(Item::new(item, point.clone()));
     }
 
     fn get_last_key_if_full(&self) -> Option<&str> {

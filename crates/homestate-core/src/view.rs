@@ -1,9 +1,10 @@
 //! The interfaces through which contract, escrow and membership logic reads and writes items.
 
 use crate::{
-    ActorId, Cursor, Knowledge, Position, Result, Version,
+    ActorId, Cursor, HouseholdId, Knowledge, Position, Result, Version,
     item::{Item, PreparedWrite},
-    token::SelectorSet,
+    knowledge::VersionVector,
+    token::{JournalRange, ReadPoint, SelectorSet},
 };
 
 /// A consistent view of one household's items, on a device or at the authority.
@@ -33,6 +34,25 @@ pub trait ItemView {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version),
     ) -> Result<()>;
+
+    /// The default is that of a replica in a test or a simulation.
+    fn get_household(&self) -> HouseholdId {
+        HouseholdId::default()
+    }
+
+    fn is_device(&self) -> bool {
+        false
+    }
+
+    /// Returns what the token of a read of this view holds. Its size is bounded.
+    fn get_read_point(&mut self) -> Result<ReadPoint> {
+        Ok(ReadPoint::new(self.get_household(), self.get_knowledge()?))
+    }
+
+    /// Returns the writes that `range` stands for, or `None` unless this replica issued it and still has it.
+    fn read_journal(&mut self, _range: &JournalRange) -> Result<Option<VersionVector>> {
+        Ok(None)
+    }
 
     /// Returns the value of the ledger `key` if the authority has sent one ahead of this view's log.
     fn find_early_ledger(&self, _key: &str) -> Option<&[u8]> {

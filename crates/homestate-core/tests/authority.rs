@@ -131,7 +131,7 @@ impl Cloud {
     }
 
     fn find_stale_keys(&mut self, token: ReadToken) -> Vec<String> {
-        ReadSet::from_iter([token]).find_stale_keys(&mut self.log).unwrap()
+        ReadSet::from_tokens(&mut self.log, &[token]).unwrap().find_stale_keys(&mut self.log).unwrap()
     }
 }
 
@@ -350,5 +350,6 @@ fn reads_of_present_keys_are_checked_without_a_lookup() {
     let knowledge = cloud.log.get_knowledge().unwrap();
     let tokens = writes.map(|write| ReadToken::for_item(&cloud.log.get_item(write.key).unwrap(), knowledge.clone()));
     cloud.upload(PHONE, &[build_successor(PHONE, 3, writes[0], Some("new"))]);
-    assert_eq!(ReadSet::from_iter(tokens).find_stale_keys(&mut ScanOnlyView(cloud.log)).unwrap(), ["changed"]);
+    let reads = ReadSet::from_tokens(&mut cloud.log, &tokens).unwrap();
+    assert_eq!(reads.find_stale_keys(&mut ScanOnlyView(cloud.log)).unwrap(), ["changed"]);
 }

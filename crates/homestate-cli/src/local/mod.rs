@@ -164,7 +164,7 @@ impl LocalBackend {
             Request::Write(write) => self.save_writes(write)?.into(),
             Request::ListConflicts(_) => {
                 let page = device.list_conflicts("", &PageRequest::default())?;
-                let items = page.items.into_iter().map(|item| Item::new(item, page.token.knowledge.clone())).collect();
+                let items = page.items.into_iter().map(|item| Item::new(item, page.token.point.clone())).collect();
                 ItemPage { items, token: Some(page.token), next_page: None }.into()
             }
             Request::ListUnsynced(_) => device.read(list_unsynced_items)?.into(),
@@ -265,10 +265,10 @@ impl LocalBackend {
 }
 
 fn list_unsynced_items(view: &mut StoreTransaction<'_>) -> homestate::Result<UnsyncedItems> {
-    let (knowledge, mut keys) = (view.get_knowledge()?, BTreeSet::new());
+    let (point, mut keys) = (view.get_read_point()?, BTreeSet::new());
     let selectors = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
     let mut writes = Vec::new();
-    view.scan_changes(knowledge.cursor.position, &selectors, &mut |key, version| {
+    view.scan_changes(point.knowledge.cursor.position, &selectors, &mut |key, version| {
         writes.push((key.to_owned(), version))
     })?;
     for (key, version) in writes {
@@ -276,7 +276,7 @@ fn list_unsynced_items(view: &mut StoreTransaction<'_>) -> homestate::Result<Uns
             keys.insert(key);
         }
     }
-    let items = keys.iter().take(MAX_UNSYNCED_ITEMS).map(|key| Ok(Item::new(view.get_item(key)?, knowledge.clone())));
+    let items = keys.iter().take(MAX_UNSYNCED_ITEMS).map(|key| Ok(Item::new(view.get_item(key)?, point.clone())));
     Ok(UnsyncedItems { items: items.collect::<homestate::Result<_>>()?, item_count: keys.len() })
 }
 

@@ -16,3 +16,4 @@ mod life_cycle;
 mod mcp;
 mod service_api;
 mod support;
+mod tokens;

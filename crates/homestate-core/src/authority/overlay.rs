@@ -231,6 +231,10 @@ impl<'a> Overlay<'a> {
 }
 
 impl ItemView for Overlay<'_> {
+    fn get_household(&self) -> crate::HouseholdId {
+        self.log.get_household()
+    }
+
     fn get_knowledge(&mut self) -> Result<Knowledge> {
         let position = self.get_head_position();
         let epoch = if position == self.committed_head.position { self.committed_head.epoch } else { self.epoch };

@@ -180,7 +180,7 @@ impl Action {
             content_hash: compute_hash(self)?,
             kind: self.kind.clone(),
             consistency: self.consistency,
-            reads: self.reads.iter().cloned().collect(),
+            reads: ReadSet::from_tokens(view, &self.reads)?,
             accept_conflicts: self.accept_conflicts,
             spend: self.spend.clone(),
             writes: prepare_writes(view, device, &self.writes, &self.reads)?,

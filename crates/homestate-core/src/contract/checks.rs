@@ -3,7 +3,7 @@
 use super::{Cause, Consistency, KindPolicy, Reason, Submission, get_policy};
 use crate::{
     Principal, Result, Version,
-    token::{MAX_CHANGED_KEYS, Read, ReadSet, Selector},
+    token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
     view::ItemView,
 };
 
@@ -78,7 +78,9 @@ fn find_missing_reads(policy: &KindPolicy, reads: &ReadSet) -> Option<Cause> {
         Selector::Prefix(prefix) => required.starts_with(prefix),
         Selector::Key { key, .. } => key == required && !required.ends_with('/'),
     };
-    let is_missing = |required: &&String| !reads.iter().any(|read| is_covering(read, required));
+    let is_missing = |required: &&String| {
+        !reads.iter().any(|read| read.coverage == Coverage::AllItems && is_covering(read, required))
+    };
     let missing: Vec<String> = policy.required_reads.iter().filter(is_missing).cloned().collect();
     (!missing.is_empty()).then(|| Cause::for_keys(Reason::MissingRead, missing))
 }

@@ -64,7 +64,7 @@ pub(super) fn add_watch(
     let Some(first) = reads.iter().next() else { return Ok(()) };
     let reads = if reads.iter().map(|read| read.get_name().len()).sum::<usize>() > MAX_WATCHED_NAME_BYTES {
         let prefix = reads.iter().map(Read::get_name).fold(first.get_name(), find_common_prefix);
-        vec![Read { selector: Selector::Prefix(prefix.to_owned()), is_flagged: false }]
+        vec![Read::for_prefix(prefix, false)]
     } else {
         reads.iter().cloned().collect()
     };

@@ -108,7 +108,7 @@ proptest! {
     fn mutated_token_is_rejected_or_round_trips(edits in generate_edits()) {
         let (mut log, _) = run_session(build_session(build_batch()));
         let text = ReadToken::for_item(&log.get_item("a")?, log.get_knowledge()?).to_string();
-        if let Ok(token) = edit_text(&text, "r1", &edits).parse::<ReadToken>() {
+        if let Ok(token) = edit_text(&text, "r2", &edits).parse::<ReadToken>() {
             prop_assert_eq!(token.to_string().parse::<ReadToken>()?, token);
         }
     }

@@ -123,6 +123,10 @@ impl HouseholdReader<'_> {
 }
 
 impl ItemView for HouseholdReader<'_> {
+    fn get_household(&self) -> HouseholdId {
+        self.handle.get_id()
+    }
+
     fn get_knowledge(&mut self) -> homestate_core::Result<Knowledge> {
         Ok(Knowledge { cursor: self.get_head()?, ..Knowledge::default() })
     }

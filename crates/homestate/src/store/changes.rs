@@ -6,7 +6,7 @@ use homestate_core::{
     Cursor, DeviceId, Version,
     batch::{Operation, WriteHeader},
     limits,
-    token::{self, ReadToken, Selector},
+    token::{self, Coverage, ReadToken, Selector},
     view::ItemView,
 };
 
@@ -38,7 +38,7 @@ impl Store {
     /// Returns the token from which [`Self::read_changes`] reports future changes under `prefix`.
     pub fn get_change_token(&self, prefix: &str) -> Result<ReadToken> {
         limits::validate_prefix(prefix)?;
-        self.read(|transaction| transaction.get_prefix_token(prefix))
+        self.read(|transaction| Ok(transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems)))
     }
 
     /// Returns the writes under a prefix that the `list` or earlier call which returned `since` had
@@ -51,11 +51,12 @@ impl Store {
         self.read(|transaction| {
             let mut page = ChangePage {
                 changes: Vec::new(),
-                token: transaction.get_prefix_token(prefix)?,
+                token: transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems),
                 has_more: false,
                 is_reset: false,
             };
-            let (mut seen, after) = (since.knowledge.clone(), since.knowledge.cursor.position);
+            let since = since.point.resolve_knowledge(transaction)?;
+            let (mut seen, after) = (since.clone(), since.cursor.position);
             if after < transaction.state.purge_horizon.min(transaction.state.head.position)
                 || !transaction.contains_cursor(seen.cursor)?
             {
@@ -78,7 +79,7 @@ impl Store {
             if !page.has_more {
                 seen.cursor = state.head;
                 let mut is_at_boundary = true;
-                pending::scan_writes(connection, &state.unpositioned, &since.knowledge.unpositioned, |header, _| {
+                pending::scan_writes(connection, &state.unpositioned, &since.unpositioned, |header, _| {
                     page.has_more = is_at_boundary && page.changes.len() >= limit.max(1);
                     if page.has_more {
                         return Ok(ControlFlow::Break(()));
@@ -90,7 +91,7 @@ impl Store {
                 })?;
             }
             if page.has_more {
-                page.token.knowledge = seen;
+                (page.token.point.knowledge, page.token.point.journal_range) = (seen, None);
             }
             Ok(page)
         })

@@ -38,6 +38,7 @@ const SCHEMA: &str = "
 /// The tables that version 2 added or changed.
 pub(super) const SCHEMA_2: &str = "
     CREATE TABLE documents (name TEXT PRIMARY KEY, document BLOB NOT NULL, checksum INTEGER NOT NULL);
+    CREATE TABLE journal (id INTEGER PRIMARY KEY, actor INTEGER NOT NULL, sequence INTEGER NOT NULL);
 ";
 pub(super) const INDEX_SCHEMA: &str = "
     CREATE TABLE base_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);

@@ -5,7 +5,7 @@ use homestate_core::{
     Version, contract,
     item::{Item, LiveVersion, PreparedWrite},
     limits,
-    token::ReadToken,
+    token::{Coverage, ReadToken},
     view::ItemView,
 };
 
@@ -59,7 +59,8 @@ pub struct PageRequest {
 pub struct ItemPage {
     /// In key order, without absent items.
     pub items: Vec<Item>,
-    /// Declares the whole prefix. Of several pages, the first one's token covers them all.
+    /// Declares the whole prefix. Of several pages, the first one's token covers them all, and
+    /// a later one's satisfies no required read.
     pub token: ReadToken,
     /// The `after_key` of the next page, or `None` on the last.
     pub next_after_key: Option<String>,
@@ -68,7 +69,7 @@ pub struct ItemPage {
 impl ItemPage {
     /// Returns the token that a `get` of `item`, one of [`Self::items`], would have returned.
     pub fn get_item_token(&self, item: &Item) -> ReadToken {
-        ReadToken::for_item(item, self.token.knowledge.clone())
+        ReadToken::for_item(item, self.token.point.clone())
     }
 }
 
@@ -114,7 +115,7 @@ impl StoreTransaction<'_> {
     pub fn get(&mut self, key: &str) -> Result<ItemRead> {
         limits::validate_key(key)?;
         let mut item = self.get_item(key)?;
-        let token = ReadToken::for_item(&item, self.state.get_knowledge());
+        let token = ReadToken::for_item(&item, self.get_read_point()?);
         if item.is_absent() {
             item.versions.clear();
         }
@@ -179,12 +180,17 @@ impl StoreTransaction<'_> {
         let mut items = self.find_items(prefix, page.after_key.as_deref(), limit.saturating_add(1), filter)?;
         let next_after_key = (items.len() > limit).then(|| items[limit - 1].key.clone());
         items.truncate(limit);
-        Ok(ItemPage { items, token: self.get_prefix_token(prefix)?, next_after_key })
+        let coverage = match (filter, &page.after_key) {
+            (RowFilter::Conflicts, _) => Coverage::Conflicts,
+            (RowFilter::All, None) => Coverage::AllItems,
+            (RowFilter::All, Some(_)) => Coverage::NoItems,
+        };
+        Ok(ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key })
     }
 
     pub(super) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {
         self.flush_index()?;
         let is_flagged = index::count_conflicts(self.connection, &KeyRange::for_prefix(prefix, None), 1)? > 0;
-        Ok(ReadToken::for_prefix(prefix, is_flagged, self.state.get_knowledge()))
+        Ok(ReadToken::for_prefix(prefix, is_flagged, self.get_read_point()?))
     }
 }

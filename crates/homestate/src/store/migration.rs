@@ -8,6 +8,7 @@ use rusqlite::Connection;
 use super::{
     database::{self, FORMAT_VERSION, get_blob},
     documents,
+    state::State,
 };
 use crate::{Error, Result};
 
@@ -23,6 +24,7 @@ fn migrate_version_1(connection: &Connection) -> Result<()> {
     connection.execute_batch(database::SCHEMA_2)?;
     add_document_checksums(connection)?;
     record_household(connection)?;
+    extend_state(connection)?;
     Ok(())
 }
 
@@ -33,6 +35,15 @@ fn add_document_checksums(connection: &Connection) -> Result<()> {
         documents::write_bytes(connection, &row.get::<_, String>(0)?, get_blob(row, 1)?)?;
     }
     Ok(connection.execute_batch("DROP TABLE documents_1")?)
+}
+
+/// Version 2 appends fields to the state. Zeros decode as their defaults, and the excess is ignored.
+fn extend_state(connection: &Connection) -> Result<()> {
+    let mut bytes: Vec<u8> = connection.query_row("SELECT document FROM state", [], |row| row.get(0))?;
+    bytes.resize(bytes.len() + size_of::<State>(), 0);
+    let mut state: State = postcard::from_bytes(&bytes)?;
+    state.journal.restart_range(connection, &state.unpositioned)?;
+    state.save(connection)
 }
 
 /// Version 1 has the household only in the certificate, with which its enrollment document starts.

@@ -21,6 +21,7 @@ mod history;
 mod index;
 mod item_cache;
 mod items;
+mod journal;
 mod levels;
 mod loader;
 mod maintenance;

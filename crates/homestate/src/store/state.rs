@@ -8,7 +8,7 @@ use homestate_core::{
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::history::ActorTable;
+use super::{history::ActorTable, journal::Journal};
 use crate::Result;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub(super) struct State {
     pub live_bytes: u64,
     /// An estimate of what became reclaimable since the last compaction pass started.
     pub reclaimable_bytes: u64,
+    /// This field and those after it were added by format version 2. Their defaults encode as zeros.
+    pub journal: Journal,
 }
 
 impl State {

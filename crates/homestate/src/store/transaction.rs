@@ -3,11 +3,11 @@
 use std::{cell::Cell, ops::ControlFlow};
 
 use homestate_core::{
-    self as core, ActorId, Cursor, Knowledge, Position, Version,
+    self as core, ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
     batch::{self, Operation, WriteHeader},
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
-    token::SelectorSet,
+    token::{JournalRange, ReadPoint, SelectorSet},
     view::{ItemView, Transaction},
 };
 use rusqlite::Connection;
@@ -16,7 +16,7 @@ use super::{
     Store, history,
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
-    pending, records,
+    journal, pending, records,
     state::State,
 };
 use crate::Result;
@@ -138,6 +138,10 @@ impl<'a> StoreTransaction<'a> {
         self.flush_index()?;
         self.end_local_transaction()?;
         self.state.early_ledgers.retain(|ledger| ledger.position > self.state.head.position);
+        // A rewind makes writes pending without `add_pending_write`.
+        if !self.contains_cursor(initial_state.head)? {
+            self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
+        }
         if self.state == *initial_state { Ok(()) } else { self.state.save(self.connection) }
     }
 
@@ -155,6 +159,7 @@ impl<'a> StoreTransaction<'a> {
     pub(super) fn add_pending_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<i64> {
         let id = pending::insert_write(self.connection, None, header, value)?;
         self.state.unpositioned.insert(header.version);
+        self.state.journal.add_version(self.connection, &self.state.unpositioned, header.version)?;
         self.update_index(header, value.len(), Placement::Pending { read_position: header.read_position })?;
         Ok(id)
     }
@@ -222,6 +227,24 @@ impl<'a> StoreTransaction<'a> {
 impl ItemView for StoreTransaction<'_> {
     fn get_knowledge(&mut self) -> core::Result<Knowledge> {
         Ok(self.state.get_knowledge())
+    }
+
+    fn get_household(&self) -> HouseholdId {
+        self.store.get_household_id()
+    }
+
+    fn is_device(&self) -> bool {
+        true
+    }
+
+    fn get_read_point(&mut self) -> core::Result<ReadPoint> {
+        let (unpositioned, journal_range) = self.state.journal.summarize_versions(&self.state.unpositioned);
+        let knowledge = Knowledge { cursor: self.state.head, unpositioned };
+        Ok(ReadPoint { journal_range, ..ReadPoint::new(self.get_household(), knowledge) })
+    }
+
+    fn read_journal(&mut self, range: &JournalRange) -> core::Result<Option<VersionVector>> {
+        Ok(journal::read_range(self.connection, range)?)
     }
 
     fn contains_cursor(&mut self, cursor: Cursor) -> core::Result<bool> {

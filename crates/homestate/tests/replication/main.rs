@@ -5,3 +5,4 @@ mod properties;
 mod reference;
 mod restores;
 mod scenarios;
+mod tokens;

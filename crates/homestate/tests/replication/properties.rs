@@ -259,8 +259,10 @@ impl History {
         let versions = store.save_transaction(&writes).unwrap();
         let (device, dependencies) = (store.get_principal().device, store.get_version_summary().unwrap().visible);
         for (version, (Write { key, value, replaces }, supersedes)) in versions.into_iter().zip(drafts.into_values()) {
-            let (operation, read) =
-                (if value.is_some() { "put" } else { "delete" }, replaces.map(|token| token.knowledge.cursor.position));
+            let (operation, read) = (
+                if value.is_some() { "put" } else { "delete" },
+                replaces.map(|token| token.point.knowledge.cursor.position),
+            );
             self.trace(format_args!(
                 "{operation} {key} on {index} = {version}, read at {read:?}, supersedes {supersedes:?}"
             ));

@@ -1,0 +1,190 @@
+//! Read tokens: what a `get` or `list` saw, and what a write that names it supersedes.
+
+mod point;
+mod read_set;
+mod text;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    point::{JournalRange, Origin, ReadPoint},
+    read_set::{ReadSet, has_seen},
+};
+use crate::{
+    Error, Position, Result, Version,
+    item::{Basis, Item, LiveVersion},
+    system::{get_purge_horizon, is_system_key},
+    view::ItemView,
+};
+
+/// Bounds the keys that [`ReadSet::find_stale_keys`] reports.
+pub const MAX_CHANGED_KEYS: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selector {
+    Key {
+        key: String,
+        /// The live versions read, tombstones included, in order.
+        versions: Vec<Version>,
+        is_absent: bool,
+    },
+    Prefix(String),
+}
+
+/// Which of the items under its selector a read returned to its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Coverage {
+    AllItems,
+    /// A listing of the conflicts.
+    Conflicts,
+    /// A cursor of the change feed, or of a page.
+    NoItems,
+}
+
+/// One declared read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Read {
+    pub selector: Selector,
+    /// The item, or an item under the prefix, was in conflict.
+    pub is_flagged: bool,
+    /// Only [`Coverage::AllItems`] satisfies a policy's `required_reads`.
+    pub coverage: Coverage,
+}
+
+impl Read {
+    pub fn for_prefix(prefix: &str, is_flagged: bool) -> Self {
+        Self { selector: Selector::Prefix(prefix.to_owned()), is_flagged, coverage: Coverage::AllItems }
+    }
+
+    /// Returns the key or the prefix.
+    pub fn get_name(&self) -> &str {
+        match &self.selector {
+            Selector::Key { key, .. } => key,
+            Selector::Prefix(prefix) => prefix,
+        }
+    }
+}
+
+/// What one `get` or `list` saw. Its text form is opaque and carries a checksum.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReadToken {
+    pub read: Read,
+    pub point: ReadPoint,
+}
+
+impl ReadToken {
+    pub fn for_item(item: &Item, point: impl Into<ReadPoint>) -> Self {
+        let selector =
+            Selector::Key { key: item.key.clone(), versions: item.get_version_ids(), is_absent: item.is_absent() };
+        Self {
+            read: Read { selector, is_flagged: item.is_conflict(), coverage: Coverage::AllItems },
+            point: point.into(),
+        }
+    }
+
+    pub fn for_prefix(prefix: &str, is_flagged: bool, point: impl Into<ReadPoint>) -> Self {
+        Self { read: Read::for_prefix(prefix, is_flagged), point: point.into() }
+    }
+
+    pub fn with_coverage(mut self, coverage: Coverage) -> Self {
+        self.read.coverage = coverage;
+        self
+    }
+
+    /// Returns the position of this read in the log of `view`, and the position through which the reader has missed no
+    /// write to `item` if the item's versions are still those that it read.
+    pub(crate) fn get_positions(
+        &self,
+        view: &mut (impl ItemView + ?Sized),
+        item: &Item,
+    ) -> Result<(Position, Position)> {
+        let (cursor, head) = (self.point.knowledge.cursor, view.get_knowledge()?.cursor.position);
+        // A cursor of a restored cloud's lost log says nothing about the positions of this one.
+        let read_position = if view.contains_cursor(cursor)? { cursor.position } else { 0 };
+        // An absent item may have had a delete that the reader never saw and that was purged since.
+        // So may an item with a device's own delete marker, whose version (sequence 0) never changes.
+        let has_local_marker = item.versions.iter().any(|live| live.version.sequence == 0);
+        let is_unverifiable = (item.is_absent() || has_local_marker) && read_position < get_purge_horizon(view)?;
+        Ok((read_position, if is_unverifiable { read_position } else { head }))
+    }
+
+    /// Returns the basis of a write to `item` that supersedes exactly what this read saw. The read
+    /// is of the item's key or of a prefix of it, and `view` must have every version that it saw.
+    pub fn get_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Basis> {
+        let Self { read, point } = self;
+        let (name, key) = (read.get_name(), &item.key);
+        if !point.check_origin(view)? {
+            return Err(Error::InvalidInput(format!(
+                "the token of {name:?} is from an earlier release and names no household; read {key:?} again"
+            )));
+        }
+        let build_unseen_error =
+            || Error::InvalidInput(format!("the token of {name:?} names writes that this replica has not received"));
+        let (read_position, cursor_position) = self.get_positions(view, item)?;
+        match &read.selector {
+            Selector::Key { versions, .. } if name == key => {
+                for version in versions {
+                    if view.get_highest_sequence(version.actor)? < version.sequence {
+                        return Err(build_unseen_error());
+                    }
+                }
+                Ok(item.get_read_basis(versions, read_position, cursor_position))
+            }
+            Selector::Prefix(prefix) if is_under_prefix(key.as_bytes(), prefix) => {
+                let knowledge = &point.resolve_knowledge(view)?;
+                if !has_seen(view, knowledge)? {
+                    return Err(build_unseen_error());
+                }
+                let is_seen = |live: &&LiveVersion| {
+                    knowledge.unpositioned.contains(live.version)
+                        || live.position.is_some_and(|position| position <= read_position)
+                };
+                let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
+                if read.coverage == Coverage::NoItems || (read.coverage == Coverage::Conflicts && versions.len() < 2) {
+                    return Err(Error::InvalidInput(format!(
+                        "the read of {name:?} did not return key {key:?}; pass the token of a get or list"
+                    )));
+                }
+                // With no version left, the reader may have seen one that was deleted and purged since.
+                let cursor_position = if versions.is_empty() { read_position } else { cursor_position };
+                Ok(item.get_read_basis(&versions, read_position, cursor_position))
+            }
+            _ => Err(Error::InvalidInput(format!("the token is of {name:?} and does not cover key {key:?}"))),
+        }
+    }
+}
+
+/// The keys and prefixes that a scan looks for.
+#[derive(Debug, Default)]
+pub struct SelectorSet<'a> {
+    pub keys: FxHashSet<&'a [u8]>,
+    pub prefixes: Vec<&'a str>,
+}
+
+impl<'a> SelectorSet<'a> {
+    pub fn for_reads(reads: impl IntoIterator<Item = &'a Read>) -> Self {
+        let mut selectors = Self::default();
+        for read in reads {
+            match &read.selector {
+                Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),
+                Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
+            }
+        }
+        selectors.prefixes.sort_unstable();
+        selectors.prefixes.dedup();
+        selectors
+    }
+
+    /// The empty prefix matches every user key and no system key.
+    #[inline]
+    pub fn matches(&self, key: &[u8]) -> bool {
+        self.keys.contains(key) || self.prefixes.iter().any(|prefix| is_under_prefix(key, prefix))
+    }
+}
+
+/// Reports whether `key` starts with `prefix`. System keys match only a system prefix.
+#[inline]
+pub fn is_under_prefix(key: &[u8], prefix: &str) -> bool {
+    key.starts_with(prefix.as_bytes()) && (is_system_key(prefix) || key.first() != Some(&0))
+}

@@ -94,15 +94,12 @@ impl Leader {
         for _ in 0..COMMIT_COUNT {
             let household = self.get_household();
             let mut view = household.lock()?;
-            let knowledge = view.get_knowledge()?;
+            let point = view.get_read_point()?;
             let read_item = |_| {
-                Ok(ReadToken::for_item(
-                    &view.get_item(&build_key(rand::random_range(0..item_count)))?,
-                    knowledge.clone(),
-                ))
+                Ok(ReadToken::for_item(&view.get_item(&build_key(rand::random_range(0..item_count)))?, point.clone()))
             };
             let reads = match reads_prefix {
-                true => vec![ReadToken::for_prefix("memory/", false, knowledge.clone())],
+                true => vec![ReadToken::for_prefix("memory/", false, point.clone())],
                 false => (0..8).map(read_item).collect::<Result<_>>()?,
             };
             let spend = Some(Spend { budget: "weekly".into(), amount: 1 });

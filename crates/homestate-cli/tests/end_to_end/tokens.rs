@@ -39,7 +39,7 @@ fn a_token_of_another_household_neither_commits_nor_overwrites() {
         }
     }
     phone.call(&["sync"]);
-    assert_eq!(phone.get_values("rule/seat"), [phone.id.clone()]);
+    assert_eq!(phone.get_values("rule/seat"), [phone.id.as_str()]);
     let own_action = json!({ "action": build_action("own", &phone.read_token("list", "rule/")) });
     assert_eq!(client.post("action/submit", own_action)["state"], "committed");
 }

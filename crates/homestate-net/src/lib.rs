@@ -6,6 +6,7 @@
 
 mod authority;
 mod credentials;
+mod dial;
 pub mod enrollment;
 mod error;
 mod frame;
@@ -14,17 +15,18 @@ mod invite;
 mod output_queue;
 mod protocol;
 mod socket;
+mod stream;
 mod tls;
+mod verifier;
 
 pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S, DeviceIssuer};
 pub use credentials::{Credentials, DeviceKey, TrustRoot};
+pub use dial::{HttpProxy, MAX_DIAL_DURATION, connect_tcp, parse_host};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};
 pub use homestate_core::shared_bytes;
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
 pub use protocol::{Priority, Protocol};
-pub use tls::{
-    Accepted, Acceptor, ClientHello, Connected, Connector, TlsStream, build_https_client_config, build_https_config,
-    connect_tcp,
-};
+pub use stream::TlsStream;
+pub use tls::{Accepted, Acceptor, ClientHello, Connected, Connector, build_https_client_config, build_https_config};

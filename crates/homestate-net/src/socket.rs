@@ -19,13 +19,18 @@ pub struct Socket<S> {
     /// Has no capacity unless bulk data is arriving.
     buffer: Vec<u8>,
     consumed_bytes: usize,
+    received_bytes: u64,
     /// The first byte of the next write has been sent already.
     has_written_ahead: bool,
 }
 
 impl<S> Socket<S> {
     pub(crate) fn new(stream: S) -> Self {
-        Self { stream, buffer: Vec::new(), consumed_bytes: 0, has_written_ahead: false }
+        Self { stream, buffer: Vec::new(), consumed_bytes: 0, received_bytes: 0, has_written_ahead: false }
+    }
+
+    pub(crate) fn get_received_bytes(&self) -> u64 {
+        self.received_bytes
     }
 
     pub(crate) fn get_ref(&self) -> &S {
@@ -35,9 +40,11 @@ impl<S> Socket<S> {
 
 impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, buffer, consumed_bytes, .. } = self.get_mut();
+        let Self { stream, buffer, consumed_bytes, received_bytes, .. } = self.get_mut();
         if buffer.capacity() == 0 {
+            let initial_bytes = output.filled().len();
             ready!(Pin::new(stream).poll_read(context, output))?;
+            *received_bytes += (output.filled().len() - initial_bytes) as u64;
             if output.remaining() == 0 {
                 buffer.reserve_exact(READ_AHEAD_BYTES);
             }
@@ -54,6 +61,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         let byte_count = output.remaining().min(buffer.len() - *consumed_bytes);
         output.put_slice(&buffer[*consumed_bytes..][..byte_count]);
         *consumed_bytes += byte_count;
+        *received_bytes += byte_count as u64;
         Poll::Ready(Ok(()))
     }
 }

@@ -12,34 +12,29 @@ use std::{
 use homestate_core::HouseholdId;
 use rustls::{
     ClientConfig, CommonState, ContentType, ServerConfig,
-    client::Resumption,
+    client::{Resumption, WebPkiServerVerifier},
     crypto::{CryptoProvider, ring},
     pki_types::{ServerName, UnixTime},
     server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
     time_provider::{DefaultTimeProvider, TimeProvider},
     version::TLS13,
 };
-use socket2::{SockRef, TcpKeepalive};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::{
-    Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
+    Credentials, Error, Identity, Priority, Protocol, Result, TlsStream, TrustRoot,
     credentials::Anchor,
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
     protocol::BACKGROUND_ALPN,
     socket::Socket,
+    verifier::FixedNameVerifier,
 };
-
-pub type TlsStream<S> = tokio_rustls::TlsStream<Socket<S>>;
 
 /// rustls encrypts at most this much ahead of the socket, so a log chunk takes one system call.
 const MAX_ENCRYPTED_OUTPUT_BYTES: usize = 512 << 10;
-const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A device's records take at most a second at 32 kbit/s, so its receiver reports progress that often.
+const MAX_DEVICE_RECORD_BYTES: usize = 4 << 10;
 
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
@@ -65,22 +60,13 @@ impl TimeProvider for FixedTime {
     }
 }
 
-/// Opens a TCP connection with Nagle's algorithm disabled. While it is idle, the kernel notices
-/// within about 21 s that the other machine is gone, and the process there is not woken.
-pub async fn connect_tcp(address: &str) -> std::io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL).with_retries(3);
-    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-    Ok(stream)
-}
-
 /// The client side of one protocol. Build it once; clones are cheap.
 #[derive(Clone)]
 pub struct Connector {
     connector: TlsConnector,
     protocol: Protocol,
-    server_name: ServerName<'static>,
+    /// Sent as SNI. The name in a peer's certificate is not, because it would reveal the household id.
+    server_name: Option<ServerName<'static>>,
 }
 
 pub struct Connected<S> {
@@ -108,19 +94,29 @@ impl Connector {
     }
 
     fn new(root: &Anchor, credentials: Option<&Credentials>, protocol: Protocol, name: String) -> Result<Self> {
+        let server_name = ServerName::try_from(name).map_err(|error| Error::InvalidCredentials(error.to_string()))?;
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(Arc::new(root.build_store()), PROVIDER.clone()).build();
+        let verifier = verifier.map_err(|error| Error::InvalidCredentials(error.to_string()))?;
         let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(root.build_store());
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(FixedNameVerifier { verifier, expected_name: server_name }));
         let mut config = match credentials.map(Credentials::to_rustls) {
             Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = protocol.list_alpn_names(protocol.get_versions());
+        config.max_fragment_size = (protocol == Protocol::Sync).then_some(MAX_DEVICE_RECORD_BYTES);
         config.resumption = Resumption::disabled();
-        // The name would reveal the household id to the network.
-        config.enable_sni = false;
-        let server_name = ServerName::try_from(name).map_err(|error| Error::InvalidCredentials(error.to_string()))?;
-        Ok(Self { connector: Arc::new(config).into(), protocol, server_name })
+        Ok(Self { connector: Arc::new(config).into(), protocol, server_name: None })
+    }
+
+    /// Sends the host of `address` as SNI if it is a name, so that a load balancer can route by it.
+    /// The certificate is verified as without it.
+    pub fn with_server_name(mut self, address: &str) -> Self {
+        self.server_name = crate::parse_host(address).ok().and_then(|host| ServerName::try_from(host.to_owned()).ok());
+        self
     }
 
     /// Offers `versions` instead of those of this release.
@@ -140,12 +136,14 @@ impl Connector {
     }
 
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
-        let mut stream = self.connector.connect(self.server_name.clone(), Socket::new(stream)).await?;
+        // TLS sends no SNI for an IP address.
+        let server_name = self.server_name.clone().unwrap_or_else(|| std::net::Ipv4Addr::UNSPECIFIED.into());
+        let mut stream = self.connector.connect(server_name, Socket::new(stream)).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_ENCRYPTED_OUTPUT_BYTES));
         let state = stream.get_ref().1;
         let version = parse_negotiated_version(state, self.protocol)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
-        Ok(Connected { stream: stream.into(), version, identity })
+        Ok(Connected { stream: TlsStream::new(stream), version, identity })
     }
 }
 
@@ -214,7 +212,7 @@ pub struct Accepted<S> {
 impl<S> Accepted<S> {
     /// The verified DER certificate of the client.
     pub fn get_certificate(&self) -> Option<&[u8]> {
-        get_remote_certificate(self.stream.get_ref().1)
+        get_remote_certificate(self.stream.get_state())
     }
 }
 
@@ -230,7 +228,8 @@ impl Acceptor {
 
     /// Accepts `Sync` from the devices of the same household.
     pub fn for_peer(credentials: &Credentials) -> Result<Self> {
-        let endpoint = build_endpoint(credentials, Protocol::Sync, Arc::new(FixedTime))?;
+        let mut endpoint = build_endpoint(credentials, Protocol::Sync, Arc::new(FixedTime))?;
+        Arc::make_mut(&mut endpoint.config).max_fragment_size = Some(MAX_DEVICE_RECORD_BYTES);
         Ok(Self { endpoints: Arc::new([endpoint]), household: Some(parse_household(credentials)?) })
     }
 
@@ -252,7 +251,7 @@ impl Acceptor {
         let version = parse_negotiated_version(state, endpoint.protocol)?;
         let identity = parse_remote_identity(state)?;
         self.authorize_client(endpoint.protocol, identity.as_ref())?;
-        Ok(Accepted { stream: stream.into(), protocol: endpoint.protocol, version, identity })
+        Ok(Accepted { stream: TlsStream::new(stream), protocol: endpoint.protocol, version, identity })
     }
 
     fn authorize_client(&self, protocol: Protocol, identity: Option<&Identity>) -> Result<()> {

@@ -1,0 +1,179 @@
+//! Opens TCP connections, directly or through an HTTP proxy. Each step has its own timeout.
+
+use std::{error::Error, io, net::SocketAddr, str::FromStr, time::Duration};
+
+use http::{HeaderValue, Uri, uri::Authority};
+use hyper_util::client::{
+    legacy::connect::{HttpConnector, dns::Name, proxy::Tunnel},
+    proxy::matcher::Matcher,
+};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tower::{ServiceExt, service_fn};
+
+/// A resolver whose first name server is down answers after 5 s, or after 10 s with two.
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(15);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const TUNNEL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that [`connect_tcp`] and [`HttpProxy::connect`] take.
+pub const MAX_DIAL_DURATION: Duration = RESOLVE_TIMEOUT.saturating_add(CONNECT_TIMEOUT).saturating_add(TUNNEL_TIMEOUT);
+/// RFC 8305, section 5.
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_ADDRESS_BYTES: usize = 270;
+
+/// Checks that `address` is `host:port`, and returns the host.
+pub fn parse_host(address: &str) -> io::Result<&str> {
+    let is_authority = |host: &str| {
+        let has_one_port = host.starts_with('[') || !host.contains(':');
+        !host.is_empty() && !host.contains('@') && has_one_port && address.parse::<Authority>().is_ok()
+    };
+    match address.rsplit_once(':') {
+        Some((host, port))
+            if address.len() <= MAX_ADDRESS_BYTES
+                && port.parse::<u16>().is_ok_and(|port| port > 0)
+                && (address.parse::<SocketAddr>().is_ok() || is_authority(host)) =>
+        {
+            Ok(host)
+        }
+        _ => Err(io::Error::new(io::ErrorKind::InvalidInput, format!("address {address:?} is not HOST:PORT"))),
+    }
+}
+
+/// Opens a TCP connection with Nagle's algorithm disabled, racing a name's addresses as in RFC 8305.
+/// While it is idle, the kernel notices within about 21 s that the other machine is gone, and the
+/// process there is not woken.
+pub async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+    connect_with_resolver(address, |name| async move { Ok(tokio::net::lookup_host((name, 0)).await?.collect()) }).await
+}
+
+async fn connect_with_resolver<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static>(
+    address: &str,
+    resolve: impl Fn(String) -> F + Clone + Send + Sync + 'static,
+) -> io::Result<TcpStream> {
+    // A URI cannot hold the scope of a link-local address.
+    let stream = if let Ok(literal) = address.parse::<SocketAddr>() {
+        run_step("connecting", CONNECT_TIMEOUT, TcpStream::connect(literal)).await?
+    } else {
+        let resolver = service_fn(move |name: Name| {
+            let lookup = run_step("the name lookup", RESOLVE_TIMEOUT, resolve(name.to_string()));
+            async { lookup.await.map(Vec::into_iter) }
+        });
+        let mut connector = HttpConnector::new_with_resolver(resolver);
+        connector.set_connection_attempt_delay(Some(CONNECTION_ATTEMPT_DELAY));
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        connector.oneshot(build_uri(address)?).await.map_err(|error| flatten_error(&error))?.into_inner()
+    };
+    stream.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL).with_retries(3);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    Ok(stream)
+}
+
+async fn run_step<T>(name: &str, timeout: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let build_error = |_| io::Error::new(io::ErrorKind::TimedOut, format!("{name} timed out after {timeout:?}"));
+    tokio::time::timeout(timeout, step).await.map_err(build_error)?
+}
+
+fn build_uri(address: &str) -> io::Result<Uri> {
+    parse_host(address)?;
+    format!("http://{address}").parse().map_err(io::Error::other)
+}
+
+/// The connectors' messages omit their sources.
+fn flatten_error(error: &(dyn Error + 'static)) -> io::Error {
+    let causes = std::iter::successors(Some(error), |&error| error.source());
+    io::Error::other(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+}
+
+/// An HTTP proxy that supports `CONNECT`. It is parsed from `[http://][user:password@]host[:port]`.
+#[derive(Clone, Debug)]
+pub struct HttpProxy {
+    address: String,
+    authorization: Option<HeaderValue>,
+}
+
+impl FromStr for HttpProxy {
+    type Err = io::Error;
+
+    /// The error omits `url`, which may hold a password.
+    fn from_str(url: &str) -> io::Result<Self> {
+        let proxy = Matcher::builder().all(url).build_lossy().intercept(&Uri::from_static("https://cloud"));
+        let parsed = proxy.filter(|proxy| proxy.uri().scheme_str() == Some("http")).and_then(|proxy| {
+            let authority = proxy.uri().authority()?;
+            let address =
+                if authority.as_str() == authority.host() { format!("{authority}:80") } else { authority.to_string() };
+            parse_host(&address).is_ok().then(|| Self { address, authorization: proxy.basic_auth().cloned() })
+        });
+        let message = "the proxy must have the form http://[USER:PASSWORD@]HOST[:PORT]";
+        parsed.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, message))
+    }
+}
+
+impl HttpProxy {
+    /// Opens a tunnel to `address`, whose name the proxy resolves.
+    pub async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        let connect = async {
+            let mut stream = Some(hyper_util::rt::TokioIo::new(connect_tcp(&self.address).await?));
+            let connector = service_fn(move |_| std::future::ready(stream.take().ok_or("the stream was taken")));
+            let mut tunnel = Tunnel::new(build_uri(&self.address)?, connector);
+            if let Some(authorization) = &self.authorization {
+                tunnel = tunnel.with_auth(authorization.clone());
+            }
+            let request = tunnel.oneshot(build_uri(address)?);
+            run_step("CONNECT", TUNNEL_TIMEOUT, async { request.await.map_err(|error| flatten_error(&error)) }).await
+        };
+        let result = connect.await.map(|stream| stream.into_inner());
+        result.map_err(|error| io::Error::new(error.kind(), format!("proxy {}: {error}", self.address)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Socket, Type};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Linux drops the SYNs for a listener whose accept queue is full.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn second_address_of_a_name_connects_when_the_first_drops_packets() {
+        let working = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let working_address = working.local_addr().unwrap();
+        let silent_address = SocketAddr::from(([127, 0, 0, 2], working_address.port()));
+        let silent = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        silent.bind(&silent_address.into()).unwrap();
+        silent.listen(0).unwrap();
+        let _queued = TcpStream::connect(silent_address).await.unwrap();
+
+        let address = format!("cloud.test:{}", working_address.port());
+        let stream = connect_with_resolver(&address, move |_| async move { Ok(vec![silent_address, working_address]) });
+        assert_eq!(stream.await.unwrap().peer_addr().unwrap(), working_address);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_lookup_leaves_the_connection_its_own_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let resolve = move |_| async move {
+            tokio::time::sleep(CONNECT_TIMEOUT + Duration::from_secs(1)).await;
+            tokio::time::resume();
+            Ok(vec![address])
+        };
+        connect_with_resolver(&format!("cloud.test:{}", address.port()), resolve).await.unwrap();
+    }
+
+    #[test]
+    fn addresses_and_proxies_are_validated() {
+        assert_eq!(["a.test:443", "[::1]:1"].map(|address| parse_host(address).unwrap()), ["a.test", "[::1]"]);
+        for address in ["", "a.test", ":1", "a.test:0", "a.test:70000", "::1:1", "u@a.test:1", "a b:1", "http://a:1"] {
+            assert!(parse_host(address).is_err(), "{address}");
+        }
+        assert_eq!("proxy.test".parse::<HttpProxy>().unwrap().address, "proxy.test:80");
+        for url in ["socks5://user:secret@proxy.test:1", "http://user:secret@proxy.test:port", "http://"] {
+            assert!(!url.parse::<HttpProxy>().unwrap_err().to_string().contains("secret"));
+        }
+    }
+}

@@ -94,6 +94,9 @@ fn incremental_backup_is_restored() {
     copy_directory(&fixtures.join("backup"), &location);
     let restored = fixture.run_admin_command(&["cluster", "restore", "--location", location.to_str().unwrap()]);
     assert_eq!(restored["restored_count"], 1);
+    let household = fixture.run_admin_command(&CREATE_HOUSEHOLD)["household"].take();
+    let report = fixture.run_admin_command(&["household", "inspect", "--household", household.as_str().unwrap()]);
+    assert_eq!(report["restore_hold"].as_array().unwrap().len(), 2, "every enrolled device is awaited: {report}");
     check_household(&join_new_device(&fixture));
 }
 
@@ -110,6 +113,23 @@ fn device_store_opens_and_uploads_its_unsynced_write() {
     let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
     fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
     assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+}
+
+#[test]
+fn restore_hold_and_rewind_continue_after_the_upgrade() {
+    let stored = get_fixture_directory("0.1.0-restore");
+    let fixture = start_node(&get_fixture_directory(RELEASE), Some(&stored.join("node-data")));
+    let reader = join_new_device(&fixture);
+    let repeated = json!({ "request_id": "repeated", "kind": "book", "idempotency_key": "invoice" });
+    assert_eq!(reader.submit_action(&repeated, &[]).expect_json(3)["reason"], "cloud_restored");
+
+    let laptop = fixture.get_device("laptop");
+    copy_directory(&stored.join("test-only-device"), &laptop.directory);
+    let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+    reader.call(&["sync"]);
+    assert_eq!(reader.run(&["action", "status", "repeated"]).expect_json(2)["reason"], "duplicate");
+    assert_eq!(reader.call(&["list", "lost/"])["items"].as_array().unwrap().len(), 20);
 }
 
 #[test]

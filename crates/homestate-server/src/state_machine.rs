@@ -5,7 +5,7 @@ use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
 use homestate_core::{HouseholdId, record::Append};
-use homestate_storage::{RestoreEntry, ShardExport, ShardImport, Storage};
+use homestate_storage::{HouseholdRepair, RestoreEntry, ShardExport, ShardImport, Storage};
 use serde::{Deserialize, Serialize};
 
 const ENTRY_FORMAT_VERSION: u8 = 1;
@@ -67,11 +67,12 @@ impl StateMachine for StorageStateMachine {
     }
 
     fn get_health(&self) -> StateMachineHealth {
+        let damaged_households = self.storage.list_damaged_households().into_iter();
         StateMachineHealth {
             is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
             is_disk_full: self.storage.is_write_failing(),
-            corrupt_shards: self.storage.list_corrupt_shards(),
-            ..StateMachineHealth::default()
+            corrupt_shards: Vec::new(),
+            damaged_parts: damaged_households.map(|household| (household.shard, household.suffix)).collect(),
         }
     }
 
@@ -85,6 +86,14 @@ impl StateMachine for StorageStateMachine {
 
     fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
         Ok(Box::new(Sink(self.storage.import_shard(shard))))
+    }
+
+    fn open_part(&self, shard: ShardId, suffix: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        Ok(Box::new(Source(self.storage.export_household(HouseholdId { shard, suffix })?)))
+    }
+
+    fn receive_part(&self, shard: ShardId, suffix: u64) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
+        Ok(Box::new(RepairSink(self.storage.start_repair(HouseholdId { shard, suffix })?)))
     }
 
     fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError> {
@@ -115,8 +124,24 @@ impl SnapshotSink for Sink {
         Ok(self.0.write_chunk(offset, data)?)
     }
 
+    fn verify(&mut self) -> Result<(), StateMachineError> {
+        Ok(self.0.verify_files()?)
+    }
+
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
         Ok(self.0.finish().map(drop)?)
+    }
+}
+
+struct RepairSink(HouseholdRepair);
+
+impl SnapshotSink for RepairSink {
+    fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
+        Ok(self.0.import.write_chunk(offset, data)?)
+    }
+
+    fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
+        Ok(self.0.finish()?)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The two background threads, and the state through which other threads wake and wait for them.
+//! The background threads, and the state through which other threads wake and wait for them.
 
 use std::{
     collections::VecDeque,
@@ -33,6 +33,7 @@ pub struct Signals {
     flush_requested: Condvar,
     buffer_released: Condvar,
     job_queued: Condvar,
+    stop_requested: Condvar,
 }
 
 #[derive(Default)]
@@ -41,7 +42,7 @@ struct SignalState {
     index_queue: VecDeque<IndexRequest>,
     erase_queue: VecDeque<Arc<Household>>,
     running_job_count: usize,
-    write_failure: Option<String>,
+    has_write_failure: bool,
     is_stopping: bool,
 }
 
@@ -71,23 +72,22 @@ impl Signals {
         self.buffer_released.notify_all();
     }
 
-    /// Waits while the disk is further behind than `max_buffered_bytes`.
-    pub fn wait_for_buffer(&self, options: &StorageOptions) -> Result<()> {
+    /// Waits while the disk is further behind than `max_buffered_bytes`, unless writes are failing. The node then
+    /// accepts no new entries, so the committed ones are all that is added.
+    pub fn wait_for_buffer(&self, options: &StorageOptions) {
         let max_bytes = options.max_buffered_bytes.max(options.write_buffer_bytes);
-        if self.get_buffered_bytes() <= max_bytes || options.checkpoint_interval.is_none() {
-            return Ok(());
+        if self.get_buffered_bytes() > max_bytes && options.checkpoint_interval.is_some() {
+            self.buffer_released.wait_while(&mut self.state.lock(), |state| {
+                self.get_buffered_bytes() > max_bytes && !state.has_write_failure
+            });
         }
+    }
+
+    /// Returns whether the storage is stopping, or `false` at `deadline`.
+    pub fn wait_until_stopping(&self, deadline: Instant) -> bool {
         let mut state = self.state.lock();
-        while self.get_buffered_bytes() > max_bytes {
-            if let Some(cause) = &state.write_failure {
-                return Err(StorageError::BufferFull {
-                    buffered_bytes: self.get_buffered_bytes(),
-                    cause: cause.clone(),
-                });
-            }
-            self.buffer_released.wait(&mut state);
-        }
-        Ok(())
+        self.stop_requested.wait_while_until(&mut state, |state| !state.is_stopping, deadline);
+        state.is_stopping
     }
 
     pub fn queue_job(&self, household: &Arc<Household>, job: Job) {
@@ -106,7 +106,7 @@ impl Signals {
     }
 
     pub fn has_write_failure(&self) -> bool {
-        self.state.lock().write_failure.is_some()
+        self.state.lock().has_write_failure
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -145,10 +145,11 @@ impl Node {
             let state = household.state.lock();
             is_indexing_postponable(&state.written, &self.options, state.head.position - position)
         });
-        let result = if is_postponed { Ok(()) } else { self.maintain_household(&household, job) };
+        let is_damaged = self.is_damaged(household.id);
+        let result = if is_postponed || is_damaged { Ok(()) } else { self.maintain_household(&household, job) };
         let mut household_state = household.state.lock();
         household_state.is_maintenance_queued = false;
-        let is_due_again = result.is_ok() && is_indexing_due(&household_state.written, &self.options);
+        let is_due_again = result.is_ok() && !is_damaged && is_indexing_due(&household_state.written, &self.options);
         drop(household_state);
         if is_due_again {
             self.signals.queue_job(&household, Job::Index);
@@ -187,7 +188,7 @@ impl Node {
         let mut state = signals.state.lock();
         loop {
             let is_flush_due = || signals.get_buffered_bytes() > self.options.write_buffer_bytes;
-            if state.write_failure.is_some() && !state.is_stopping {
+            if state.has_write_failure && !state.is_stopping {
                 signals.flush_requested.wait_for(&mut state, RETRY_INTERVAL);
             }
             signals.flush_requested.wait_while_until(
@@ -209,15 +210,11 @@ impl Node {
                 self.cache_budget.evict_idle();
                 self.queue_due_jobs();
             }
-            let failure = match result {
-                Err(error) => {
-                    tracing::error!(%error, "cannot write household logs");
-                    Some(error.to_string())
-                }
-                Ok(()) => self.has_unwritable_shard().then(|| "a shard is corrupt".to_owned()),
-            };
+            if let Err(error) = &result {
+                tracing::error!(%error, "cannot write household logs");
+            }
             state = signals.state.lock();
-            state.write_failure = failure;
+            state.has_write_failure = result.is_err();
             signals.buffer_released.notify_all();
         }
     }
@@ -235,6 +232,10 @@ impl Threads {
         if let Some(interval) = node.options.checkpoint_interval {
             threads.spawn("storage-write", move |node| node.run_checkpoint_thread(interval))?;
             threads.spawn("storage-compact", move |node| node.run_maintenance_thread(interval / 2))?;
+            threads.spawn("storage-scrub", |node| {
+                lower_thread_priority();
+                node.run_scrub_thread();
+            })?;
         }
         Ok(threads)
     }
@@ -253,6 +254,7 @@ impl Drop for Threads {
         signals.state.lock().is_stopping = true;
         signals.flush_requested.notify_all();
         signals.job_queued.notify_all();
+        signals.stop_requested.notify_all();
         for handle in self.handles.drain(..) {
             if handle.join().is_err() {
                 tracing::error!("a storage thread panicked");

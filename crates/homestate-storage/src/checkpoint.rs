@@ -13,7 +13,7 @@ use crate::{
     Result, StorageError,
     error::PathContext,
     format::{
-        catalog::{Catalog, ShardEntry},
+        catalog::{Catalog, ShardEntry, TailFile},
         frame::Frame,
     },
     household::{Household, list_files},
@@ -65,18 +65,15 @@ impl Node {
         drop(state);
 
         for (household, write) in writes {
-            match household.write_pending(
-                &self.households_directory,
-                &write,
-                &mut writer.buffer,
-                &mut writer.unsynced_paths,
-            ) {
-                // The catalog must not advance past records that are in no file, but one damaged
-                // shard must not stop the others.
+            let Writer { buffer, unsynced_paths, .. } = writer;
+            let mut write_pending =
+                || household.write_pending(&self.households_directory, &write, buffer, unsynced_paths);
+            match write_pending() {
+                // A new tail file takes the records, so that a damaged household delays no checkpoint.
                 Err(error @ StorageError::Corrupt { .. }) => {
                     self.report_error(household.id, error);
-                    shard.is_unwritable.store(true, Ordering::Relaxed);
-                    continue;
+                    household.state.lock().written.tail.push(TailFile::generate());
+                    write_pending()?;
                 }
                 result => result?,
             }
@@ -101,10 +98,7 @@ impl Node {
         writer.cleanup_queue.extend(self.take_removed_households());
         let (shards, mut catalog) = (self.list_shards(), Catalog::default());
         for (number, shard) in &shards {
-            let (mut applied_index, record, households) = self.flush_shard(&mut writer, shard)?;
-            if shard.is_unwritable.load(Ordering::Relaxed) {
-                applied_index = shard.durable_index.load(Ordering::Acquire);
-            }
+            let (applied_index, record, households) = self.flush_shard(&mut writer, shard)?;
             let households = households.iter().map(|household| household.get_entry()).collect();
             catalog.shards.push(ShardEntry { shard: *number, applied_index, households, record });
         }
@@ -142,9 +136,9 @@ impl Node {
         let Some(_maintenance) = household.maintenance.try_lock() else { return Ok(false) };
         let Some(mut slot) = household.cache.try_lock() else { return Ok(false) };
         let state = household.state.lock();
-        let (log, is_exported) = (state.written.clone(), state.export_count > 0);
+        let (log, is_pinned) = (state.written.clone(), state.pin_count > 0);
         drop(state);
-        if is_exported {
+        if is_pinned {
             return Ok(false);
         }
         if !is_committed || slot.log.as_ref().is_some_and(|cache| cache.manifest_file != log.manifest) {

@@ -14,7 +14,7 @@ pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 pub enum StorageError {
     #[error("cannot access {path}: {source}")]
     Io { path: PathBuf, source: io::Error },
-    /// Data that a checkpoint made durable is missing or damaged. The replica must be rebuilt.
+    /// Data that a checkpoint made durable is missing or damaged. The household must be repaired.
     #[error("{path} is corrupt: {cause}")]
     Corrupt { path: PathBuf, cause: String },
     #[error("{path} has format version {version}, which this release does not read")]
@@ -24,8 +24,6 @@ pub enum StorageError {
     /// After a failed sync the kernel may have discarded written data, so only a restart is safe.
     #[error("a disk sync failed earlier ({0}); restart the node to replay the Raft log")]
     SyncFailed(String),
-    #[error("{buffered_bytes} applied bytes cannot be written to disk: {cause}")]
-    BufferFull { buffered_bytes: usize, cause: String },
     #[error("household {0} was deleted or replaced on this node")]
     HouseholdRemoved(HouseholdId),
     #[error("invalid snapshot: {0}")]
@@ -33,6 +31,11 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// For an error about a household's file. The catalog's version covers those, so another one is a damaged header.
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::UnsupportedVersion { .. })
+    }
+
     pub(crate) fn build_corrupt(path: &Path, cause: impl Display) -> Self {
         Self::Corrupt { path: path.to_owned(), cause: cause.to_string() }
     }

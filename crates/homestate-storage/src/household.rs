@@ -48,8 +48,32 @@ pub struct HouseholdState {
     pub restore_attempt: Option<u64>,
     pub is_removed: bool,
     pub is_maintenance_queued: bool,
-    /// No file is deleted while a snapshot export uses the household.
-    pub export_count: u32,
+    /// The number of [`PinnedFiles`].
+    pub pin_count: u32,
+    /// During a repair: the frames applied since its start, with their Raft indexes.
+    pub repair_frames: Option<Vec<(u64, Frame)>>,
+}
+
+/// The written state of a household. None of its files is deleted until this is dropped.
+pub struct PinnedFiles {
+    pub household: Arc<Household>,
+    pub log: LogState,
+}
+
+impl PinnedFiles {
+    pub fn new(household: Arc<Household>) -> Self {
+        let mut state = household.state.lock();
+        state.pin_count += 1;
+        let log = state.written.clone();
+        drop(state);
+        Self { household, log }
+    }
+}
+
+impl Drop for PinnedFiles {
+    fn drop(&mut self) {
+        self.household.state.lock().pin_count -= 1;
+    }
 }
 
 /// The pending frames of a household at one Raft index.
@@ -85,6 +109,16 @@ impl HouseholdState {
         let start = self.pending.len();
         self.pending.extend(frames);
         self.pending[start..].iter().map(Frame::get_memory_bytes).sum()
+    }
+
+    /// Calls `push` for the Raft entry at `index`, and records its frames if a repair is running.
+    pub fn apply_entry(&mut self, index: u64, push: impl FnOnce(&mut Self) -> Option<usize>) -> Option<usize> {
+        let start = self.pending.len();
+        let byte_count = push(self);
+        if let Some(frames) = &mut self.repair_frames {
+            frames.extend(self.pending[start..].iter().map(|frame| (index, frame.clone())));
+        }
+        byte_count
     }
 
     pub fn capture_pending(&self) -> Option<PendingWrite> {

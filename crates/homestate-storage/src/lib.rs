@@ -14,7 +14,7 @@
 //! restart and replayed from the Raft log. Damage to what it names is [`StorageError::Corrupt`].
 //!
 //! [`Storage::apply`] only queues records in memory. A background thread writes them and takes
-//! checkpoints, and another one indexes and compacts at low priority.
+//! checkpoints. Two more run at low priority: one indexes and compacts, and one verifies the files.
 
 mod background;
 mod blocking;
@@ -27,7 +27,9 @@ mod index;
 mod maintenance;
 mod options;
 mod reader;
+mod repair;
 mod restore;
+mod scrub;
 mod shard_record;
 mod snapshot;
 mod storage;
@@ -39,6 +41,7 @@ pub use self::{
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
     options::StorageOptions,
     reader::{HouseholdHandle, HouseholdReader},
+    repair::HouseholdRepair,
     restore::{RestoreEntry, RestoreStep},
     shard_record::{ArchiveSession, ArchivedSet, ShardChange, ShardPhase, ShardStatus, Unarchived},
     snapshot::{ShardExport, ShardImport},

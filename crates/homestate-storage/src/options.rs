@@ -31,6 +31,8 @@ pub struct StorageOptions {
     pub erase_interval: Duration,
     /// A household keeps at least this many tombstones.
     pub retained_tombstone_count: u64,
+    /// The rate at which all files are verified, again and again.
+    pub scrub_bytes_per_second: u64,
     /// Wraps every wait of a reader, for example in `tokio::task::block_in_place`. Calls may nest.
     pub run_blocking: RunBlocking,
 }
@@ -50,6 +52,7 @@ impl Default for StorageOptions {
             block_bytes: 8 << 10,
             erase_interval: Duration::from_secs(7 * 24 * 3600),
             retained_tombstone_count: 50_000,
+            scrub_bytes_per_second: 4 << 20,
             run_blocking: run_directly,
         }
     }

@@ -4,10 +4,11 @@
 //! side holds more than one chunk of the files in memory.
 
 use std::{
+    cell::Cell,
     fs::{self, File},
     io::{Seek, Write},
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -18,15 +19,12 @@ use crate::{
     Result, Storage, StorageError,
     error::PathContext,
     format::{
-        FILE_HEADER_BYTES,
         catalog::LogState,
         decode_document, encode_document,
         file::{FileExtent, FileSet},
-        frame::{FrameReader, LazyFrame},
-        manifest::Manifest,
-        strip_file_header,
     },
-    household::{Household, list_files},
+    household::{Household, PinnedFiles, list_files},
+    scrub::verify_files,
     shard_record::ShardRecord,
     storage::{Node, Shard},
     writeback::sync_files,
@@ -47,31 +45,45 @@ struct Header {
 pub struct ShardExport {
     node: Arc<Node>,
     applied_index: u64,
-    households: Vec<Arc<Household>>,
+    households: Vec<PinnedFiles>,
+    /// Each household is verified when the stream reaches it, so that its files are read from the disk once.
+    verified_count: Cell<usize>,
     header: Bytes,
     /// For each file: the stream offset of its end, its household's index, and its extent.
     files: Vec<(u64, usize, FileExtent)>,
 }
 
 impl Storage {
-    /// Captures `shard` at its applied index. It blocks on file I/O, but copies no file.
+    /// Captures `shard` at its applied index. It blocks on file I/O, but copies no file. It fails while a household of
+    /// the shard is damaged.
     pub fn export_shard(&self, shard: u32) -> Result<ShardExport> {
+        self.export_households(shard, |_| true)
+    }
+
+    /// As [`Self::export_shard`], for the repair of one household.
+    pub fn export_household(&self, id: HouseholdId) -> Result<ShardExport> {
+        let export = self.export_households(id.shard, |other| other == id)?;
+        if export.households.is_empty() { Err(StorageError::HouseholdRemoved(id)) } else { Ok(export) }
+    }
+
+    fn export_households(&self, shard: u32, is_included: impl Fn(HouseholdId) -> bool) -> Result<ShardExport> {
         let (node, state) = (&self.node, self.node.find_shard(shard).unwrap_or_default());
         let mut writer = node.writer.lock();
-        let (applied_index, record, households) = node.flush_shard(&mut writer, &state)?;
-        if state.is_unwritable.load(Ordering::Relaxed) || self.list_corrupt_shards().contains(&shard) {
-            return Err(StorageError::build_corrupt(&node.directory, format_args!("shard {shard} is damaged")));
+        let (applied_index, record, mut households) = node.flush_shard(&mut writer, &state)?;
+        households.retain(|household| is_included(household.id));
+        if let Some(damaged) = households.iter().find(|household| node.is_damaged(household.id)) {
+            return Err(StorageError::build_corrupt(&node.get_household_directory(damaged), "it awaits its repair"));
         }
-        households.iter().for_each(|household| household.state.lock().export_count += 1);
-        let entries: Vec<_> = households.iter().map(|household| household.get_entry()).collect();
+        let households = households.into_iter().map(PinnedFiles::new).collect();
         drop(writer);
-        let mut export =
-            ShardExport { node: node.clone(), applied_index, households, header: Bytes::new(), files: Vec::new() };
+        let (header, files, verified_count) = Default::default();
+        let mut export = ShardExport { node: node.clone(), applied_index, households, header, files, verified_count };
 
         let mut header = Header { shard, applied_index, households: Vec::new(), record };
-        for (household, entry) in export.households.iter().zip(entries) {
-            let files = list_files(&node.get_household_directory(household), &entry.log);
-            header.households.push((entry.id, entry.log, files.map_err(|error| node.report_error(entry.id, error))?));
+        for PinnedFiles { household, log } in &export.households {
+            let files = list_files(&node.get_household_directory(household), log);
+            let files = files.map_err(|error| node.report_error(household.id, error))?;
+            header.households.push((household.id, log.clone(), files));
         }
         let document = encode_document(&header);
         export.header = [&(document.len() as u32).to_le_bytes()[..], &document].concat().into();
@@ -108,32 +120,31 @@ impl ShardExport {
         }
         let file_index = self.files.partition_point(|(end_offset, _, _)| *end_offset <= offset);
         let Some(&(end_offset, household_index, file)) = self.files.get(file_index) else { return Ok(Bytes::new()) };
-        let (household, remaining_bytes) = (&self.households[household_index], end_offset - offset);
+        while self.verified_count.get() <= household_index {
+            self.node.verify_household(&self.households[self.verified_count.get()])?;
+            self.verified_count.update(|count| count + 1);
+        }
+        let (household, remaining_bytes) = (&self.households[household_index].household, end_offset - offset);
         FileSet::new(self.node.get_household_directory(household))
             .read_bytes(file.id, file.length - remaining_bytes, max_bytes.min(remaining_bytes as usize))
             .map_err(|error| self.node.report_error(household.id, error))
     }
 }
 
-impl Drop for ShardExport {
-    fn drop(&mut self) {
-        self.households.iter().for_each(|household| household.state.lock().export_count -= 1);
-    }
-}
-
 /// A partly received shard. Dropping it deletes what was received.
 pub struct ShardImport {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     shard: u32,
     offset: u64,
     header_bytes: Vec<u8>,
     contents: Option<Contents>,
 }
 
-struct Contents {
-    applied_index: u64,
+pub(crate) struct Contents {
+    pub applied_index: u64,
+    is_verified: bool,
     record: ShardRecord,
-    households: Vec<Arc<Household>>,
+    pub households: Vec<Arc<Household>>,
     /// The files still to come, last first, each with its missing bytes.
     remaining_files: Vec<(PathBuf, u64)>,
     current_file: Option<File>,
@@ -163,21 +174,35 @@ impl ShardImport {
         Ok(())
     }
 
-    /// Verifies every checksum, durably replaces the shard, and returns its applied index. No
-    /// `apply` to the shard may run concurrently.
-    pub fn finish(mut self) -> Result<u64> {
+    /// Checks that the stream is whole, verifies every checksum, and syncs the directories. It changes no shard.
+    pub fn verify_files(&mut self) -> Result<()> {
+        self.verify_contents().map(drop)
+    }
+
+    pub(crate) fn verify_contents(&mut self) -> Result<&mut Contents> {
         let Some(contents) = self.contents.as_mut().filter(|contents| contents.remaining_files.is_empty()) else {
             return Err(StorageError::InvalidSnapshot(format!("the stream ends early, at offset {}", self.offset)));
         };
+        if contents.is_verified {
+            return Ok(contents);
+        }
         for household in &contents.households {
             let directory = self.node.get_household_directory(household);
-            verify_files(&directory, &household.get_entry().log).map_err(|error| match error {
-                StorageError::Corrupt { .. } => StorageError::InvalidSnapshot(error.to_string()),
-                error => error,
+            verify_files(&directory, &household.get_entry().log).map_err(|error| match error.is_damage() {
+                true => StorageError::InvalidSnapshot(error.to_string()),
+                false => error,
             })?;
             sync_directory(&directory)?;
         }
         sync_directory(&self.node.households_directory)?;
+        contents.is_verified = true;
+        Ok(contents)
+    }
+
+    /// Verifies the files, durably replaces the shard, and returns its applied index. No `apply` to the shard may run
+    /// concurrently.
+    pub fn finish(mut self) -> Result<u64> {
+        let contents = self.verify_contents()?;
         let (applied_index, households) = (contents.applied_index, std::mem::take(&mut contents.households));
         let shard = Shard::new(applied_index, 0, households.into_iter(), std::mem::take(&mut contents.record));
         self.node.replace_shard(self.shard, Some(shard))?;
@@ -205,8 +230,14 @@ impl ShardImport {
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
-        let contents =
-            Contents { applied_index, record, households: Vec::new(), remaining_files: Vec::new(), current_file: None };
+        let contents = Contents {
+            applied_index,
+            is_verified: false,
+            record,
+            households: Vec::new(),
+            remaining_files: Vec::new(),
+            current_file: None,
+        };
         let contents = self.contents.insert(contents);
         for (id, log, files) in households {
             let household = Household::generate(id, log);
@@ -253,30 +284,4 @@ impl Drop for ShardImport {
 
 fn sync_directory(directory: &Path) -> Result<()> {
     File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
-}
-
-/// Reads every checksummed byte that `log` refers to.
-fn verify_files(directory: &Path, log: &LogState) -> Result<()> {
-    let mut files = FileSet::new(directory.to_owned());
-    let manifest = Manifest::read(&mut files, log.manifest)?;
-    for file in manifest.iter_files().chain(log.iter_tail_files()) {
-        strip_file_header(&file.id.get_path(directory), &files.read_bytes(file.id, 0, FILE_HEADER_BYTES as usize)?)?;
-    }
-    for file in manifest.segments.iter().map(|segment| segment.file).chain(log.iter_tail_files()) {
-        let mut reader = FrameReader::new(file.id, FILE_HEADER_BYTES..file.length);
-        while let Some(frame) = reader.read_frame(&mut files)? {
-            if let LazyFrame::Record(mut record) = frame {
-                record.load_record(&mut files)?;
-            }
-        }
-    }
-    for run in &manifest.runs {
-        let mut blocks: Vec<_> =
-            [run.actor_dictionary, run.live_positions].into_iter().chain(run.purgeable_tombstones).collect();
-        for root in run.tables.iter().flatten() {
-            blocks.extend(files.read_table_index(run.file.id, *root)?.iter_blocks());
-        }
-        blocks.into_iter().try_for_each(|block| files.read_block(run.file.id, block).map(drop))?;
-    }
-    Ok(())
 }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
 };
 
@@ -52,7 +52,7 @@ pub(crate) struct Node {
     pub committed_change_count: AtomicU64,
     pub signals: Signals,
     pub cache_budget: CacheBudget,
-    corrupt_shards: Mutex<BTreeSet<u32>>,
+    damaged_households: Mutex<BTreeSet<HouseholdId>>,
     _lock_file: File,
 }
 
@@ -60,8 +60,6 @@ pub(crate) struct Node {
 pub(crate) struct Shard {
     pub state: Mutex<ShardState>,
     pub durable_index: AtomicU64,
-    /// A tail file is damaged, so records of this shard cannot be made durable.
-    pub is_unwritable: AtomicBool,
 }
 
 #[derive(Default)]
@@ -80,7 +78,7 @@ impl Shard {
     ) -> Arc<Self> {
         let households = households.map(|household| (household.id, household)).collect();
         let state = Mutex::new(ShardState { applied_index, households, record });
-        Arc::new(Self { state, durable_index: durable_index.into(), is_unwritable: false.into() })
+        Arc::new(Self { state, durable_index: durable_index.into() })
     }
 }
 
@@ -106,7 +104,7 @@ impl Storage {
             committed_change_count: AtomicU64::new(0),
             signals: Signals::default(),
             cache_budget: CacheBudget::new(&options),
-            corrupt_shards: Mutex::default(),
+            damaged_households: Mutex::default(),
             options,
             _lock_file: lock_file,
         });
@@ -164,9 +162,9 @@ impl Storage {
         self.node.shards.read().keys().copied().collect()
     }
 
-    /// Returns the shards in which damage was found. Each must be removed and rebuilt from a peer.
-    pub fn list_corrupt_shards(&self) -> Vec<u32> {
-        self.node.corrupt_shards.lock().iter().copied().collect()
+    /// Returns the households in which damage was found, in order. Each needs [`Self::start_repair`].
+    pub fn list_damaged_households(&self) -> Vec<HouseholdId> {
+        self.node.damaged_households.lock().iter().copied().collect()
     }
 
     /// Returns `None` if the household does not exist on this node. It does no I/O.
@@ -201,7 +199,7 @@ impl Storage {
 
     /// Reports whether the last background write failed, for example on a full disk. It is retried.
     pub fn is_write_failing(&self) -> bool {
-        self.node.signals.has_write_failure() && !self.node.has_unwritable_shard()
+        self.node.signals.has_write_failure()
     }
 
     pub fn get_cache_bytes(&self) -> usize {
@@ -255,18 +253,22 @@ impl Node {
         households
     }
 
-    pub fn has_unwritable_shard(&self) -> bool {
-        self.shards.read().values().any(|shard| shard.is_unwritable.load(Ordering::Relaxed))
+    pub fn is_damaged(&self, household: HouseholdId) -> bool {
+        self.damaged_households.lock().contains(&household)
     }
 
     pub fn mark_dirty(&self) {
         self.change_count.fetch_add(1, Ordering::SeqCst);
     }
 
-    /// Records the household's shard as corrupt if `error` says so, and returns `error`.
+    /// Records the household as damaged if `error` is about its bytes, and returns `error`. The caller holds no lock of
+    /// a shard or of a household's state.
     pub fn report_error(&self, household: HouseholdId, error: StorageError) -> StorageError {
-        if matches!(error, StorageError::Corrupt { .. }) && self.corrupt_shards.lock().insert(household.shard) {
-            tracing::error!(%household, %error, "the shard's replica must be rebuilt");
+        if let (true, Some(shard)) = (error.is_damage(), self.find_shard(household.shard)) {
+            let shard = shard.state.lock();
+            if shard.households.contains_key(&household) && self.damaged_households.lock().insert(household) {
+                tracing::error!(%household, %error, "the household is damaged, and will be copied from another replica");
+            }
         }
         error
     }
@@ -290,10 +292,10 @@ impl Node {
         id: HouseholdId,
         push: impl FnOnce(&mut HouseholdState) -> Option<usize>,
     ) -> Result<bool> {
-        self.signals.wait_for_buffer(&self.options)?;
+        self.signals.wait_for_buffer(&self.options);
         let applied = self.apply_entry(shard, index, |state| {
             let byte_count = match state.households.get(&id) {
-                Some(household) => push(&mut household.state.lock())?,
+                Some(household) => household.state.lock().apply_entry(index, push)?,
                 None if id.shard == shard => {
                     let household = Household::generate(id, LogState::default());
                     let byte_count = push(&mut household.state.lock())?;
@@ -311,6 +313,7 @@ impl Node {
     /// Ends a household that has left its shard.
     pub fn retire_household(&self, household: Arc<Household>) {
         household.state.lock().is_removed = true;
+        self.damaged_households.lock().remove(&household.id);
         self.removed_households.lock().push(household);
         self.mark_dirty();
     }
@@ -334,7 +337,6 @@ impl Node {
         };
         let old_households = old_shard.map(|shard| shard.state.lock().households.clone()).unwrap_or_default();
         old_households.into_values().for_each(|household| self.retire_household(household));
-        self.corrupt_shards.lock().remove(&number);
         self.mark_dirty();
         self.checkpoint()
     }

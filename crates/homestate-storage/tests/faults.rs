@@ -4,7 +4,7 @@ mod support;
 
 use std::{fs, path::Path};
 
-use homestate_core::{HouseholdId, log::LogSource, memory_log::MemoryLog, view::ItemView};
+use homestate_core::{log::LogSource, memory_log::MemoryLog, view::ItemView};
 use homestate_storage::{Storage, StorageError};
 use support::*;
 use tempfile::TempDir;
@@ -51,7 +51,7 @@ fn every_flipped_bit_is_reported() {
             let household = storage.get_household(HOUSEHOLD).unwrap();
             let result = household.lock().map_err(Into::into).and_then(|mut reader| read_all(&mut reader));
             assert!(result.is_err(), "damage at offset {offset} of {path:?} was not detected");
-            assert_eq!(storage.list_corrupt_shards(), [SHARD]);
+            assert_eq!(storage.list_damaged_households(), [HOUSEHOLD]);
         }
         fs::write(&path, original).unwrap();
     }
@@ -60,27 +60,89 @@ fn every_flipped_bit_is_reported() {
 }
 
 #[test]
-fn a_truncated_tail_stops_only_its_own_shard() {
+fn scrub_and_export_find_every_flipped_bit_without_a_reader() {
     let directory = TempDir::new().unwrap();
+    drop(create_household(directory.path()));
+    for path in list_files(&directory.path().join("households")) {
+        let original = fs::read(&path).unwrap();
+        for offset in 0..original.len() {
+            let mut damaged = original.clone();
+            damaged[offset] ^= 1 << (offset % 8);
+            fs::write(&path, damaged).unwrap();
+            let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
+            if offset % 2 == 0 {
+                storage.scrub_files();
+            } else {
+                let chunk =
+                    storage.export_shard(SHARD).and_then(|export| export.read_chunk(export.get_length() - 1, 1));
+                assert!(chunk.is_err(), "damage at offset {offset} of {path:?} was sent");
+            }
+            assert_eq!(storage.list_damaged_households(), [HOUSEHOLD], "offset {offset} of {path:?}");
+        }
+        fs::write(&path, original).unwrap();
+    }
+    let catalog_path = directory.path().join("catalog");
+    let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
+    fs::write(&catalog_path, "damage").unwrap();
+    storage.scrub_files();
+    assert_eq!(storage.list_damaged_households(), []);
+    storage.checkpoint().unwrap();
+    drop(storage);
+    assert_eq!(Storage::open(directory.path(), build_tiny_options()).unwrap().list_households(SHARD), [HOUSEHOLD]);
+}
+
+#[test]
+fn a_truncated_tail_delays_no_checkpoint_and_is_repaired_from_another_replica() {
+    let (directory, source_directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (storage, mut expected) = create_household(directory.path());
+    let (source, _) = create_household(source_directory.path());
     for path in list_files(directory.path()).iter().filter(|path| path.extension().is_some_and(|name| name == "log")) {
         fs::File::options().write(true).open(path).unwrap().set_len(10).unwrap();
     }
-    let writes = [vec![Write::put("key", "value")]];
-    let other = HouseholdId { shard: SHARD + 1, suffix: 1 };
-    storage.apply(SHARD, 3, HOUSEHOLD, build_append(&mut expected, 1, &writes)).unwrap();
-    storage.apply(other.shard, 9, other, build_append(&mut MemoryLog::default(), 1, &writes)).unwrap();
+    let mut apply_put = |index: u64, replicas: &[&Storage]| {
+        let append = build_append(&mut expected, index, &[vec![Write::put(format!("a/{index}"), "value")]]);
+        expected.apply(&append).unwrap();
+        replicas.iter().for_each(|replica| assert!(replica.apply(SHARD, index, HOUSEHOLD, append.clone()).unwrap()));
+    };
+    let outdated_export = source.export_household(HOUSEHOLD).unwrap();
+    apply_put(3, &[&storage, &source]);
     storage.checkpoint().unwrap();
-    assert_eq!((storage.get_durable_index(SHARD), storage.get_durable_index(other.shard)), (2, 9));
-    assert_eq!(storage.list_corrupt_shards(), [SHARD]);
+    assert_eq!((storage.get_durable_index(SHARD), storage.list_damaged_households()), (3, vec![HOUSEHOLD]));
     assert!(matches!(storage.export_shard(SHARD), Err(StorageError::Corrupt { .. })));
 
-    storage.remove_shard(SHARD).unwrap();
-    assert_eq!((storage.list_corrupt_shards(), storage.list_shards()), (vec![], vec![other.shard]));
+    let mut repair = storage.start_repair(HOUSEHOLD).unwrap();
+    copy_stream(&outdated_export, &mut repair.import);
+    assert!(matches!(repair.finish(), Err(StorageError::InvalidSnapshot(_))));
+
+    let mut repair = storage.start_repair(HOUSEHOLD).unwrap();
+    apply_put(4, &[&storage, &source]);
+    copy_stream(&source.export_household(HOUSEHOLD).unwrap(), &mut repair.import);
+    apply_put(5, &[&storage]);
+    storage.checkpoint().unwrap();
+    repair.finish().unwrap();
+    storage.checkpoint().unwrap();
     assert_eq!(
-        (storage.get_buffered_bytes(), storage.get_stored_bytes()),
-        (0, get_household_file_bytes(directory.path()))
+        (storage.list_damaged_households(), storage.get_buffered_bytes(), storage.get_stored_bytes()),
+        (vec![], 0, get_household_file_bytes(directory.path()))
     );
+    drop(storage);
+    let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
+    let keys = ["a/3", "a/4", "a/5"].map(str::to_owned);
+    assert_logs_match(&mut storage.get_household(HOUSEHOLD).unwrap().lock().unwrap(), &mut expected, &keys);
+}
+
+#[test]
+fn an_error_other_than_bad_bytes_is_no_damage() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = create_household(directory.path());
+    // Opening a link to itself fails with `ELOOP`.
+    for path in list_files(&directory.path().join("households")) {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+    }
+    storage.scrub_files();
+    assert!(matches!(storage.get_household(HOUSEHOLD).unwrap().lock(), Err(StorageError::Io { .. })));
+    assert_eq!(storage.list_damaged_households(), []);
 }
 
 #[test]
@@ -146,7 +208,7 @@ fn a_damaged_snapshot_leaves_the_shard_unchanged() {
     }
     assert!(matches!(import_stream(SHARD + 1, &stream), Err(StorageError::InvalidSnapshot(_))));
     assert!(matches!(storage.import_shard(SHARD).write_chunk(1, &stream[1..]), Err(StorageError::InvalidSnapshot(_))));
-    assert_eq!((list_files(directory.path()), storage.list_corrupt_shards()), (old_paths, vec![]));
+    assert_eq!((list_files(directory.path()), storage.list_damaged_households()), (old_paths, vec![]));
 
     assert_eq!(import_stream(SHARD, &stream).unwrap(), 2);
     assert!(matches!(old_handle.lock(), Err(StorageError::HouseholdRemoved(_))));

@@ -31,6 +31,10 @@ enum Step {
     Snapshot {
         chunk_bytes: usize,
     },
+    /// Replaces the first household with a copy of itself, which `later_writes` follow.
+    Repair {
+        later_writes: Vec<Write>,
+    },
     Compare,
 }
 
@@ -75,6 +79,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         1 => Just(Step::Compact),
         3 => any::<u64>().prop_map(|seed| Step::PowerLoss { seed }),
         1 => (200..20_000usize).prop_map(|chunk_bytes| Step::Snapshot { chunk_bytes }),
+        2 => vec(generate_write(), 1..6).prop_map(|later_writes| Step::Repair { later_writes }),
         10 => Just(Step::Compare),
     ]
 }
@@ -120,7 +125,11 @@ impl Harness {
                 self.commit_entry(household, Some(append));
             }
             Step::RepeatAppend => {
-                if let Some((household, append)) = self.entries.get(self.entries.len() / 2).cloned() {
+                let Some((household, append)) = self.entries.get(self.entries.len() / 2).cloned() else { return };
+                // Only an append from before a deletion can match a later head. An authority cannot propose that: it
+                // has one append in flight, so the household cannot be recreated and grow before that one is applied.
+                let head = self.expected.get_mut(&household).map(|log| log.get_head().unwrap().position);
+                if append.as_ref().is_none_or(|append| head != Some(append.get_expected_position())) {
                     self.commit_entry(household, append);
                 }
             }
@@ -137,6 +146,7 @@ impl Harness {
             }
             Step::PowerLoss { seed } => self.cut_power(seed),
             Step::Snapshot { chunk_bytes } => self.move_shard(chunk_bytes),
+            Step::Repair { later_writes } => self.repair_household(later_writes),
             Step::Compare => self.compare_logs(),
         }
     }
@@ -184,6 +194,22 @@ impl Harness {
         (self.storage, self.directory) = (Some(target), directory);
     }
 
+    fn repair_household(&mut self, writes: Vec<Write>) {
+        let Ok(mut repair) = self.get_storage().start_repair(HOUSEHOLD) else { return };
+        let append = Step::Append { household_index: 0, starts_epoch: true, batches: vec![writes] };
+        self.run_step(append.clone());
+        let export = self.get_storage().export_household(HOUSEHOLD).unwrap();
+        for step in [append.clone(), Step::Maintain, append] {
+            self.run_step(step);
+        }
+        copy_stream(&export, &mut repair.import);
+        repair.finish().unwrap();
+        // `cut_power` takes every byte that is in a file at its start as durable.
+        drop(export);
+        self.run_step(Step::Compare);
+        self.run_step(Step::Checkpoint);
+    }
+
     fn compare_logs(&mut self) {
         let storage = self.storage.as_ref().unwrap();
         assert!(storage.list_households(SHARD).iter().eq(self.expected.keys()));
@@ -192,7 +218,7 @@ impl Harness {
         }
         assert!(storage.get_cache_bytes() <= self.options.cache_bytes);
         assert!(storage.get_open_file_count() <= self.options.max_open_files);
-        assert!(storage.list_corrupt_shards().is_empty());
+        assert!(storage.list_damaged_households().is_empty());
     }
 }
 

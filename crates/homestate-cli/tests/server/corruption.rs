@@ -1,6 +1,10 @@
-//! A node whose files are damaged rebuilds its replicas from its peers.
+//! A node whose files are damaged repairs them from its peers.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use crate::fixture::{Cluster, wait_until};
 
@@ -18,7 +22,9 @@ fn damage_values(directory: &Path) -> usize {
         let mut bytes = fs::read(&path).unwrap();
         let offsets: Vec<_> = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(VALUE)).collect();
         offsets.iter().for_each(|&offset| bytes[offset] = !bytes[offset]);
-        fs::write(path, bytes).unwrap();
+        if !offsets.is_empty() {
+            fs::File::options().write(true).open(path).unwrap().write_all(&bytes).unwrap();
+        }
         copy_count += offsets.len();
     }
     copy_count
@@ -66,4 +72,40 @@ async fn damaged_household_file_is_never_served_and_is_rebuilt() {
 #[tokio::test]
 async fn node_whose_wal_is_damaged_catches_up_and_votes_again() {
     check_rebuild("wal").await;
+}
+
+#[tokio::test]
+async fn idle_households_damaged_on_two_replicas_are_repaired_beside_an_empty_third() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let households = [cluster.create_household().await, cluster.create_household().await];
+    for household in households {
+        cluster.connect(1, household, 1).await.put("a", VALUE).await.unwrap();
+    }
+    let get_directory = |node: u64| cluster.processes.get_directory().get_data_directory(node);
+    let (directories, emptied_directory) = ([1, 2].map(get_directory), get_directory(3));
+    for (directory, household) in directories.iter().zip(households) {
+        wait_until("a checkpoint has stored the value", async || {
+            let paths = fs::read_dir(directory.join("storage/households")).unwrap().map(|entry| entry.unwrap().path());
+            let is_household = |path: &PathBuf| path.file_stem().unwrap() == household.to_string().as_str();
+            paths.filter(is_household).map(|path| damage_values(&path)).sum::<usize>() > 0
+        })
+        .await;
+    }
+    cluster.processes.kill_node(3).unwrap();
+    fs::remove_dir_all(emptied_directory).unwrap();
+    cluster.processes.start_node(3).unwrap();
+
+    let admin = cluster.processes.build_admin_client().unwrap();
+    for household in households {
+        wait_until("every replica has the household intact", async || {
+            let mut digests = Vec::new();
+            for node in 1..=3 {
+                digests.extend(admin.get_replica_digest(node, household).await.ok().flatten());
+            }
+            digests.len() == 3 && digests.iter().all(|digest| digest.items == digests[0].items)
+        })
+        .await;
+        assert!(cluster.list_keys(3, household).await.unwrap().contains(&"a".to_owned()));
+    }
+    cluster.processes.wait_until_healthy().await.unwrap();
 }

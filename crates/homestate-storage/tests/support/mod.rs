@@ -17,7 +17,7 @@ use homestate_core::{
     token::SelectorSet,
     view::ItemView,
 };
-use homestate_storage::StorageOptions;
+use homestate_storage::{ShardExport, ShardImport, StorageOptions};
 
 pub const SHARD: u32 = 3;
 pub const HOUSEHOLD: HouseholdId = HouseholdId { shard: SHARD, suffix: 7 };
@@ -210,5 +210,12 @@ pub fn assert_logs_match(actual: &mut dyn HouseholdLog, expected: &mut MemoryLog
         let item = expected.get_item(&tombstone.key).unwrap();
         let identity = (tombstone.version, Some(tombstone.position));
         assert!(item.is_absent() && item.versions.iter().any(|live| (live.version, live.position) == identity));
+    }
+}
+
+pub fn copy_stream(export: &ShardExport, import: &mut ShardImport) {
+    while import.get_offset() < export.get_length() {
+        let offset = import.get_offset();
+        import.write_chunk(offset, &export.read_chunk(offset, 1 << 20).unwrap()).unwrap();
     }
 }

@@ -1,0 +1,97 @@
+//! Finds damage before a reader or a peer needs the bytes, by verifying every file at a bounded rate.
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use crate::{
+    Result, Storage,
+    format::{
+        FILE_HEADER_BYTES,
+        catalog::{Catalog, LogState},
+        file::FileSet,
+        frame::{FrameReader, LazyFrame},
+        manifest::Manifest,
+        strip_file_header,
+    },
+    household::{Household, PinnedFiles},
+    storage::Node,
+};
+
+/// Verifying a household of any size costs about as much as this many bytes.
+const MIN_COST_BYTES: u64 = 64 << 10;
+const PASS_INTERVAL: Duration = Duration::from_secs(20);
+
+impl Storage {
+    /// Verifies every file now, on the calling thread. [`Self::list_damaged_households`] has the result.
+    pub fn scrub_files(&self) {
+        self.node.scrub_files(|_| true);
+    }
+}
+
+impl Node {
+    pub(crate) fn run_scrub_thread(&self) {
+        let get_delay = |byte_count: u64| byte_count as f64 / self.options.scrub_bytes_per_second.max(1) as f64;
+        let wait = |delay: Duration| self.signals.wait_until_stopping(Instant::now() + delay);
+        while self.scrub_files(|byte_count| !wait(Duration::from_secs_f64(get_delay(byte_count))))
+            && !wait(PASS_INTERVAL)
+        {}
+    }
+
+    /// Calls `pace` with the cost of each household, and returns `false` as soon as that does.
+    fn scrub_files(&self, mut pace: impl FnMut(u64) -> bool) -> bool {
+        if !matches!(Catalog::read(&self.directory), Ok(Some(_))) {
+            tracing::warn!("the catalog is unreadable; the next checkpoint replaces it");
+            self.mark_dirty();
+        }
+        // A node that restarts more often than a pass ends still covers every household.
+        let mut households = self.list_all_households();
+        let first_index = rand::random_range(0..=households.len());
+        households.rotate_left(first_index);
+        households.into_iter().all(|household| pace(self.scrub_household(household).max(MIN_COST_BYTES)))
+    }
+
+    fn scrub_household(&self, household: Arc<Household>) -> u64 {
+        let files = PinnedFiles::new(household);
+        if files.household.state.lock().is_removed || self.is_damaged(files.household.id) {
+            return 0;
+        }
+        if let Err(error) = self.verify_household(&files) {
+            tracing::warn!(household = %files.household.id, %error, "cannot verify the household's files");
+        }
+        files.log.get_stored_bytes()
+    }
+
+    pub(crate) fn verify_household(&self, PinnedFiles { household, log }: &PinnedFiles) -> Result<()> {
+        verify_files(&self.get_household_directory(household), log)
+            .map_err(|error| self.report_error(household.id, error))
+    }
+}
+
+/// Reads every checksummed byte that `log` refers to.
+pub fn verify_files(directory: &Path, log: &LogState) -> Result<()> {
+    let mut files = FileSet::new(directory.to_owned());
+    let manifest = Manifest::read(&mut files, log.manifest)?;
+    for file in manifest.iter_files().chain(log.iter_tail_files()) {
+        strip_file_header(&file.id.get_path(directory), &files.read_bytes(file.id, 0, FILE_HEADER_BYTES as usize)?)?;
+    }
+    for file in manifest.segments.iter().map(|segment| segment.file).chain(log.iter_tail_files()) {
+        let mut reader = FrameReader::new(file.id, FILE_HEADER_BYTES..file.length);
+        while let Some(frame) = reader.read_frame(&mut files)? {
+            if let LazyFrame::Record(mut record) = frame {
+                record.load_record(&mut files)?;
+            }
+        }
+    }
+    for run in &manifest.runs {
+        let mut blocks: Vec<_> =
+            [run.actor_dictionary, run.live_positions].into_iter().chain(run.purgeable_tombstones).collect();
+        for root in run.tables.iter().flatten() {
+            blocks.extend(files.read_table_index(run.file.id, *root)?.iter_blocks());
+        }
+        blocks.into_iter().try_for_each(|block| files.read_block(run.file.id, block).map(drop))?;
+    }
+    Ok(())
+}

@@ -128,7 +128,7 @@ fn restore_hold_and_rewind_continue_after_the_upgrade() {
     let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
     fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
     reader.call(&["sync"]);
-    assert_eq!(reader.run(&["action", "status", "repeated"]).expect_json(2)["reason"], "duplicate");
+    assert_eq!(reader.run(&["action", "status", "repeated"]).expect_json(4)["reason"], "duplicate");
     assert_eq!(reader.call(&["list", "lost/"])["items"].as_array().unwrap().len(), 20);
 }
 

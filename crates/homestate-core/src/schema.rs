@@ -6,9 +6,6 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
 use crate::{DeviceId, HouseholdId, Version, contract::JsonText, token::ReadToken};
 
-/// A field that is required and may be `null`.
-pub(crate) struct NullableString;
-
 macro_rules! implement_schemas {
     ($($name:ident: $schema:tt),* $(,)?) => {$(
         impl JsonSchema for $name {
@@ -33,5 +30,4 @@ implement_schemas! {
     Version: { "type": "string" },
     ReadToken: { "type": "string" },
     JsonText: { "type": ["object", "array", "string", "number", "boolean", "null"] },
-    NullableString: { "type": ["string", "null"] },
 }

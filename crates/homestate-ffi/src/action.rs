@@ -29,6 +29,7 @@ pub enum Executor {
     None,
     Device,
     Cloud,
+    Default,
 }
 
 #[uniffi::remote(Enum)]
@@ -100,7 +101,7 @@ impl Action {
             fresh_from: self.fresh_from.iter().map(|device| device.parse()).collect::<Result<_, _>>()?,
             expires_in_s: self.expires_in_s,
             on_unavailable: if self.refuse_if_unavailable { OnUnavailable::Refuse } else { OnUnavailable::Hold },
-            executor: self.executor.unwrap_or_default(),
+            executor: self.executor.unwrap_or(Executor::Default),
             payload: parse_json_text(self.payload_json)?,
         })
     }

@@ -82,7 +82,7 @@ impl Metrics {
         let state = match response {
             Response::Contract(contract::Response::Status(status)) => status.state,
             Response::Contract(contract::Response::Verdict { verdict, .. }) => match verdict {
-                Verdict::Held { .. } => ActionState::Held,
+                Verdict::Held { .. } | Verdict::Full { .. } => ActionState::Held,
                 Verdict::Decided { record, .. } if record.get_commit().is_some() => ActionState::Committed,
                 Verdict::Decided { .. } => ActionState::Refused,
             },

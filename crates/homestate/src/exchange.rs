@@ -370,6 +370,9 @@ impl Exchange {
     fn advance_sync(&mut self, store: &Store, now: BootTime, step: &mut Step) {
         let revision = store.get_action_revision();
         let known_revision = self.action_revision.replace(revision).or(self.sync_revision);
+        if self.get_actions().zip(self.sync_revision).is_some_and(|(actions, revision)| actions.has_backlog(revision)) {
+            self.sync_ping_count = 0;
+        }
         let follows_actions = self.sync_ping_count < MAX_SYNC_PINGS;
         self.needs_sync_ping |= follows_actions && known_revision != Some(revision);
         // A ping that is in flight covers what happened before it. The next one waits for its answer.

@@ -15,6 +15,7 @@
 mod archive;
 mod download;
 mod generation;
+mod held;
 mod ingest;
 mod maintenance;
 mod overlay;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 
 pub use self::{generation::begin_generation, recovery::is_recovery_running};
 use self::{
+    held::HeldActions,
     ingest::MarkerRules,
     overlay::Overlay,
     recovery::Repair,
@@ -63,6 +65,7 @@ struct Household {
     is_recovery_running: bool,
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
+    held: HeldActions,
     restore: RestoreState,
     /// Loaded by the first round with an archive.
     activations: Option<Activations>,
@@ -83,8 +86,13 @@ impl Household {
             is_recovery_running: is_recovery_running(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
+            held: HeldActions::load(view)?,
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
         })
+    }
+
+    fn get_deadline_ms(&self) -> Option<i64> {
+        self.deadline_ms.into_iter().chain(self.held.get_deadline_ms()).min()
     }
 }
 
@@ -129,11 +137,12 @@ impl Authority {
 
     /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
     pub fn open_session(&mut self, id: SessionId, principal: Principal) {
-        self.sessions.insert(id, Session::new(principal));
+        self.sessions.insert(id, Session::new(id, principal));
     }
 
     pub fn close_session(&mut self, id: SessionId) {
         self.sessions.remove(&id);
+        self.household.iter_mut().for_each(|household| household.held.handle_disconnect(id));
     }
 
     /// Queues `message` for a later round. The driver bounds what it queues.
@@ -160,7 +169,7 @@ impl Authority {
     pub fn get_deadline_ms(&self) -> Option<i64> {
         let keepalives =
             self.sessions.values().filter_map(|session| session.get_keepalive_deadline_ms(self.archive_progress));
-        keepalives.chain(self.household.as_ref()?.deadline_ms).min()
+        keepalives.chain(self.household.as_ref()?.get_deadline_ms()).min()
     }
 
     /// Reports whether [`Self::prepare_round`] would return a round or release replies.
@@ -234,6 +243,7 @@ impl Authority {
                 _ => has_device_input = true,
             }
         }
+        has_device_input |= evaluator.resume_held_actions(&mut sessions, is_timer_due)?;
         if has_device_input {
             evaluator.mark_contested_actions()?;
         }
@@ -313,7 +323,7 @@ impl Authority {
     }
 
     fn is_timer_due(&self, now_ms: i64) -> bool {
-        let deadline_ms = self.household.as_ref().and_then(|household| household.deadline_ms);
+        let deadline_ms = self.household.as_ref().and_then(Household::get_deadline_ms);
         self.is_evaluation_requested || deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms)
     }
 

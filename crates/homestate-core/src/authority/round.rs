@@ -96,11 +96,12 @@ impl<'a> Evaluator<'a> {
             (Phase::ReceivingBacklog, Message::BacklogEnd) => self.evaluate_backlog_end(session)?,
             (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, request }) => {
                 let must_outlive_restore = request.must_outlive_restore();
-                let result = self.evaluate_request(&session.principal, request);
-                if let Err(error @ Error::Storage(_)) = result {
-                    return Err(error);
-                }
                 session.awaited_request_count = session.awaited_request_count.saturating_sub(1);
+                let result = match self.evaluate_request(session, id, request).transpose() {
+                    None => return Ok(()),
+                    Some(Err(error @ Error::Storage(_))) => return Err(error),
+                    Some(result) => result,
+                };
                 let head = self.overlay.get_head_position();
                 if must_outlive_restore && result.is_ok() && head > self.archive_progress.get_position() {
                     session.archive_wait.defer_reply(head, Message::Response { id, result });
@@ -198,11 +199,13 @@ impl<'a> Evaluator<'a> {
         Ok(())
     }
 
-    fn evaluate_request(&mut self, principal: &Principal, request: Request) -> Result<Response> {
+    /// Returns `None` if a later round answers the request.
+    fn evaluate_request(&mut self, session: &Session, id: u64, request: Request) -> Result<Option<Response>> {
+        let principal = &session.principal;
         if self.household.restore.is_held() {
             self.run_step(principal, |context| restore::check_owner_request(context, &request))?;
         }
-        match request {
+        let response = match request {
             Request::Membership(request) => {
                 let response = self.run_step(principal, |context| membership::handle_request(context, request))?;
                 let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
@@ -216,28 +219,22 @@ impl<'a> Evaluator<'a> {
                 self.detect_rollback(self.household.restore.id, true).map(|()| Response::Done)
             }
             Request::Contract(contract::Request::OverrideRestoreHold) => {
-                self.evaluate_request(principal, Request::Restore(restore::Request::OverrideHold))
+                return self.evaluate_request(session, id, Request::Restore(restore::Request::OverrideHold));
             }
             Request::Restore(request) => {
                 self.run_step(principal, |context| restore::handle_request(context, request))?;
                 self.household.restore = restore::get_state(&mut self.overlay)?;
                 Ok(Response::Done)
             }
-            Request::Contract(request) => {
-                let previous_count = self.overlay.get_write_count();
-                let response = self.run_step(principal, |context| contract::handle_request(context, request))?;
-                if response.is_decision() {
-                    self.decision_write_count += self.overlay.get_write_count() - previous_count;
-                }
-                Ok(Response::Contract(response))
-            }
+            Request::Contract(request) => return self.evaluate_contract_request(session, id, request),
             Request::Write(writes) => {
                 self.run_step(principal, |context| contract::save_writes(context, None, writes)).map(Response::Written)
             }
             Request::WriteOnce(id, writes) => self
                 .run_step(principal, |context| contract::save_writes(context, Some(id), writes))
                 .map(Response::Written),
-        }
+        };
+        response.map(Some)
     }
 
     pub fn run_step<T>(

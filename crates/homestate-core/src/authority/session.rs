@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::{Household, archive::ArchiveWait, download::Download, overlay::Overlay, recovery::upload::Upload};
+use super::{
+    Household, SessionId, archive::ArchiveWait, download::Download, overlay::Overlay, recovery::upload::Upload,
+};
 use crate::{
     Principal, Result,
     batch::Batch,
@@ -23,6 +25,7 @@ pub(super) enum Phase {
 
 #[derive(Debug)]
 pub(super) struct Session {
+    pub id: SessionId,
     pub principal: Principal,
     pub phase: Phase,
     pub inbox: VecDeque<Message>,
@@ -43,8 +46,9 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(principal: Principal) -> Self {
+    pub fn new(id: SessionId, principal: Principal) -> Self {
         Self {
+            id,
             principal,
             phase: Phase::AwaitingHello,
             inbox: VecDeque::new(),

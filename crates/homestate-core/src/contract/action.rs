@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use bytes::Bytes;
 use schemars::JsonSchema;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::{ActionWrite, JsonText, policy::get_kind_policy, version_1::hash_action};
 use crate::{
     Cursor, DeviceId, Error, Result,
     escrow::{validate_amount, validate_budget_name},
@@ -53,6 +53,24 @@ pub enum Executor {
     Device,
     /// The webhook target that the operator configured for the action's kind.
     Cloud,
+    /// The `executor` of the kind's policy, or else `none`. Only an [`Action`] has this value.
+    Default,
+}
+
+impl Executor {
+    fn for_action() -> Self {
+        Self::Default
+    }
+
+    pub(super) fn resolve(self, policy_executor: Option<Self>) -> Self {
+        if self == Self::Default { policy_executor.unwrap_or(Self::None) } else { self }
+    }
+}
+
+impl fmt::Display for Executor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// What happens to an action that needs the gate and cannot be sent to it.
@@ -72,68 +90,8 @@ pub struct Spend {
     pub amount: u64,
 }
 
-/// A JSON document in canonical text form. It is nested JSON in JSON and a string in binary formats.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct JsonText(String);
-
-impl JsonText {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl From<serde_json::Value> for JsonText {
-    fn from(mut value: serde_json::Value) -> Self {
-        value.sort_all_objects();
-        Self(value.to_string())
-    }
-}
-
-impl Serialize for JsonText {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serde_json::from_str::<serde_json::Value>(&self.0).map_err(ser::Error::custom)?.serialize(serializer)
-        } else {
-            self.0.serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for JsonText {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            serde_json::Value::deserialize(deserializer).map(Self::from)
-        } else {
-            String::deserialize(deserializer).map(Self)
-        }
-    }
-}
-
-/// A put or delete that applies atomically with a commit or an outcome report.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ActionWrite {
-    pub key: String,
-    /// `None` (JSON `null`) deletes. The JSON field is required, so that a typo deletes nothing.
-    #[serde(serialize_with = "serialize_value", deserialize_with = "deserialize_value")]
-    #[schemars(with = "crate::schema::NullableString")]
-    pub value: Option<Bytes>,
-}
-
-fn serialize_value<S: Serializer>(value: &Option<Bytes>, serializer: S) -> Result<S::Ok, S::Error> {
-    match value.as_deref().map(str::from_utf8) {
-        Some(Ok(text)) if serializer.is_human_readable() => serializer.serialize_some(text),
-        _ => value.serialize(serializer),
-    }
-}
-
-/// Accepts a string or an array of bytes.
-fn deserialize_value<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Bytes>, D::Error> {
-    Option::deserialize(deserializer)
-}
-
 /// A request to do something once, provided that what the caller read is still current.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Action {
     /// Identifies the action among those of its principal. A retry passes the same content.
@@ -162,10 +120,30 @@ pub struct Action {
     pub expires_in_s: Option<u64>,
     #[serde(default)]
     pub on_unavailable: OnUnavailable,
-    #[serde(default)]
+    #[serde(default = "Executor::for_action")]
     pub executor: Executor,
     #[serde(default)]
     pub payload: Option<JsonText>,
+}
+
+impl Default for Action {
+    fn default() -> Self {
+        Self {
+            request_id: String::new(),
+            kind: String::new(),
+            consistency: None,
+            reads: Vec::new(),
+            accept_conflicts: false,
+            spend: None,
+            writes: Vec::new(),
+            idempotency_key: None,
+            fresh_from: Vec::new(),
+            expires_in_s: None,
+            on_unavailable: OnUnavailable::Hold,
+            executor: Executor::Default,
+            payload: None,
+        }
+    }
 }
 
 impl Action {
@@ -175,9 +153,10 @@ impl Action {
 
     /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
+        let policy = if self.executor == Executor::Default { get_kind_policy(view, &self.kind)? } else { None };
         let submission = Submission {
             request_id: self.request_id.clone(),
-            content_hash: compute_hash(self)?,
+            content_hash: hash_action(self)?,
             kind: self.kind.clone(),
             consistency: self.consistency,
             reads: ReadSet::from_tokens(view, &self.reads)?,
@@ -188,7 +167,7 @@ impl Action {
             idempotency_key: self.idempotency_key.clone(),
             fresh_from: self.fresh_from.clone(),
             expires_in_s: self.expires_in_s,
-            executor: self.executor,
+            executor: self.executor.resolve(policy.and_then(|policy| policy.executor)),
             payload: self.payload.clone(),
         };
         submission.validate()?;
@@ -222,6 +201,9 @@ impl Submission {
     pub fn validate(&self) -> Result<()> {
         validate_name("request_id", &self.request_id)?;
         validate_name("kind", &self.kind)?;
+        if self.executor == Executor::Default {
+            return Err(Error::InvalidInput("a submission's executor must be none, device or cloud".to_owned()));
+        }
         self.idempotency_key.iter().try_for_each(|key| validate_name("idempotency_key", key))?;
         validate_count("reads", self.reads.iter().count(), limits::MAX_READS_PER_ACTION)?;
         validate_count("fresh_from", self.fresh_from.len(), limits::MAX_DEVICES_PER_HOUSEHOLD)?;
@@ -287,7 +269,7 @@ pub(crate) fn validate_name(field: &str, name: &str) -> Result<()> {
 }
 
 pub(super) fn validate_json_size(field: &str, text: Option<&JsonText>, limit: usize) -> Result<()> {
-    validate_size(field, text.map_or(0, |text| text.0.len()), limit)
+    validate_size(field, text.map_or(0, |text| text.as_str().len()), limit)
 }
 
 pub(super) fn validate_count(field: &str, count: usize, limit: usize) -> Result<()> {

@@ -9,7 +9,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Cause, ContentHash, Reason, gate, get_record};
+use super::{
+    ActionId, ActionRecord, Cause, ContentHash, Reason, checks::build_expiry_cause, get_record_or_hold,
+    hold::HoldIndex, resume::refuse_action,
+};
 use crate::{
     DeviceId, Result,
     escrow::{self, HolderId},
@@ -20,7 +23,6 @@ use crate::{
 };
 
 pub const BARRIERS_KEY: &str = "\0barriers";
-const MAX_WAITING_ACTIONS: usize = 256;
 
 /// An action that the gate holds for `fresh_from`, with what is needed to refuse it later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +35,7 @@ pub(super) struct WaitingAction {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Subject {
-    /// Stays, with no devices, until the submitter repeats its request.
+    /// Stays, with no devices, until the gate has decided the action.
     Action(WaitingAction),
     WriteOff {
         budget: String,
@@ -124,13 +126,23 @@ impl Barriers {
         if awaited.is_empty() {
             return Ok(None);
         }
-        if self.open.len() >= MAX_WAITING_ACTIONS {
-            return Ok(Some(Cause::new(Reason::QueueFull, format!("{MAX_WAITING_ACTIONS} actions wait for devices"))));
+        if !HoldIndex::load(context.transaction)?.has_room_for(&action.id) {
+            return Ok(Some(Cause::new(Reason::QueueFull, "the gate holds as many actions as it can")));
         }
         let cause = describe_wait(Reason::FreshFrom, &awaited);
         self.open_barrier(context.now_ms, Subject::Action(action), awaited);
         self.store(context)?;
         Ok(Some(cause))
+    }
+
+    pub fn find_action(&self, id: &ActionId) -> Option<WaitingAction> {
+        self.open.iter().filter_map(Barrier::get_action).find(|action| action.id == *id).cloned()
+    }
+
+    /// Returns for how many devices the action `id` still waits.
+    pub fn count_awaited_devices(&self, id: &ActionId) -> usize {
+        let is_match = |barrier: &&Barrier| barrier.get_action().is_some_and(|action| action.id == *id);
+        self.open.iter().find(is_match).map_or(0, |barrier| barrier.devices.len())
     }
 
     /// Removes the barrier of a decided action, if it has one.
@@ -183,15 +195,17 @@ pub(super) fn update_barriers(
         barriers.store(context)?;
     }
     completed.into_iter().try_for_each(|barrier| match barrier.subject {
-        Subject::Action(action) => refuse_waiting_action(context, action, gate::build_expiry_cause()),
+        Subject::Action(action) => refuse_waiting_action(context, action, build_expiry_cause()),
         Subject::WriteOff { budget, holder } => escrow::write_off_share(context, &budget, holder),
         Subject::Restore | Subject::LostWrites => Ok(()),
     })
 }
 
+/// Refuses an action that version 1 left with only its barrier. The hold index ends every other.
 pub(super) fn refuse_waiting_action(context: &mut Context<'_>, action: WaitingAction, cause: Cause) -> Result<()> {
-    if get_record(context.transaction, &action.id)?.is_none() {
-        gate::refuse_action(context, &action.id, action.content_hash, action.kind, cause)?;
+    if get_record_or_hold(context.transaction, &action.id)?.is_none() {
+        let record = ActionRecord::for_arrival(action.content_hash, &action.kind, None, action.expires_at_ms);
+        refuse_action(context, &action.id, record, cause)?;
     }
     Ok(())
 }

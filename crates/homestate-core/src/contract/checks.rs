@@ -1,8 +1,9 @@
 //! The checks that a device and the gate both make, each against its own state.
 
-use super::{Cause, Consistency, KindPolicy, Reason, Submission, get_policy};
+use super::{Cause, Commit, Consistency, KindPolicy, Reason, Submission, get_policy, policy::get_kind_policy};
 use crate::{
     Principal, Result, Version,
+    request::Context,
     token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
     view::ItemView,
 };
@@ -18,7 +19,7 @@ pub(super) struct Terms {
 impl Terms {
     pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
         let mut household_policy = get_policy(view)?;
-        let policy = household_policy.kinds.remove(&submission.kind).unwrap_or_default();
+        let policy = household_policy.take_kind(&submission.kind).unwrap_or_default();
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
             .map(|detail| Cause::new(Reason::Policy, detail))
@@ -50,6 +51,9 @@ fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission:
     }
     if policy.roles.as_ref().is_some_and(|roles| !roles.contains(&principal.role)) {
         return Some(format!("kind {kind:?} is not allowed for the role {}", principal.role));
+    }
+    if let Some(executor) = policy.executor.filter(|&executor| executor != submission.executor) {
+        return Some(format!("kind {kind:?} has the executor {executor}, and the action has {}", submission.executor));
     }
     let spend = submission.spend.as_ref()?;
     let is_local = class == Consistency::Local || (policy.consistency == Consistency::Local && policy.budget.is_none());
@@ -89,6 +93,25 @@ pub(super) fn find_flagged_reads(submission: &Submission) -> Option<Cause> {
     let flagged = submission.reads.iter().filter(|read| read.is_flagged && !submission.accept_conflicts);
     let keys: Vec<String> = flagged.map(|read| read.get_name().to_owned()).take(MAX_CHANGED_KEYS).collect();
     (!keys.is_empty()).then(|| Cause::for_keys(Reason::Conflict, keys))
+}
+
+/// Returns why an attempt of a committed action's effect must not start now.
+pub(super) fn recheck_commit(
+    context: &mut Context<'_>,
+    kind: &str,
+    commit: &Commit,
+    reads: &ReadSet,
+    expires_at_ms: i64,
+) -> Result<Option<Cause>> {
+    if let Some(cause) = commit.stop_cause.clone().or((context.now_ms > expires_at_ms).then(build_expiry_cause)) {
+        return Ok(Some(cause));
+    }
+    let policy = get_kind_policy(context.transaction, kind)?.unwrap_or_default();
+    find_changed_state(context.transaction, &policy, reads, &commit.get_write_versions())
+}
+
+pub(super) fn build_expiry_cause() -> Cause {
+    Cause::new(Reason::Expired, "")
 }
 
 /// Checks the reads, and then the grant. The `own_writes` of a committed action change neither.

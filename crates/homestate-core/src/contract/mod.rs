@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `\0policy` | authority | [`Policy`] |
 //! | `\0action/<request id>\x01<device>` | authority or device | [`ActionRecord`] |
+//! | `\0holds`, `\0held/...` | authority | the index of the held actions, and the content of each |
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
@@ -19,45 +20,62 @@ mod action;
 mod barrier;
 mod checks;
 mod gate;
+mod hold;
+mod json;
+mod lifecycle;
 mod local;
 mod lost;
 mod outbox;
 mod outcome;
+mod permit;
 mod policy;
 mod record;
 mod restore;
+mod resume;
 mod status;
+mod suspension;
+mod version_1;
 mod watch;
 mod write;
 
 use serde::{Deserialize, Serialize};
 
-use self::barrier::{Barriers, Subject, select_devices, update_barriers};
 pub(crate) use self::{
-    action::validate_name, barrier::get_version_1_restore_hold, record::find_records, watch::ServiceWatches,
+    action::validate_name,
+    barrier::get_version_1_restore_hold,
+    hold::HoldIndex,
+    record::find_records,
+    resume::{Answer, DeferredRequest, resume_action},
+    watch::ServiceWatches,
     write::save_writes,
 };
 pub use self::{
-    action::{
-        Action, ActionWrite, Consistency, ContentHash, Executor, JsonText, MAX_RESULT_BYTES, OnUnavailable, Spend,
-        Submission,
-    },
+    action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     barrier::{BARRIERS_KEY, list_tickets},
     checks::find_refusal,
-    gate::{Attempt, Permit, Verdict, has_hold_changed},
+    gate::{Attempt, Verdict},
+    hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
+    json::{ActionWrite, JsonText},
+    lifecycle::{Charge, Commit, Decision, Hold, Transition},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
     lost::{Fingerprint, get_lost_commit, has_lost_cancellation, record_lost_commits},
     outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
-    outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome, update_commit},
+    outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome},
+    permit::Permit,
     policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
     record::{
-        ACTION_PREFIX, ActionId, ActionRecord, Charge, Commit, Decision, Process, get_record, get_record_position,
-        list_actions, resolve_action, write_record,
+        ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
+        get_record_position, list_actions, resolve_action, write_record,
     },
     restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+    version_1::ActionRecordV1,
     watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
     write::WriteId,
+};
+use self::{
+    barrier::{Barriers, Subject, select_devices, update_barriers},
+    gate::GateInput,
 };
 pub use crate::restore::get_awaited_devices as get_restore_hold;
 use crate::{
@@ -87,9 +105,12 @@ pub enum Request {
         tickets: Vec<i64>,
     },
 
-    /// From a principal that has no replica, which repeats it while the action is held. Answered,
-    /// like the next three, by [`Response::Status`].
+    /// From a principal that has no replica. Answered, like the next four, by [`Response::Status`].
     SubmitAction(Action),
+    /// Applies the expiry of a held action, which a read of the log does not.
+    GetStatus {
+        request_id: String,
+    },
     Cancel {
         request_id: String,
     },
@@ -192,25 +213,49 @@ pub enum Event {
     Timer,
 }
 
+/// Answers `request` in this step. A hold for a recall is logged at once.
 pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
+    let mut answer = begin_request(context, request)?;
+    loop {
+        match answer {
+            Answer::Ready(response) => return Ok(response),
+            Answer::Deferred(mut deferred) => {
+                deferred.end_deferral();
+                answer = deferred.resume(context)?;
+            }
+        }
+    }
+}
+
+/// As [`handle_request`], but a submission that waits for a recall is left to the caller.
+pub(crate) fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answer> {
     check_request_permission(context, &request)?;
+    let (submission, attempt, expects_status) = match request {
+        Request::Submit { submission, attempt } => (submission, attempt, false),
+        Request::SubmitAction(action) => {
+            (action.prepare(context.transaction, context.principal.device)?, Attempt::default(), true)
+        }
+        request => return answer_request(context, request).map(Answer::Ready),
+    };
+    let input = GateInput::new(context, submission, attempt)?;
+    Answer::evaluate(context, input, expects_status)
+}
+
+fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
     let (device, now_ms) = (context.principal.device, context.now_ms);
     match request {
-        Request::Submit { submission, attempt } => {
-            return Ok(Response::Verdict { verdict: gate::submit_action(context, submission, attempt)?, now_ms });
-        }
+        Request::Submit { .. } | Request::SubmitAction(_) => unreachable!("begin_request evaluates submissions"),
         Request::CancelSubmission { request_id, content_hash, kind } => {
-            let verdict = gate::cancel_action(context, &request_id, Some((content_hash, kind)))?;
+            let verdict = resume::cancel_action(context, &request_id, Some((content_hash, kind)))?;
             return Ok(Response::Verdict { verdict, now_ms });
         }
-        Request::SubmitAction(action) => {
-            let submission = action.prepare(context.transaction, device)?;
-            let verdict = gate::submit_action(context, submission, Attempt::default())?;
-            return Ok(build_status(&ActionId::new(&action.request_id, device), &action.kind, verdict));
-        }
         Request::Cancel { request_id } => {
-            let verdict = gate::cancel_action(context, &request_id, None)?;
-            return Ok(build_status(&ActionId::new(&request_id, device), "", verdict));
+            return resume::cancel_action(context, &request_id, None)?.into_status(&ActionId::new(&request_id, device));
+        }
+        Request::GetStatus { request_id } => {
+            let (id, _) = resolve_action(context.transaction, &request_id, device)?;
+            resume::expire_action(context, &id)?;
+            return credit_and_respond(context, &id);
         }
         Request::Report { request_id, report } => {
             let (id, record) = resolve_action(context.transaction, &request_id, device)?;
@@ -257,7 +302,11 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         Request::Submit { .. } | Request::CancelSubmission { .. } | Request::Settle { .. } => {
             (!is_cloud, "only a device may make this request")
         }
-        Request::SubmitAction(_) | Request::Cancel { .. } | Request::Report { .. } | Request::Refund { .. } => {
+        Request::SubmitAction(_)
+        | Request::GetStatus { .. }
+        | Request::Cancel { .. }
+        | Request::Report { .. }
+        | Request::Refund { .. } => {
             return Ok(());
         }
         Request::SetPolicy(_) => (is_owner, "only an owner may set the policy"),
@@ -276,21 +325,12 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
     if is_allowed { Ok(()) } else { Err(Error::PermissionDenied(requirement.to_owned())) }
 }
 
-fn build_status(id: &ActionId, kind: &str, verdict: Verdict) -> Response {
-    Response::Status(Box::new(match verdict {
-        Verdict::Decided { record, .. } => record.get_status(id),
-        Verdict::Held { cause, .. } => {
-            ActionStatus::new(&id.request_id, id.device, kind, ActionState::Held).with_cause(cause)
-        }
-    }))
-}
-
 fn credit_and_respond(context: &mut Context<'_>, id: &ActionId) -> Result<Response> {
     outcome::credit_action(context, id)?;
     get_action_status(context.transaction, &id.request_id, id.device).map(|status| Response::Status(Box::new(status)))
 }
 
-/// Returns the status of the decided action that `request_id` names for `device`.
+/// Returns the status of the recorded action that `request_id` names for `device`.
 pub fn get_action_status(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<ActionStatus> {
     resolve_action(view, request_id, device).map(|(id, record)| record.get_status(&id))
 }
@@ -340,7 +380,10 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
         Event::RestoreBegan => outbox::abandon_effects(context, None),
         Event::RestoreEnded => restore::finish_restore(context),
         Event::LateReport => restore::merge_reports(context),
-        Event::DeviceRemoved(device) => restore::handle_removal(context, device),
+        Event::DeviceRemoved(device) => {
+            resume::resume_actions_of(context, device)?;
+            restore::handle_removal(context, device)
+        }
         Event::Timer => {
             update_barriers(context, |_, _| Ok(()))?;
             escrow::reconcile_ledgers(context, None)

@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, Cause, EffectResult, JsonText, Outcome, Spend, Submission,
-    checks::find_changed_state,
-    gate::build_expiry_cause,
-    get_policy, get_record, get_restore_hold,
+    checks::recheck_commit,
+    get_record, get_restore_hold,
     outcome::{credit_action, record_not_run, record_outcome},
     restore::build_removal_cause,
 };
@@ -129,10 +128,11 @@ pub(super) fn start_effect(
     let (Some(stored), Some(commit), None) = (stored, commit, get_restore_hold(context.transaction)?) else {
         return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None);
     };
+    let cause = recheck_commit(context, &entry.kind, commit, &stored.reads, stored.expires_at_ms)?;
     if let Some((starter, started_at_ms)) = entry.start {
         let elapsed_ms = u64::try_from(context.now_ms.saturating_sub(started_at_ms)).unwrap_or(0);
         match retry_window_ms {
-            Some(window_ms) if elapsed_ms < window_ms => {
+            Some(window_ms) if elapsed_ms < window_ms && cause.is_none() => {
                 return Ok(Some(Dispatch {
                     effect: stored.effect,
                     committed_at_ms: stored.committed_at_ms,
@@ -143,12 +143,6 @@ pub(super) fn start_effect(
             _ => return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None),
         }
     }
-    let policy = get_policy(context.transaction)?.kinds.remove(&entry.kind).unwrap_or_default();
-    let cause = if context.now_ms > stored.expires_at_ms {
-        Some(build_expiry_cause())
-    } else {
-        find_changed_state(context.transaction, &policy, &stored.reads, &commit.get_write_versions())?
-    };
     match cause {
         // A repeated request may be a delayed copy of one whose dispatcher has since sent the effect.
         Some(_) if entry.start.is_some() => return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None),

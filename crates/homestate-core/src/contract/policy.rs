@@ -1,11 +1,11 @@
 //! The household's policy: the terms of each action kind, and who may write each key prefix.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt, marker::PhantomData};
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{Consistency, action::validate_name};
+use super::{Consistency, Executor, action::validate_name, version_1::PolicyV1};
 use crate::{
     Error, Principal, Result, Role, escrow::validate_budget_name, item::PreparedWrite, limits, request::Context,
     system, view::ItemView,
@@ -14,6 +14,8 @@ use crate::{
 pub const POLICY_KEY: &str = "\0policy";
 /// Only an owner puts an item under this prefix. Any member may delete one.
 pub const GRANT_PREFIX: &str = "grant/";
+/// Stands for every kind that the policy does not list.
+const ANY_KIND: &str = "*";
 /// The gate decodes the policy for each action.
 const MAX_POLICY_BYTES: usize = 64 << 10;
 
@@ -21,8 +23,10 @@ const MAX_POLICY_BYTES: usize = 64 << 10;
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// A kind that is not listed is gated.
+    #[serde(deserialize_with = "deserialize_unique_keys")]
     pub kinds: BTreeMap<String, KindPolicy>,
     /// By key prefix. A write must be allowed by every prefix that matches its key.
+    #[serde(deserialize_with = "deserialize_unique_keys")]
     pub writers: BTreeMap<String, Writers>,
 }
 
@@ -46,6 +50,8 @@ pub struct KindPolicy {
     pub fresh_from: Vec<String>,
     /// The greatest age of the local copy at which the kind runs without the gate.
     pub max_staleness_s: Option<u64>,
+    /// The executor that the kind must have, and its default.
+    pub executor: Option<Executor>,
 }
 
 /// A principal may write if its role or its member is listed.
@@ -63,7 +69,42 @@ struct StoredPolicy {
     policy: Policy,
 }
 
-impl system::SystemValue for StoredPolicy {}
+impl system::SystemValue for StoredPolicy {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        let (set_at_ms, policy): (i64, PolicyV1) = postcard::from_bytes(document)?;
+        Ok(Self { set_at_ms, policy: policy.into() })
+    }
+}
+
+/// Rejects a key that is listed twice, of which a plain map would keep the last entry.
+fn deserialize_unique_keys<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, T>, D::Error> {
+    struct UniqueKeys<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> de::Visitor<'de> for UniqueKeys<T> {
+        type Value = BTreeMap<String, T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a map")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let mut map = BTreeMap::new();
+            while let Some((key, value)) = entries.next_entry::<String, T>()? {
+                if map.contains_key(&key) {
+                    return Err(de::Error::custom(format!("{key:?} is listed twice")));
+                }
+                map.insert(key, value);
+            }
+            Ok(map)
+        }
+    }
+
+    deserializer.deserialize_map(UniqueKeys(PhantomData))
+}
 
 impl Policy {
     pub fn validate(&self) -> Result<()> {
@@ -72,10 +113,20 @@ impl Policy {
         for (kind, terms) in &self.kinds {
             validate_name("a kind", kind)?;
             terms.required_reads.iter().chain(&terms.grant).try_for_each(|key| limits::validate_key(key))?;
+            if terms.executor == Some(Executor::Default) {
+                return Err(Error::InvalidInput(format!(
+                    "the executor of kind {kind:?} must be none, device or cloud"
+                )));
+            }
             terms.budget.as_deref().map(validate_budget_name).transpose()?;
             terms.fresh_from.iter().try_for_each(|member| validate_name("a fresh_from member", member))?;
         }
         Ok(())
+    }
+
+    /// Removes and returns the terms of `kind`.
+    pub(super) fn take_kind(&mut self, kind: &str) -> Option<KindPolicy> {
+        self.kinds.remove(kind).or_else(|| self.kinds.remove(ANY_KIND))
     }
 
     /// Describes the first of `writes` that `principal` may not make.
@@ -101,6 +152,10 @@ impl Policy {
 pub fn get_policy(view: &mut dyn ItemView) -> Result<Policy> {
     let select_latest = |left, right| std::cmp::max_by_key(left, right, |stored: &StoredPolicy| stored.set_at_ms);
     Ok(system::read_value(view, POLICY_KEY, select_latest)?.map(|stored| stored.policy).unwrap_or_default())
+}
+
+pub(super) fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<KindPolicy>> {
+    Ok(get_policy(view)?.take_kind(kind))
 }
 
 pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {

@@ -1,16 +1,17 @@
-//! The replicated record of a decided action. It is also the duplicate record, and never expires.
+//! The replicated record of a held or decided action. It is also the duplicate record, and never expires.
 //!
 //! The authority writes the record of a gated action and the device that of a local or escrow
 //! action. Either may add an outcome later, so concurrent versions merge field by field.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use super::{ActionState, ActionStatus, Cause, Consistency, ContentHash, Executor, JsonText, Outcome, Spend};
+use super::{
+    ActionRecordV1, ActionState, ActionStatus, Cause, Commit, ContentHash, Decision, Hold, Outcome, Reason, Spend,
+    Transition,
+};
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
-    escrow::{Funding, HolderId},
+    escrow::HolderId,
     item::{Basis, Item, PreparedWrite},
     system,
     view::{ItemView, Transaction},
@@ -35,11 +36,11 @@ impl ActionId {
         Self { request_id: request_id.to_owned(), device }
     }
 
-    pub(super) fn build_key(&self, prefix: &str) -> String {
+    pub fn build_key(&self, prefix: &str) -> String {
         format!("{prefix}{}{KEY_SEPARATOR}{}", self.request_id, self.device)
     }
 
-    pub(super) fn parse_key(key: &str) -> Option<Self> {
+    pub fn parse_key(key: &str) -> Option<Self> {
         let (request_id, device) = key.strip_prefix(ACTION_PREFIX)?.split_once(KEY_SEPARATOR)?;
         Some(Self::new(request_id, device.parse().ok()?))
     }
@@ -70,109 +71,66 @@ pub struct ActionRecord {
     pub kind: String,
     /// The end of the log prefix against which the action was decided.
     pub position: Position,
-    /// `None` if the device decided.
+    /// `None` if the device decided, or the action is held.
     pub decided_at_ms: Option<i64>,
     pub decision: Decision,
 }
 
-impl system::SystemValue for ActionRecord {}
+impl system::SystemValue for ActionRecord {
+    const FORMAT_VERSION: u8 = 2;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Decision {
-    Refused(Cause),
-    Committed(Box<Commit>),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Commit {
-    pub class: Consistency,
-    pub executor: Executor,
-    /// Present for [`Executor::Device`].
-    pub process: Option<Process>,
-    /// The last of the action's writes and their count. Their sequences are consecutive.
-    pub writes: Option<(Version, u32)>,
-    pub charge: Option<Charge>,
-    pub outcome: Option<Outcome>,
-    /// Why the outcome is `not_run`, if a recheck or a cancellation prevented the start.
-    pub not_run_cause: Option<Cause>,
-    pub result: Option<JsonText>,
-    /// Makes a repeated report, and so its writes, apply once.
-    pub report_hash: Option<ContentHash>,
-    pub is_contested: bool,
-}
-
-/// The money side of a committed action.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Charge {
-    pub spend: Spend,
-    pub funding: Funding,
-    /// What the effect really cost, at most `spend.amount`.
-    pub reported: Option<u64>,
-    /// By refund id.
-    pub refunds: BTreeMap<String, u64>,
-    /// The part of `spend.amount` that the authority has returned to the ledger.
-    pub credited: u64,
-}
-
-impl Charge {
-    pub(super) fn new(spend: Spend, funding: Funding) -> Self {
-        Self { spend, funding, reported: None, refunds: BTreeMap::new(), credited: 0 }
-    }
-}
-
-impl Commit {
-    pub fn get_write_versions(&self) -> Vec<Version> {
-        let Some((last, count)) = self.writes else { return Vec::new() };
-        let get_version = |offset: u32| Version { sequence: last.sequence.saturating_sub(offset.into()), ..last };
-        (0..count).rev().map(get_version).collect()
-    }
-
-    pub fn is_void(&self) -> bool {
-        self.outcome.is_some_and(Outcome::is_void)
-    }
-
-    /// Returns what the spend costs after its outcome and refunds.
-    pub fn get_net_charge(&self) -> Option<u64> {
-        let charge = self.charge.as_ref()?;
-        let cost = if self.is_void() { 0 } else { charge.reported.unwrap_or(charge.spend.amount) };
-        Some(charge.refunds.values().fold(cost.min(charge.spend.amount), |cost, refund| cost.saturating_sub(*refund)))
-    }
-
-    fn merge(&mut self, other: Self) {
-        self.outcome = self.outcome.max(other.outcome);
-        self.not_run_cause = self.not_run_cause.take().or(other.not_run_cause);
-        self.result = self.result.take().or(other.result);
-        self.report_hash = self.report_hash.or(other.report_hash);
-        self.is_contested |= other.is_contested;
-        if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
-            charge.reported = charge.reported.max(other.reported);
-            charge.refunds.extend(other.refunds);
-            charge.credited = charge.credited.max(other.credited);
-        }
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        Ok(postcard::from_bytes::<ActionRecordV1>(document)?.into())
     }
 }
 
 impl ActionRecord {
+    /// Returns the initial state of an action that has reached the gate.
+    pub(super) fn for_arrival(content_hash: ContentHash, kind: &str, spend: Option<Spend>, expires_at_ms: i64) -> Self {
+        let hold = Hold { cause: Cause::new(Reason::NeedsGate, ""), spend, expires_at_ms, is_cancel_requested: false };
+        Self {
+            content_hash,
+            kind: kind.to_owned(),
+            position: 0,
+            decided_at_ms: None,
+            decision: Decision::Held(hold.into()),
+        }
+    }
+
+    /// Ends the hold with the gate's decision against the log through `position`.
+    pub(super) fn decide(&mut self, transition: Transition, position: Position, now_ms: i64) -> Result<()> {
+        self.decision.apply(transition)?;
+        (self.position, self.decided_at_ms) = (position, Some(now_ms));
+        Ok(())
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.decision, Decision::Held(_))
+    }
+
     pub fn get_commit(&self) -> Option<&Commit> {
         match &self.decision {
             Decision::Committed(commit) => Some(commit),
-            Decision::Refused(_) => None,
+            Decision::Held(_) | Decision::Refused(_) => None,
         }
     }
 
     pub fn get_commit_mut(&mut self) -> Option<&mut Commit> {
         match &mut self.decision {
             Decision::Committed(commit) => Some(commit),
-            Decision::Refused(_) => None,
+            Decision::Held(_) | Decision::Refused(_) => None,
         }
     }
 
-    /// A commit wins over a refusal, which only a restore can make concurrent with it.
+    /// A commit wins over a refusal, which only a restore can make concurrent with it, and both win over a hold.
     pub fn merge(mut self, other: Self) -> Self {
-        match (self.get_commit_mut(), other.decision) {
-            (Some(commit), Decision::Committed(other)) => commit.merge(*other),
-            (None, decision @ Decision::Committed(_)) => return Self { decision, ..other },
-            (_, Decision::Refused(_)) => {}
+        match (&mut self.decision, other.decision) {
+            (Decision::Committed(commit), Decision::Committed(other)) => commit.merge(*other),
+            (Decision::Held(hold), Decision::Held(other)) => hold.is_cancel_requested |= other.is_cancel_requested,
+            (Decision::Held(_), decision) | (_, decision @ Decision::Committed(_)) => {
+                return Self { decision, ..other };
+            }
+            (_, Decision::Held(_) | Decision::Refused(_)) => {}
         }
         self
     }
@@ -184,6 +142,11 @@ impl ActionRecord {
             ..ActionStatus::new(&id.request_id, id.device, &self.kind, state)
         };
         let commit = match &self.decision {
+            Decision::Held(hold) => {
+                let status = ActionStatus::new(&id.request_id, id.device, &self.kind, ActionState::Held);
+                let status = ActionStatus { spend: hold.spend.clone(), ..status };
+                return status.with_cause(hold.get_visible_cause());
+            }
             Decision::Refused(cause) => return build_status(ActionState::Refused).with_cause(cause.clone()),
             Decision::Committed(commit) => commit,
         };
@@ -193,18 +156,24 @@ impl ActionRecord {
             consistency: Some(commit.class),
             spend: commit.charge.as_ref().map(|charge| charge.spend.clone()),
             charged: commit.get_net_charge(),
+            overcharged: commit.is_overcharged(),
             result: commit.result.clone(),
             write_versions: commit.get_write_versions(),
             ..build_status(ActionState::Committed)
         };
-        match &commit.not_run_cause {
+        match &commit.stop_cause {
             Some(cause) if commit.outcome == Some(Outcome::NotRun) => status.with_cause(cause.clone()),
             _ => status,
         }
     }
 }
 
+/// Returns the record of `id` if the action is decided.
 pub fn get_record(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
+    Ok(get_record_or_hold(view, id)?.filter(|record| !record.is_held()))
+}
+
+pub fn get_record_or_hold(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
     system::read_value(view, &id.build_key(ACTION_PREFIX), ActionRecord::merge)
 }
 
@@ -216,6 +185,21 @@ pub fn get_record_position(view: &mut dyn ItemView, id: &ActionId) -> Result<Opt
 /// Replaces every version of the record of `id`.
 pub fn write_record(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
     system::write_value(transaction, &id.build_key(ACTION_PREFIX), record)
+}
+
+/// Applies `transition` to `record`, and writes the record if that changed it.
+pub fn apply_transition(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    record: ActionRecord,
+    transition: Transition,
+) -> Result<ActionRecord> {
+    let mut updated = record.clone();
+    updated.decision.apply(transition)?;
+    if updated != record {
+        write_record(transaction, id, &updated)?;
+    }
+    Ok(updated)
 }
 
 /// Writes the record of an action that has none, without a second lookup.
@@ -250,17 +234,21 @@ pub(super) fn apply_submitted_writes(
 pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<(ActionId, ActionRecord)> {
     super::action::validate_name("request_id", request_id)?;
     let own_id = ActionId::new(request_id, device);
-    if let Some(record) = get_record(view, &own_id)? {
+    if let Some(record) = get_record_or_hold(view, &own_id)? {
         return Ok((own_id, record));
     }
     match &view.list_items(&format!("{ACTION_PREFIX}{request_id}{KEY_SEPARATOR}"), None, 2)?[..] {
-        [] => Err(Error::NotFound(format!("no action has request_id {request_id:?}"))),
+        [] => Err(build_unknown_action_error(request_id)),
         [item] => decode_entry(item),
         _ => Err(Error::InvalidInput(format!("several other devices have an action with request_id {request_id:?}"))),
     }
 }
 
-/// Returns up to `limit` decided actions of the household that follow `after`, by request id.
+pub(super) fn build_unknown_action_error(request_id: &str) -> Error {
+    Error::NotFound(format!("no action has request_id {request_id:?}"))
+}
+
+/// Returns up to `limit` recorded actions of the household that follow `after`, by request id.
 pub fn list_actions(view: &mut dyn ItemView, after: Option<&ActionId>, limit: usize) -> Result<Vec<ActionStatus>> {
     Ok(list_records(view, after, limit)?.iter().map(|(id, record)| record.get_status(id)).collect())
 }

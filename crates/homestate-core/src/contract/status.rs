@@ -54,7 +54,7 @@ pub enum Reason {
     EscrowRecall,
     /// Held: the cloud was restored and waits for the devices to upload what it lost.
     CloudRestored,
-    /// Held: the household's outbox, its list of waiting actions or the rollback guard is full.
+    /// Held: the household's outbox, its list of held actions or the rollback guard is full.
     QueueFull,
     /// Held: the action was sent earlier or the rollback guard is full, so its cancellation needs the gate.
     Cancelling,
@@ -144,6 +144,9 @@ pub struct ActionStatus {
     pub spend: Option<Spend>,
     /// What a committed spend costs after its outcome and refunds.
     pub charged: Option<u64>,
+    /// The effect really cost more than `spend.amount`. The budget is charged the real amount.
+    #[serde(default)]
+    pub overcharged: bool,
     pub result: Option<JsonText>,
     /// The authority's clock at the decision. `None` if the device decided.
     pub decided_at_ms: Option<i64>,
@@ -168,6 +171,7 @@ impl ActionStatus {
             consistency: None,
             spend: None,
             charged: None,
+            overcharged: false,
             result: None,
             decided_at_ms: None,
             decided_at_position: None,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, get_record, update_commit};
+use super::{ActionId, Transition, apply_transition, get_record};
 use crate::{
     DeviceId, Position, Result,
     batch::{Operation, WriteHeader},
@@ -126,7 +126,9 @@ impl ServiceWatches {
     pub fn mark_contested(&mut self, transaction: &mut dyn Transaction, request_id: &str) -> Result<()> {
         self.watches.retain(|(_, watch)| watch.request_id != request_id);
         let id = ActionId::new(request_id, DeviceId::CLOUD);
-        let Some(record) = get_record(transaction, &id)? else { return Ok(()) };
-        update_commit(transaction, &id, record, |commit| commit.is_contested = true).map(drop)
+        let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) else {
+            return Ok(());
+        };
+        apply_transition(transaction, &id, record, Transition::Contest).map(drop)
     }
 }

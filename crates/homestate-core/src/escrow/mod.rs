@@ -37,7 +37,6 @@ pub(crate) use self::{
     },
     budget::{validate_amount, validate_budget_name},
     holder::spend_share,
-    ledger::build_budget_key,
 };
 
 /// Reports whether `key` holds a ledger or a holder's counters.

@@ -1,6 +1,6 @@
 //! Executes the API's operations at a household's leader.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream::BoxStream};
 use homestate_api::*;
@@ -12,13 +12,10 @@ use homestate_core::{
     request,
     view::ItemView,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tokio_stream::wrappers::WatchStream;
 
 use crate::{Node, NodeError};
-
-/// A held action is submitted again after each change to the log, and at least this often.
-const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) struct HouseholdBackend {
@@ -59,22 +56,23 @@ impl HouseholdBackend {
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
         let deadline = Instant::now() + convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        let mut changes = None;
+        let request_id = request.action.request_id.clone();
+        let mut status = self.submit_contract_request(contract::Request::SubmitAction(request.action)).await?;
+        if status.state != ActionState::Held {
+            return Ok(status);
+        }
+        // The gate decides a held action by itself, so this only watches the log.
+        let mut changes = self.subscribe().await?;
         loop {
-            let status = self.submit_contract_request(contract::Request::SubmitAction(request.action.clone())).await?;
-            if status.state != ActionState::Held || Instant::now() >= deadline {
+            status = self.read_status(&request_id).await?;
+            if status.state != ActionState::Held || timeout_at(deadline, changes.next()).await != Ok(Some(())) {
                 return Ok(status);
             }
-            match &mut changes {
-                None => changes = Some(self.subscribe().await?),
-                Some(changes) => {
-                    let resubmit_at = deadline.min(Instant::now() + RESUBMIT_INTERVAL);
-                    if tokio::time::timeout_at(resubmit_at, changes.next()).await == Ok(None) {
-                        return Ok(status);
-                    }
-                }
-            }
         }
+    }
+
+    async fn read_status(&self, request_id: &str) -> Result<ActionStatus> {
+        self.read_view(|view| Ok(contract::get_action_status(view, request_id, DeviceId::CLOUD)?)).await
     }
 }
 
@@ -89,6 +87,10 @@ impl Backend for HouseholdBackend {
             }
             Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
+            Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await? {
+                status if status.state == ActionState::Held => contract::Request::GetStatus { request_id },
+                status => return Ok(status.into()),
+            },
             Request::CancelAction(CancelAction { request_id }) => contract::Request::Cancel { request_id },
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
                 contract::Request::Report { request_id, report }
@@ -113,9 +115,6 @@ fn execute_service_read(view: &mut dyn ItemView, request: Request) -> Result<Res
         Request::ListActions(request) => {
             request.read_page(|after, limit| Ok(contract::list_actions(view, after, limit)?))?.into()
         }
-        Request::GetActionStatus(request) => {
-            contract::get_action_status(view, &request.request_id, DeviceId::CLOUD)?.into()
-        }
         Request::ExplainAction(ExplainAction { action }) => explain_action(view, &action)?.into(),
         request => execute_read(view, &request)?,
     })
@@ -137,7 +136,7 @@ fn prepare_write(
 fn explain_action(view: &mut dyn ItemView, action: &Action) -> Result<ActionStatus> {
     let submission = action.prepare(view, DeviceId::CLOUD)?;
     let id = ActionId::new(&action.request_id, DeviceId::CLOUD);
-    if let Some(record) = contract::get_record(view, &id)? {
+    if let Some(record) = contract::get_record_or_hold(view, &id)? {
         id.check_content(&record.content_hash, &submission.content_hash)?;
         return Ok(record.get_status(&id));
     }

@@ -21,6 +21,7 @@ use super::{
     contested::Watches,
     entry::{Entry, LocalTime},
     holder::Holder,
+    phase::Event,
 };
 use crate::{Options, Result, Store, StoreTransaction};
 
@@ -69,6 +70,8 @@ pub(super) struct Step<'a, 'b> {
     pub process: Process,
     pub now: LocalTime,
     pub is_connected: bool,
+    /// [`Agent::revision`] before the step.
+    pub revision: u64,
     pub results: &'a [(String, EffectResult)],
     handler: Option<&'a dyn EffectHandler>,
     pub output: Output,
@@ -128,7 +131,7 @@ impl Agent {
     /// Reports whether the action's decision has arrived ahead of the log.
     pub fn awaits_replication(&self, request_id: &str) -> bool {
         let mut entries = self.state.iter().flat_map(|state| &state.entries);
-        entries.any(|entry| entry.submission.request_id == request_id && !entry.progress.is_replicated)
+        entries.any(|entry| entry.submission.request_id == request_id && !entry.progress.phase.is_replicated())
     }
 
     /// Compares the store with its guard, unless that was done since the last failure.
@@ -141,12 +144,10 @@ impl Agent {
             let holder = Holder::load(transaction, guard)?;
             let mut entries = Entry::load_all(transaction)?;
             for entry in entries.iter_mut().filter(|_| holder.is_restored) {
-                // Another instance of the store may have sent it and started its effect.
-                let is_cancelled = holder.has_cancelled(&entry.submission);
-                entry.update(transaction, |progress| {
-                    (progress.may_have_run, progress.is_sent) = (true, true);
-                    progress.is_cancel_requested |= is_cancelled;
-                })?;
+                entry.record_restore(transaction)?;
+                if holder.has_cancelled(&entry.submission) {
+                    entry.apply(transaction, Event::Cancel)?;
+                }
             }
             Ok(State { holder, entries, watches: Watches::load(transaction)? })
         })?;
@@ -210,6 +211,7 @@ impl Agent {
             principal: store.get_principal(),
             now: LocalTime::read(store.get_clock()),
             is_connected: store.actions.is_connected(),
+            revision: self.revision,
             results: &self.results,
             handler: self.handler.as_deref(),
             output: Output::default(),
@@ -262,7 +264,7 @@ impl<'a> Step<'a, '_> {
 
     /// Writes the start record. The effect is released after the guard has counted it.
     pub fn start_effect(&mut self, entry: &mut Entry) -> Result<()> {
-        entry.update(self.transaction, |progress| progress.started_by = Some(self.process.nonce))?;
+        entry.apply(self.transaction, Event::Start { nonce: self.process.nonce })?;
         self.output.effects.push(Effect::new(&entry.submission, self.principal.device));
         self.holder.record_guarded_change(self.transaction)
     }

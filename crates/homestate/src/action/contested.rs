@@ -19,6 +19,8 @@ use serde::{Deserialize, Serialize};
 use super::entry::LocalTime;
 use crate::{Result, StoreTransaction};
 
+pub(crate) const SCHEMA: &str = "CREATE TABLE watched_actions (id INTEGER PRIMARY KEY, watch BLOB NOT NULL);";
+
 #[derive(Serialize, Deserialize)]
 struct Watch {
     request_id: String,

@@ -1,18 +1,19 @@
-//! The device's table of unfinished actions. It is local: only decisions replicate.
+//! The device's unfinished actions. Each is two local documents: its content, written once, and its progress.
+
+use std::collections::BTreeMap;
 
 use homestate_core::{
     DeviceId,
-    contract::{ActionId, ActionRecord, ActionState, ActionStatus, Cause, Submission, get_record},
+    contract::{ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_record},
 };
 use serde::{Deserialize, Serialize};
 
+use super::phase::{Event, Phase};
 use crate::{BootTime, Clock, Result, StoreTransaction};
 
-pub(crate) const SCHEMA: &str = "
-    CREATE TABLE actions (id INTEGER PRIMARY KEY, is_held INTEGER NOT NULL, progress BLOB NOT NULL, submission BLOB NOT NULL);
-    CREATE TABLE watched_actions (id INTEGER PRIMARY KEY, watch BLOB NOT NULL);
-";
-
+pub(super) const CONTENT_PREFIX: &str = "action/content/";
+const HELD_PREFIX: &str = "action/held/";
+const DECIDED_PREFIX: &str = "action/decided/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -43,81 +44,111 @@ impl LocalTime {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Stage {
-    Held(Cause),
-    /// The reply precedes the replicated record, so the entry keeps a copy.
-    Decided(ActionRecord),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {
-    pub stage: Stage,
+    pub phase: Phase,
     pub submitted_at: LocalTime,
     /// The last reading of the authority's clock before the submission.
     pub not_before_ms: Option<i64>,
     pub expiry_ms: i64,
-    /// Durable before the first request leaves. From then on only the gate decides.
-    pub is_sent: bool,
-    /// The nonces of the last processes that sent it, each durable before its request left.
-    pub senders: Vec<u64>,
-    pub is_cancel_requested: bool,
-    /// The start record of the effect: the nonce of the process that started it.
-    pub started_by: Option<u64>,
-    /// The replica shows the gate's decision and its writes.
-    pub is_replicated: bool,
-    /// The executor's result is recorded.
-    pub is_finished: bool,
-    /// The store was restored or copied, so the absence of a start record proves nothing.
-    pub may_have_run: bool,
+    /// The nonces of the last processes that sent it, each durable before its request left. `None` once the store was
+    /// restored or copied, so that the absence of a start record proves nothing.
+    pub senders: Option<Vec<u64>>,
 }
 
 pub(super) struct Entry {
-    /// The row, in order of submission.
-    pub id: i64,
+    /// Grows in order of submission.
+    pub id: u64,
     pub submission: Submission,
     pub progress: Progress,
     pub encoded_bytes: usize,
+    /// The actions' revision before the submission, or 0 if an earlier process submitted it.
+    pub revision: u64,
+    /// This process submitted it while connected, so it goes ahead of the backlog.
+    pub is_live: bool,
+}
+
+pub(super) fn build_document_name(prefix: &str, id: u64) -> String {
+    format!("{prefix}{id:016x}")
 }
 
 impl Entry {
+    /// Returns the entries in order of submission.
     pub fn load_all(transaction: &StoreTransaction<'_>) -> Result<Vec<Self>> {
-        let mut statement =
-            transaction.get_connection().prepare("SELECT id, progress, submission FROM actions ORDER BY id")?;
-        let entries = statement.query_and_then([], |row| {
-            let (progress, submission): (Vec<u8>, Vec<u8>) = (row.get(1)?, row.get(2)?);
-            Ok(Self {
-                id: row.get(0)?,
-                submission: postcard::from_bytes(&submission)?,
-                progress: postcard::from_bytes(&progress)?,
-                encoded_bytes: submission.len(),
-            })
-        })?;
-        entries.collect()
+        let parse_id = |name: &str| u64::from_str_radix(name.rsplit('/').next()?, 16).ok();
+        let mut progresses = BTreeMap::new();
+        for prefix in [HELD_PREFIX, DECIDED_PREFIX] {
+            let documents = transaction.list_documents::<Progress>(prefix)?.into_iter();
+            progresses.extend(documents.filter_map(|(name, progress)| Some((parse_id(&name)?, progress))));
+        }
+        let mut entries = Vec::new();
+        for (name, submission) in transaction.list_documents::<Submission>(CONTENT_PREFIX)? {
+            match parse_id(&name).and_then(|id| progresses.remove_entry(&id)) {
+                Some((id, progress)) => entries.push(Self::new(id, submission, progress)?),
+                None => transaction.delete_document(&name)?,
+            }
+        }
+        // Only damage to the store separates the two documents.
+        progresses
+            .iter()
+            .try_for_each(|(id, progress)| transaction.delete_document(&progress.build_document_name(*id)))?;
+        Ok(entries)
     }
 
-    pub fn insert(transaction: &StoreTransaction<'_>, submission: Submission, progress: Progress) -> Result<Self> {
-        let (connection, encoded) = (transaction.get_connection(), postcard::to_stdvec(&submission)?);
-        let mut statement = connection.prepare_cached("INSERT INTO actions VALUES (NULL, ?, ?, ?)")?;
-        let id = statement.insert((progress.is_held(), postcard::to_stdvec(&progress)?, &encoded))?;
-        Ok(Self { id, submission, progress, encoded_bytes: encoded.len() })
+    fn new(id: u64, submission: Submission, progress: Progress) -> Result<Self> {
+        let encoded_bytes = postcard::serialize_with_flavor(&submission, postcard::ser_flavors::Size::default())?;
+        Ok(Self { id, submission, progress, encoded_bytes, revision: 0, is_live: false })
     }
 
-    /// Applies `change`, and saves the progress if it differs.
-    pub fn update(&mut self, transaction: &StoreTransaction<'_>, change: impl FnOnce(&mut Progress)) -> Result<()> {
-        let original = self.progress.clone();
-        change(&mut self.progress);
-        if self.progress != original {
-            let mut statement = transaction
-                .get_connection()
-                .prepare_cached("UPDATE actions SET is_held = ?, progress = ? WHERE id = ?")?;
-            statement.execute((self.progress.is_held(), postcard::to_stdvec(&self.progress)?, self.id))?;
+    pub fn insert(
+        transaction: &StoreTransaction<'_>,
+        id: u64,
+        submission: Submission,
+        progress: Progress,
+    ) -> Result<Self> {
+        transaction.write_document(&build_document_name(CONTENT_PREFIX, id), &submission)?;
+        transaction.write_document(&progress.build_document_name(id), &progress)?;
+        Self::new(id, submission, progress)
+    }
+
+    /// Applies `event` to the phase, and saves it if it differs.
+    pub fn apply(&mut self, transaction: &StoreTransaction<'_>, event: Event) -> Result<()> {
+        self.save(transaction, Progress { phase: self.progress.phase.clone().apply(event), ..self.progress.clone() })
+    }
+
+    /// Records that the process `nonce` sends a request for the action.
+    pub fn record_send(&mut self, transaction: &StoreTransaction<'_>, nonce: u64) -> Result<()> {
+        let mut progress = Progress { phase: self.progress.phase.clone().apply(Event::Send), ..self.progress.clone() };
+        if let Some(senders) = progress.senders.as_mut().filter(|senders| !senders.contains(&nonce)) {
+            senders.insert(0, nonce);
+            senders.truncate(MAX_SENDERS);
+        }
+        self.save(transaction, progress)
+    }
+
+    /// Records that another instance of the store may have sent the action and started its effect.
+    pub fn record_restore(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        let phase = self.progress.phase.clone().apply(Event::Send);
+        self.save(transaction, Progress { phase, senders: None, ..self.progress })
+    }
+
+    fn save(&mut self, transaction: &StoreTransaction<'_>, progress: Progress) -> Result<()> {
+        if progress.phase.is_held() != self.is_held() {
+            transaction.delete_document(&self.progress.build_document_name(self.id))?;
+        }
+        if progress != self.progress {
+            transaction.write_document(&progress.build_document_name(self.id), &progress)?;
+            self.progress = progress;
         }
         Ok(())
     }
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
-        transaction.get_connection().prepare_cached("DELETE FROM actions WHERE id = ?")?.execute([self.id])?;
-        Ok(())
+        transaction.delete_document(&self.progress.build_document_name(self.id))?;
+        transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.progress.phase.is_held()
     }
 
     pub fn get_action_id(&self, device: DeviceId) -> ActionId {
@@ -127,20 +158,20 @@ impl Entry {
     /// Returns the replicated record merged with the entry's copy, if the action is decided.
     pub fn get_record(&self, transaction: &mut StoreTransaction<'_>) -> Result<Option<ActionRecord>> {
         let id = self.get_action_id(transaction.get_store().get_principal().device);
-        Ok(match (get_record(transaction, &id)?, &self.progress.stage) {
-            (Some(replicated), Stage::Decided(copy)) => Some(replicated.merge(copy.clone())),
-            (None, Stage::Decided(copy)) => Some(copy.clone()),
-            (replicated, Stage::Held(_)) => replicated,
+        Ok(match (get_record(transaction, &id)?, &self.progress.phase) {
+            (Some(replicated), Phase::Decided { record, .. }) => Some(replicated.merge(record.clone())),
+            (None, Phase::Decided { record, .. }) => Some(record.clone()),
+            (replicated, _) => replicated,
         })
     }
 
     pub fn get_status(&self, transaction: &mut StoreTransaction<'_>) -> Result<ActionStatus> {
         let device = transaction.get_store().get_principal().device;
-        Ok(match (self.get_record(transaction)?, &self.progress.stage) {
-            (None, Stage::Held(cause)) => {
+        Ok(match (self.get_record(transaction)?, &self.progress.phase) {
+            (None, Phase::Unsent(cause) | Phase::Sent(cause) | Phase::Cancelling(cause)) => {
                 ActionStatus::for_submission(&self.submission, device, ActionState::Held).with_cause(cause.clone())
             }
-            (Some(ref record), _) | (None, &Stage::Decided(ref record)) => {
+            (Some(ref record), _) | (None, &Phase::Decided { ref record, .. }) => {
                 record.get_status(&self.get_action_id(device))
             }
         })
@@ -148,20 +179,11 @@ impl Entry {
 }
 
 impl Progress {
-    pub fn record_sender(&mut self, nonce: u64) {
-        self.is_sent = true;
-        if !self.senders.contains(&nonce) {
-            self.senders.insert(0, nonce);
-            self.senders.truncate(MAX_SENDERS);
-        }
-    }
-
-    pub fn is_held(&self) -> bool {
-        matches!(self.stage, Stage::Held(_))
+    pub fn build_document_name(&self, id: u64) -> String {
+        build_document_name(if self.phase.is_held() { HELD_PREFIX } else { DECIDED_PREFIX }, id)
     }
 }
 
 pub(crate) fn count_held_actions(transaction: &StoreTransaction<'_>) -> Result<u64> {
-    let mut statement = transaction.get_connection().prepare_cached("SELECT count(*) FROM actions WHERE is_held")?;
-    Ok(statement.query_row([], |row| row.get(0))?)
+    transaction.count_documents(HELD_PREFIX)
 }

@@ -37,10 +37,12 @@ mod handler;
 mod holder;
 mod online;
 mod operations;
+mod phase;
 mod plan;
 mod progress;
 mod report;
 mod session;
+mod version_1;
 
 pub use homestate_core::{
     contract::{
@@ -51,9 +53,8 @@ pub use homestate_core::{
 };
 
 pub(crate) use self::{
-    agent::ActionRuntime,
-    entry::{SCHEMA, count_held_actions},
-    session::ActionSession,
+    agent::ActionRuntime, contested::SCHEMA, entry::count_held_actions, session::ActionSession,
+    version_1::migrate_actions,
 };
 pub use self::{
     guard::{FileGuard, MemoryGuard, RollbackGuard, UnavailableGuard},

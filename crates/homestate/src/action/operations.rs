@@ -5,8 +5,8 @@ use std::sync::Arc;
 use homestate_core::{
     DeviceId,
     contract::{
-        self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Decision, EffectResult, Executor,
-        Fingerprint, LocalVerdict, OnUnavailable, Policy, Reason, Report, Submission,
+        self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, EffectResult,
+        Executor, Fingerprint, LocalVerdict, OnUnavailable, Policy, Reason, Report, Submission,
     },
     escrow::{self, BudgetStatus, HolderId},
 };
@@ -15,8 +15,9 @@ use tokio::sync::broadcast;
 use super::{
     EffectHandler, StartedEffect,
     agent::Step,
-    entry::{Entry, Progress, Stage},
-    progress::{advance_actions, advance_entries},
+    entry::{Entry, Progress},
+    phase::{EffectPhase, Event, Phase},
+    progress::{advance_actions, advance_entries, cancel_entry},
 };
 use crate::{Error, Result, Store};
 
@@ -27,6 +28,8 @@ const MAX_UNFINISHED_BYTES: usize = 64 << 20;
 enum Evaluation {
     /// The request id names an action with the same content.
     Known(Box<ActionStatus>),
+    /// As `Known`. The gate waits, but a restore has removed the entry through which this store gets the permit.
+    Untracked(Box<Submission>, Box<ActionStatus>),
     New(Box<Submission>, LocalVerdict),
 }
 
@@ -35,7 +38,7 @@ impl Store {
     pub fn explain_action(&self, action: &Action) -> Result<ActionStatus> {
         self.actions.lock().run_query(self, |step, entries| {
             let (submission, verdict) = match evaluate_action(step, entries, action)? {
-                Evaluation::Known(status) => return Ok(*status),
+                Evaluation::Known(status) | Evaluation::Untracked(_, status) => return Ok(*status),
                 Evaluation::New(submission, verdict) => (submission, verdict),
             };
             let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
@@ -56,6 +59,9 @@ impl Store {
         let status = self.actions.lock().run_step(self, |step, entries| {
             let (submission, verdict) = match evaluate_action(step, entries, action)? {
                 Evaluation::Known(status) => return Ok(*status),
+                Evaluation::Untracked(submission, status) => {
+                    return track_submission(step, entries, *submission).map(|()| *status);
+                }
                 Evaluation::New(submission, verdict) => (*submission, verdict),
             };
             if let (LocalVerdict::Hold { cause, .. }, Some(spend)) = (&verdict, &submission.spend)
@@ -66,7 +72,9 @@ impl Store {
             }
             let record = match apply_availability(step, action, &submission, verdict) {
                 LocalVerdict::Hold { cause, expiry_ms } => {
-                    let entry = insert_entry(step, entries, submission, Stage::Held(cause), expiry_ms)?;
+                    // Another instance of a restored store may have sent it.
+                    let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
+                    let entry = insert_entry(step, entries, submission, phase, expiry_ms)?;
                     return step.publish_status(entry);
                 }
                 // A refusal would tell the caller that no effect ran.
@@ -92,7 +100,12 @@ impl Store {
                         step.now,
                     )?;
                     if submission.executor == Executor::Device {
-                        let entry = insert_entry(step, entries, submission, Stage::Decided(record.clone()), 0)?;
+                        let phase = Phase::Decided {
+                            record: record.clone(),
+                            is_replicated: true,
+                            effect: EffectPhase::Pending,
+                        };
+                        let entry = insert_entry(step, entries, submission, phase, 0)?;
                         step.start_effect(entry)?;
                     } else {
                         step.holder.record_guarded_change(step.transaction)?;
@@ -117,7 +130,7 @@ impl Store {
             Some(index) => entries[index].get_status(step.transaction),
             None => {
                 let id = ActionId::new(request_id, step.principal.device);
-                let is_recorded = contract::get_record(step.transaction, &id)?.is_some();
+                let is_recorded = contract::get_record_or_hold(step.transaction, &id)?.is_some();
                 if !is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some() {
                     return Ok(ActionStatus::for_lost_commit(&id, ""));
                 }
@@ -126,7 +139,7 @@ impl Store {
         })
     }
 
-    /// Returns this device's held actions and the household's decided ones, by request id.
+    /// Returns this device's held actions and those that the household's log records, by request id.
     pub fn list_actions(&self) -> Result<Vec<ActionStatus>> {
         self.list_actions_page(None, usize::MAX)
     }
@@ -150,10 +163,14 @@ impl Store {
     /// cancelled it, unless the gate committed it first; its effect then does not start.
     pub fn cancel_action(&self, request_id: &str) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
+            let id = ActionId::new(request_id, step.principal.device);
+            if find_entry(entries, request_id).is_none()
+                && let Some(submission) = contract::get_held_submission(step.transaction, &id)?
+            {
+                track_submission(step, entries, submission)?;
+            }
             if let Some(index) = find_entry(entries, request_id) {
-                entries[index].update(step.transaction, |progress| progress.is_cancel_requested = true)?;
-                step.output.needs_session = true;
-                advance_entries(step, entries)?;
+                cancel_entry(step, entries, index)?;
             }
             Ok(())
         })?;
@@ -279,7 +296,7 @@ fn resolve_decided_action(
 fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<Evaluation> {
     let submission = action.prepare(step.transaction, step.principal.device)?;
     let id = ActionId::new(&action.request_id, step.principal.device);
-    let record = contract::get_record(step.transaction, &id)?;
+    let record = contract::get_record_or_hold(step.transaction, &id)?;
     if let Some(record) = &record {
         id.check_content(&record.content_hash, &submission.content_hash)?;
     }
@@ -288,7 +305,13 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         return Ok(Evaluation::Known(entry.get_status(step.transaction)?.into()));
     }
     if let Some(record) = record {
-        return Ok(Evaluation::Known(record.get_status(&id).into()));
+        let status = record.get_status(&id).into();
+        let is_waiting = record.is_held() || record.get_commit().is_some_and(Commit::is_unclaimed);
+        return Ok(if is_waiting {
+            Evaluation::Untracked(submission.into(), status)
+        } else {
+            Evaluation::Known(status)
+        });
     }
     if let Some(lost) = step.holder.find_lost_commit(step.transaction, &id)? {
         id.check_content(&lost, &Fingerprint::new(&submission))?;
@@ -324,14 +347,21 @@ fn apply_availability(
     LocalVerdict::Refuse(Cause::new(Reason::Unavailable, detail))
 }
 
+/// Adds the entry of an action that the gate has already received.
+fn track_submission(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, submission: Submission) -> Result<()> {
+    step.output.needs_session = true;
+    let phase = Phase::Sent(Cause::new(Reason::NeedsGate, "the gate has received the action"));
+    insert_entry(step, entries, submission, phase, i64::MAX).map(drop)
+}
+
 fn insert_entry<'a>(
     step: &mut Step<'_, '_>,
     entries: &'a mut Vec<Entry>,
     submission: Submission,
-    stage: Stage,
+    phase: Phase,
     expiry_ms: i64,
 ) -> Result<&'a mut Entry> {
-    let is_held = matches!(stage, Stage::Held(_));
+    let is_held = phase.is_held();
     let byte_count: usize = entries.iter().map(|entry| entry.encoded_bytes).sum();
     if is_held && (entries.len() >= MAX_UNFINISHED_ACTIONS || byte_count >= MAX_UNFINISHED_BYTES) {
         return Err(Error::from_invalid_input(format!(
@@ -340,21 +370,20 @@ fn insert_entry<'a>(
             entries.len()
         )));
     }
-    let is_sent = is_held && step.is_connected && step.can_execute(&submission);
+    let is_live = is_held && step.is_connected && step.can_execute(&submission);
     let progress = Progress {
-        stage,
+        // The session sends a live action next, and so needs no write of its own.
+        phase: if is_live { phase.apply(Event::Send) } else { phase },
         submitted_at: step.now,
         not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
         expiry_ms,
-        // Another instance of a restored store may have sent it.
-        is_sent: is_sent || step.holder.is_restored,
-        senders: is_sent.then_some(step.process.nonce).into_iter().collect(),
-        is_cancel_requested: false,
-        started_by: None,
-        is_replicated: !is_held,
-        is_finished: false,
-        may_have_run: false,
+        senders: Some(is_live.then_some(step.process.nonce).into_iter().collect()),
     };
-    entries.push(Entry::insert(step.transaction, submission, progress)?);
+    let id = entries.last().map_or(0, |entry| entry.id + 1);
+    entries.push(Entry {
+        revision: step.revision,
+        is_live,
+        ..Entry::insert(step.transaction, id, submission, progress)?
+    });
     Ok(entries.last_mut().expect("pushed above"))
 }

@@ -1,8 +1,11 @@
 //! Moves each unfinished action forward from what the replica shows, with or without a connection.
 
+use std::cell::Cell;
+
 use homestate_core::{
     contract::{
         self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Fingerprint, Outcome, Permit, Reason,
+        Transition,
     },
     escrow, restore,
     view::ItemView,
@@ -10,10 +13,14 @@ use homestate_core::{
 
 use super::{
     agent::Step,
-    entry::{Entry, Stage},
+    entry::Entry,
     operations::find_entry,
+    phase::{EffectPhase, Event, Phase},
 };
 use crate::Result;
+
+/// The audited position is saved once a check has read this many records, so that no later process reads them again.
+const MAX_REAUDITED_RECORDS: usize = 32;
 
 pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     for (request_id, result) in step.results {
@@ -22,7 +29,7 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
         }
     }
     step.output.has_stored_results = true;
-    let is_removed = entries.iter().any(|entry| entry.progress.is_held()) && step.is_removed()?;
+    let is_removed = entries.iter().any(|entry| entry.is_held()) && step.is_removed()?;
     for mut entry in std::mem::take(entries) {
         if advance_entry(step, &mut entry, is_removed)? {
             entry.delete(step.transaction)?;
@@ -46,8 +53,8 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
             Some(index) => entries[index].get_record(step.transaction)?,
             None => contract::get_record(step.transaction, &id)?,
         };
-        if let Some(record) = record {
-            let record = contract::update_commit(step.transaction, &id, record, |commit| commit.is_contested = true)?;
+        if let Some(record) = record.filter(|record| record.get_commit().is_some()) {
+            let record = contract::apply_transition(step.transaction, &id, record, Transition::Contest)?;
             step.output.statuses.push(record.get_status(&id));
         }
     }
@@ -56,6 +63,15 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
 
 /// Returns whether the entry is no longer needed.
 fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
+    // The open session is about to send it, and the gate's answer says more than a lookup here.
+    if let Phase::Unsent(cause) = &entry.progress.phase
+        && step.is_connected
+        && !is_removed
+        && cause.reason != Reason::NoHandler
+        && step.can_execute(&entry.submission)
+    {
+        return Ok(false);
+    }
     let Some(record) = entry.get_record(step.transaction)? else { return advance_held_entry(step, entry, is_removed) };
     adopt_decision(step, entry, &record)?;
     // Another instance of this store used the request id for another action.
@@ -65,35 +81,35 @@ fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -
     let is_replicated = replicate_decision(step, entry, &record)?;
     let Some(commit) = record.get_commit() else { return Ok(is_replicated) };
     match commit.executor {
-        Executor::None => Ok(is_replicated),
+        Executor::None | Executor::Default => Ok(is_replicated),
         Executor::Cloud if is_replicated && commit.outcome.is_some() => step.publish_status(entry).map(|_| true),
         Executor::Cloud => Ok(false),
         Executor::Device => {
             end_abandoned_effect(step, entry, &record)?;
-            Ok(is_replicated && entry.progress.is_finished)
+            Ok(is_replicated && entry.progress.phase.get_effect() == Some(EffectPhase::Finished))
         }
     }
 }
 
 fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
-    let Stage::Held(cause) = &entry.progress.stage else { return Ok(false) };
-    if !entry.progress.is_sent && (is_removed || entry.progress.is_cancel_requested) {
-        step.holder.drop_confirmed_commits(step.transaction)?;
-    }
-    let cause = match (entry.progress.is_sent, is_removed, entry.progress.is_cancel_requested) {
-        (false, true, _) => return refuse_unsent_entry(step, entry, contract::build_removal_cause()),
-        (false, _, true) if step.holder.is_guard_full() => {
-            Cause::new(Reason::Cancelling, "the rollback guard is full, so the cancellation needs a sync")
+    let stored = contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?;
+    let cause = match (&entry.progress.phase, stored.map(|record| record.decision)) {
+        (Phase::Unsent(_), None) if is_removed => {
+            return refuse_unsent_entry(step, entry, contract::build_removal_cause());
         }
-        (false, _, true) => return refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, "")),
-        (true, true, _) => Cause::new(Reason::Cancelling, "the device was removed after it sent the action"),
-        (true, _, true) if cause.reason != Reason::CloudRestored => {
-            Cause::new(Reason::Cancelling, "the action was sent, so only the gate can cancel it")
+        _ if is_removed => Cause::new(Reason::Cancelling, "the device was removed after it sent the action"),
+        (Phase::Cancelling(_), _) | (Phase::Decided { .. }, _) => return Ok(false),
+        // A copy of this store may have sent it.
+        (_, Some(Decision::Held(hold))) => {
+            entry.apply(step.transaction, Event::Send)?;
+            hold.get_visible_cause()
         }
-        _ if cause.reason == Reason::NoHandler && step.can_execute(&entry.submission) => {
+        (Phase::Unsent(cause) | Phase::Sent(cause), _)
+            if cause.reason == Reason::NoHandler && step.can_execute(&entry.submission) =>
+        {
             Cause::new(Reason::NeedsGate, "the action was held, so only the gate decides it")
         }
-        _ if step.is_connected && !entry.progress.is_sent && !step.can_execute(&entry.submission) => {
+        (Phase::Unsent(_), _) if step.is_connected && !step.can_execute(&entry.submission) => {
             contract::build_no_handler_cause()
         }
         _ => return Ok(false),
@@ -101,9 +117,29 @@ fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bo
     set_hold_cause(step, entry, cause).map(|()| false)
 }
 
+/// Refuses an action that was never sent. Any other waits for the gate, as does one that the guard has no room for.
+pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, index: usize) -> Result<()> {
+    step.output.needs_session = true;
+    step.holder.drop_confirmed_commits(step.transaction)?;
+    let entry = &mut entries[index];
+    if matches!(entry.progress.phase, Phase::Unsent(_))
+        && !step.holder.is_guard_full()
+        && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none()
+    {
+        refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, ""))?;
+        return entries.remove(index).delete(step.transaction);
+    }
+    entry.apply(step.transaction, Event::Cancel)?;
+    if advance_entry(step, entry, false)? {
+        return entries.remove(index).delete(step.transaction);
+    }
+    step.publish_status(entry).map(drop)
+}
+
 pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: Cause) -> Result<()> {
-    if matches!(&entry.progress.stage, Stage::Held(known) if *known != cause) {
-        entry.update(step.transaction, |progress| progress.stage = Stage::Held(cause))?;
+    if matches!(&entry.progress.phase, Phase::Unsent(known) | Phase::Sent(known) | Phase::Cancelling(known) if *known != cause)
+    {
+        entry.apply(step.transaction, Event::Wait(cause))?;
         step.publish_status(entry)?;
     }
     Ok(())
@@ -111,6 +147,7 @@ pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: 
 
 fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> Result<bool> {
     contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause))?;
+    step.holder.drop_confirmed_commits(step.transaction)?;
     // A backup may still hold the entry, and would send it.
     step.holder.add_commit(Fingerprint::for_cancellation(&entry.submission));
     step.holder.record_guarded_change(step.transaction)?;
@@ -119,8 +156,8 @@ fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> 
 
 /// Ends the hold of an entry with the decision that a reply or the log has delivered.
 pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<()> {
-    if entry.progress.is_held() {
-        entry.update(step.transaction, |progress| progress.stage = Stage::Decided(record.clone()))?;
+    if entry.is_held() {
+        entry.apply(step.transaction, Event::Decide(record.clone()))?;
         let submission = &entry.submission;
         step.watches.add_action(step.transaction, &submission.request_id, &submission.reads, record, step.now)?;
         step.publish_status(entry)?;
@@ -131,7 +168,7 @@ pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record:
 /// Returns whether the replica shows the decision and its writes. If a cloud restore lost them
 /// before they were downloaded, the entry's copy is the only one, and is written to the log.
 fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<bool> {
-    if entry.progress.is_replicated {
+    if entry.progress.phase.is_replicated() {
         return Ok(true);
     }
     let id = entry.get_action_id(step.principal.device);
@@ -143,32 +180,37 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
         || restore::find_due_report(step.transaction, id.device, step.process.holder)?.is_some();
     if is_due {
         step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
-        entry.update(step.transaction, |progress| progress.is_replicated = true)?;
+        entry.apply(step.transaction, Event::Replicate)?;
     }
     Ok(is_due)
 }
 
 /// Ends an effect that this process is not running and will never get a permit for.
 fn end_abandoned_effect(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<()> {
-    let (Some(commit), progress) = (record.get_commit(), &entry.progress) else { return Ok(()) };
-    let (outcome, cause) = match progress.started_by {
-        _ if progress.is_finished => return Ok(()),
-        Some(nonce) if nonce == step.process.nonce => return Ok(()),
-        Some(_) => (Outcome::Unknown, None),
-        None if commit.process == Some(step.process) => match commit.outcome {
-            None if progress.is_cancel_requested => (Outcome::NotRun, Some(Cause::new(Reason::Cancelled, ""))),
+    let (Some(commit), Some(effect)) = (record.get_commit(), entry.progress.phase.get_effect()) else { return Ok(()) };
+    let (outcome, cause) = match (effect, commit.process) {
+        (EffectPhase::Finished, _) => return Ok(()),
+        (EffectPhase::Started { nonce }, _) if nonce == step.process.nonce => return Ok(()),
+        (EffectPhase::Started { .. }, _) => (Outcome::Unknown, None),
+        // No permit was issued, so the gate records the outcome.
+        (_, None) if commit.outcome.is_none() => return Ok(()),
+        (_, None) => {
+            return entry.apply(step.transaction, Event::Finish).and_then(|()| step.publish_status(entry).map(drop));
+        }
+        (_, Some(process)) if process == step.process => match commit.outcome {
+            None if effect == EffectPhase::Cancelling => (Outcome::NotRun, Some(Cause::new(Reason::Cancelled, ""))),
             None => return Ok(()),
             Some(_) => (Outcome::NotRun, None),
         },
-        None if progress.may_have_run => (Outcome::Unknown, None),
-        // An earlier process asked for this entry, and ended before it wrote a start record.
-        None if commit.process.is_some_and(|process| progress.senders.contains(&process.nonce)) => {
-            (Outcome::NotRun, None)
-        }
-        // A restore has removed the entry for which it asked, and the action was submitted again.
-        None if commit.process.is_some_and(|process| process.holder == step.process.holder) => (Outcome::Unknown, None),
-        // A copy of this store has the permit.
-        None => return entry.update(step.transaction, |progress| progress.is_finished = true),
+        (_, Some(process)) => match &entry.progress.senders {
+            None => (Outcome::Unknown, None),
+            // An earlier process asked for this entry, and ended before it wrote a start record.
+            Some(senders) if senders.contains(&process.nonce) => (Outcome::NotRun, None),
+            // A restore has removed the entry for which it asked, and the action was submitted again.
+            Some(_) if process.holder == step.process.holder => (Outcome::Unknown, None),
+            // A copy of this store has the permit.
+            Some(_) => return entry.apply(step.transaction, Event::Finish),
+        },
     };
     finish_effect(step, entry, outcome.into(), cause)
 }
@@ -179,8 +221,20 @@ pub(super) fn abandon_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entr
     let cursor_position = step.transaction.get_knowledge()?.cursor.position;
     let audited_position = step.holder.document.audited_position.replace(cursor_position);
     let Some(position) = audited_position.or(step.holder.is_restored.then_some(0)) else { return Ok(false) };
-    let (submitter, is_tracked) = ((step.principal.device, step.process), |id: &str| find_entry(entries, id).is_some());
-    Ok(contract::abandon_forgotten_effects(step.transaction, submitter, position, is_tracked)?)
+    let record_count = Cell::new(0);
+    let tracked_ids = std::cell::LazyCell::new(|| {
+        entries.iter().map(|entry| entry.submission.request_id.as_str()).collect::<rustc_hash::FxHashSet<_>>()
+    });
+    let is_tracked = |request_id: &str| {
+        record_count.set(record_count.get() + 1);
+        tracked_ids.contains(request_id)
+    };
+    let submitter = (step.principal.device, step.process);
+    let has_abandoned = contract::abandon_forgotten_effects(step.transaction, submitter, position, is_tracked)?;
+    if record_count.get() > MAX_REAUDITED_RECORDS {
+        step.holder.save(step.transaction)?;
+    }
+    Ok(has_abandoned)
 }
 
 fn finish_effect(step: &mut Step<'_, '_>, entry: &mut Entry, result: EffectResult, cause: Option<Cause>) -> Result<()> {
@@ -190,19 +244,19 @@ fn finish_effect(step: &mut Step<'_, '_>, entry: &mut Entry, result: EffectResul
         Outcome::NotRun => contract::record_not_run(step.transaction, &id, record, cause)?,
         _ => contract::record_outcome(step.transaction, &id, record, result)?,
     };
-    entry.update(step.transaction, |progress| progress.is_finished = true)?;
+    entry.apply(step.transaction, Event::Finish)?;
     step.publish_status(entry).map(drop)
 }
 
 /// Reports whether the entry is a commit whose effect only waits for a permit for this process.
 pub(super) fn awaits_permit(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
-    let progress = &entry.progress;
-    if progress.is_held() || progress.started_by.is_some() || progress.is_finished || progress.is_cancel_requested {
+    if entry.submission.executor != Executor::Device || entry.progress.phase.get_effect() != Some(EffectPhase::Pending)
+    {
         return Ok(false);
     }
     let record = entry.get_record(step.transaction)?;
     let commit = record.as_ref().and_then(ActionRecord::get_commit);
-    Ok(commit.is_some_and(|commit| commit.process == Some(step.process) && commit.outcome.is_none()))
+    Ok(commit.is_some_and(|commit| commit.is_pending() && commit.process.is_none_or(|process| process == step.process)))
 }
 
 /// Starts the effect if the permit is granted and still valid. A late one is requested again.
@@ -212,7 +266,7 @@ pub(super) fn use_permit(step: &mut Step<'_, '_>, entry: &mut Entry, permit: Per
     }
     match permit {
         Permit::Granted if is_valid && step.can_execute(&entry.submission) => step.start_effect(entry),
-        Permit::Granted => Ok(()),
+        Permit::Granted | Permit::Postponed => Ok(()),
         Permit::Denied(cause) => finish_effect(step, entry, Outcome::NotRun.into(), Some(cause)),
         // The authority already has an outcome, which this replica has not downloaded.
         Permit::None => finish_effect(step, entry, Outcome::NotRun.into(), None),

@@ -3,11 +3,14 @@
 //! [`crate::Exchange`] polls it before the session's first message, so that held actions are
 //! answered ahead of the download, and then in each step, outside any store transaction.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use homestate_core::{
     self as core, Position,
-    contract::{self, Attempt, Cause, Executor, Reason, Request, Response, Submission, Verdict},
+    contract::{self, Attempt, Cause, Decision, Executor, Permit, Reason, Request, Response, Submission, Verdict},
     escrow, request, restore,
     sync::{Event, Session},
     view::ItemView,
@@ -19,7 +22,7 @@ use super::{
     agent::Step,
     entry::Entry,
     holder::ClockReading,
-    operations::find_entry,
+    phase::{self, Phase},
     progress::{abandon_forgotten_effects, adopt_decision, advance_actions, awaits_permit, set_hold_cause, use_permit},
     report::Reporter,
 };
@@ -27,7 +30,10 @@ use crate::{BootTime, Result, Store};
 
 /// A permit is valid for this long after its request was queued.
 pub const PERMIT_LIFETIME_MS: u64 = 10_000;
+/// Of the live actions, and of the backlog.
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
+/// How long a sync waits for a bounded hold's decision beyond the gate's own deadline.
+const DECISION_MARGIN_MS: u64 = 2000;
 /// The stored time of the last confirmation may lag by this much, or by a hundredth of the
 /// policy's tightest `max_staleness_s`.
 const MAX_CLOCK_LAG_MS: u64 = 15 * 60 * 1000;
@@ -37,18 +43,29 @@ struct SentRequest {
     /// `None` for [`Request::Settle`] and for a report.
     request_id: Option<String>,
     is_cancellation: bool,
+    is_live: bool,
+    /// [`Entry::revision`].
+    revision: u64,
     sent_at: BootTime,
-    cursor_position: Position,
 }
 
-/// An action that the gate has answered with a hold.
+impl SentRequest {
+    fn for_store(sent_at: BootTime) -> Self {
+        Self { request_id: None, is_cancellation: false, is_live: true, revision: u64::MAX, sent_at }
+    }
+}
+
+/// Why an answered request is not repeated in this session.
 #[derive(Debug)]
-struct Waiting {
-    /// The request is repeated when an item that the hold depends on changes after this position.
-    cursor_position: Position,
-    /// Or at this uptime.
-    retry_at_ms: Option<u64>,
-    is_cancellation: bool,
+enum Wait {
+    /// The gate holds the action, and the log delivers its decision. A sync waits for it until this uptime.
+    Decision { deadline_ms: Option<u64> },
+    /// The gate could not hold the action. It is sent again when the replica shows room.
+    Room,
+    /// The permit is requested again once the replica's cursor has left this position.
+    Permit { cursor_position: Position },
+    /// The answer was an error, or a cancellation that stands.
+    NextSession,
 }
 
 #[derive(Debug)]
@@ -57,9 +74,12 @@ pub(crate) struct ActionSession {
     connection_token: Option<Arc<()>>,
     in_flight: BTreeMap<u64, SentRequest>,
     replies: Vec<(SentRequest, core::Result<request::Response>)>,
-    waiting: BTreeMap<String, Waiting>,
+    /// By request id, with whether the request was a cancellation.
+    waiting: BTreeMap<String, (Wait, bool)>,
+    /// The log through which the gate last reported that it has no room for a held action.
+    full_position: Position,
     /// The actions that no earlier session has sent, until the welcome.
-    first_sent: Vec<String>,
+    first_sent: BTreeSet<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
     reporter: Reporter,
@@ -96,7 +116,8 @@ impl ActionSession {
             in_flight: BTreeMap::new(),
             replies: Vec::new(),
             waiting: BTreeMap::new(),
-            first_sent: Vec::new(),
+            full_position: 0,
+            first_sent: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
             reporter: Reporter::default(),
@@ -116,12 +137,8 @@ impl ActionSession {
                 self.connection_token = Some(store.actions.connection_token.clone());
                 self.first_sent.clear();
             }
-            // The requests are sent again, and positions after the fork belong to the lost log.
-            Event::Rewound { fork } => {
-                self.in_flight
-                    .values_mut()
-                    .for_each(|request| request.cursor_position = request.cursor_position.min(*fork));
-            }
+            // The restored cloud may have lost the holds.
+            Event::Rewound { .. } => (self.waiting, self.full_position) = Default::default(),
             Event::Closed(CloseReason::DeviceRemoved) => self.is_removed = true,
             _ => {}
         }
@@ -138,9 +155,18 @@ impl ActionSession {
         self.in_flight.is_empty() && self.replies.is_empty() && self.get_deadline_ms().is_none()
     }
 
+    /// Reports whether an action that was submitted by `revision` waits for a reply. There are finitely many.
+    pub fn has_backlog(&self, revision: u64) -> bool {
+        self.in_flight.values().any(|request| request.revision < revision || !request.is_live)
+    }
+
     /// Returns the uptime at which to poll even if nothing has happened.
     pub fn get_deadline_ms(&self) -> Option<u64> {
-        self.waiting.values().filter_map(|waiting| waiting.retry_at_ms).min()
+        let get_deadline_ms = |(wait, _): &(Wait, bool)| match wait {
+            Wait::Decision { deadline_ms } => *deadline_ms,
+            _ => None,
+        };
+        self.waiting.values().filter_map(get_deadline_ms).min()
     }
 
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
@@ -155,7 +181,6 @@ impl ActionSession {
         let requests = agent.run_step(store, |step, entries| {
             self.store_replies(step, entries)?;
             advance_actions(step, entries)?;
-            self.waiting.retain(|request_id, _| find_entry(entries, request_id).is_some());
             if session.is_some() { self.collect_requests(step, entries) } else { Ok(Vec::new()) }
         })?;
         // Under the lock, so that no later change by another thread counts as handled.
@@ -182,7 +207,7 @@ impl ActionSession {
             step.holder.save(step.transaction)?;
             // The authority evaluates no request of a session that it did not welcome.
             for entry in entries.iter_mut().filter(|entry| self.first_sent.contains(&entry.submission.request_id)) {
-                entry.update(step.transaction, |progress| progress.is_sent = false)?;
+                entry.apply(step.transaction, phase::Event::Unsend)?;
             }
         }
         if has_clock_update {
@@ -217,28 +242,49 @@ impl ActionSession {
             }
             return Ok(());
         };
-        let Some(entry) = find_entry(entries, &request_id).map(|index| &mut entries[index]) else { return Ok(()) };
-        let (cause, cursor_position, retry_after_ms) = match result {
-            Ok(request::Response::Contract(Response::Verdict { verdict, .. })) => match verdict {
-                Verdict::Decided { record, permit } => {
-                    adopt_decision(step, entry, &record)?;
-                    let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);
-                    return use_permit(step, entry, permit, age_ms.is_some_and(|age_ms| age_ms < PERMIT_LIFETIME_MS));
-                }
-                Verdict::Held { cause, retry_after_ms } => (cause, request.cursor_position, retry_after_ms),
-            },
+        let Some(entry) = entries.iter_mut().find(|entry| entry.submission.request_id == request_id) else {
+            return Ok(());
+        };
+        let verdict = match result {
+            Ok(request::Response::Contract(Response::Verdict { verdict, .. })) => verdict,
             Ok(other) => {
                 return Err(core::Error::Protocol(format!("the gate answered an action with {other:?}")).into());
             }
-            // An error is not a decision. The next session asks again.
+            // An error is not a decision.
             Err(error) => {
-                (Cause::new(Reason::NeedsGate, format!("the gate returned an error: {error}")), Position::MAX, None)
+                self.waiting.insert(request_id, (Wait::NextSession, request.is_cancellation));
+                let cause = Cause::new(Reason::NeedsGate, format!("the gate returned an error: {error}"));
+                return set_hold_cause(step, entry, cause);
             }
         };
-        let retry_at_ms = retry_after_ms.map(|delay_ms| step.now.boot_time.uptime_ms.saturating_add(delay_ms));
-        self.waiting
-            .insert(request_id, Waiting { cursor_position, retry_at_ms, is_cancellation: request.is_cancellation });
-        set_hold_cause(step, entry, cause)
+        let wait = match verdict {
+            Verdict::Decided { record, permit } => {
+                adopt_decision(step, entry, &record)?;
+                entry.apply(step.transaction, phase::Event::Decide(record))?;
+                let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);
+                let is_postponed = permit == Permit::Postponed;
+                use_permit(step, entry, permit, age_ms.is_some_and(|age_ms| age_ms < PERMIT_LIFETIME_MS))?;
+                match (is_postponed, request.is_cancellation) {
+                    (true, _) => Wait::Permit { cursor_position: step.transaction.get_knowledge()?.cursor.position },
+                    (_, true) => Wait::NextSession,
+                    _ => return Ok(()),
+                }
+            }
+            Verdict::Held { record, decision_delay_ms } => {
+                if let Decision::Held(hold) = record.decision {
+                    set_hold_cause(step, entry, hold.get_visible_cause())?;
+                }
+                let now_ms = step.now.boot_time.uptime_ms;
+                let get_deadline_ms = |delay_ms: u64| delay_ms.saturating_add(now_ms + DECISION_MARGIN_MS);
+                Wait::Decision { deadline_ms: decision_delay_ms.map(get_deadline_ms) }
+            }
+            Verdict::Full { cause, position } => {
+                self.full_position = position;
+                set_hold_cause(step, entry, cause).map(|()| Wait::Room)?
+            }
+        };
+        self.waiting.insert(request_id, (wait, request.is_cancellation));
+        Ok(())
     }
 
     fn collect_requests(
@@ -249,8 +295,7 @@ impl ActionSession {
         let (sent_at, cursor_position) = (step.now.boot_time, step.transaction.get_knowledge()?.cursor.position);
         let mut requests = Vec::new();
         if let Some(report) = self.reporter.take_request(step)? {
-            let sent = SentRequest { request_id: None, is_cancellation: false, sent_at, cursor_position };
-            requests.push((request::Request::Restore(report), sent));
+            requests.push((request::Request::Restore(report), SentRequest::for_store(sent_at)));
         }
         // A held household settles nothing, so the request follows the end of the hold.
         let is_held = restore::get_awaited_devices(step.transaction)?.is_some();
@@ -262,56 +307,89 @@ impl ActionSession {
         self.returned_tickets.extend(tickets.iter().map(|&ticket| (ticket, Position::MAX)));
         if budget_count > self.settled_budget_count || !tickets.is_empty() {
             self.settled_budget_count = budget_count;
-            let sent = SentRequest { request_id: None, is_cancellation: false, sent_at, cursor_position };
+            let sent = SentRequest::for_store(sent_at);
             requests.push((request::Request::Contract(Request::Settle { holder: step.process.holder, tickets }), sent));
         }
-        for entry in entries {
-            if self.in_flight.len() + requests.len() >= MAX_REQUESTS_IN_FLIGHT {
-                break;
+        self.end_waits(step, entries, cursor_position)?;
+        for is_live in [true, false] {
+            let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
+            let busy_ids: BTreeSet<&str> = in_flight.filter_map(|request| request.request_id.as_deref()).collect();
+            let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len());
+            for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
+                if free_count == 0 {
+                    break;
+                }
+                let request_id = entry.submission.request_id.as_str();
+                if busy_ids.contains(request_id)
+                    || self.waiting.contains_key(request_id)
+                    || !needs_request(step, entry)?
+                {
+                    continue;
+                }
+                if matches!(entry.progress.phase, Phase::Unsent(_)) && self.connection_token.is_none() {
+                    self.first_sent.insert(request_id.to_owned());
+                }
+                let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
+                entry.record_send(step.transaction, step.process.nonce)?;
+                step.holder.record_send(step.transaction)?;
+                let sent = SentRequest { request_id, is_cancellation, is_live, revision: entry.revision, sent_at };
+                requests.push((request::Request::Contract(build_request(step, entry)), sent));
+                free_count -= 1;
             }
-            if !self.is_due(step, entry)? {
-                continue;
-            }
-            let request_id = entry.submission.request_id.clone();
-            if !entry.progress.is_sent && self.connection_token.is_none() {
-                self.first_sent.push(request_id.clone());
-            }
-            entry.update(step.transaction, |progress| progress.record_sender(step.process.nonce))?;
-            step.holder.record_send(step.transaction)?;
-            let is_cancellation = entry.progress.is_cancel_requested;
-            let sent = SentRequest { request_id: Some(request_id), is_cancellation, sent_at, cursor_position };
-            requests.push((request::Request::Contract(build_request(step, entry)), sent));
         }
         Ok(requests)
     }
 
-    /// Reports whether the entry needs a request now, and ends its wait if so.
-    fn is_due(&mut self, step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
-        let (submission, progress) = (&entry.submission, &entry.progress);
-        if self.in_flight.values().any(|request| request.request_id.as_ref() == Some(&submission.request_id)) {
-            return Ok(false);
+    /// Removes the waits that are over, and those of the actions that have ended.
+    fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &[Entry], cursor_position: Position) -> Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
         }
-        if let Some(waiting) = self.waiting.get(&submission.request_id) {
-            let is_over = waiting.is_cancellation != progress.is_cancel_requested
-                || waiting.retry_at_ms.is_some_and(|retry_at_ms| step.now.boot_time.uptime_ms >= retry_at_ms)
-                || contract::has_hold_changed(step.transaction, submission, waiting.cursor_position)?;
+        let mut room =
+            if cursor_position < self.full_position { 0 } else { contract::count_free_hold_slots(step.transaction)? };
+        room = room.saturating_sub(self.in_flight.len());
+        let mut previous = std::mem::take(&mut self.waiting);
+        for entry in entries {
+            let Some((request_id, (mut wait, is_cancellation))) = previous.remove_entry(&entry.submission.request_id)
+            else {
+                continue;
+            };
+            let is_over = match &mut wait {
+                _ if is_cancellation != entry.progress.phase.is_cancelling() => true,
+                Wait::Decision { deadline_ms } => {
+                    deadline_ms.take_if(|deadline_ms| *deadline_ms <= step.now.boot_time.uptime_ms);
+                    // A permit's request that the gate holds has found the commit lost, and waits for its report.
+                    !entry.is_held()
+                        && (entry.progress.phase.is_replicated()
+                            && restore::get_awaited_devices(step.transaction)?.is_none())
+                }
+                Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
+                Wait::Permit { cursor_position: position } => *position != cursor_position,
+                Wait::NextSession => false,
+            };
             if !is_over {
-                return Ok(false);
+                self.waiting.insert(request_id, (wait, is_cancellation));
             }
-            self.waiting.remove(&submission.request_id);
         }
-        if !progress.is_held() {
-            return Ok(step.can_execute(submission) && awaits_permit(step, entry)?);
-        }
-        // Without a handler an action is sent only to be refused.
-        let is_expired = step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms;
-        Ok(step.can_execute(submission) || progress.is_cancel_requested || is_expired)
+        Ok(())
     }
+}
+
+fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+    let (submission, progress) = (&entry.submission, &entry.progress);
+    if progress.phase.is_cancelling() {
+        return Ok(entry.is_held() || submission.executor != Executor::None);
+    }
+    if !entry.is_held() {
+        return Ok(step.can_execute(submission) && awaits_permit(step, entry)?);
+    }
+    // Without a handler an action is sent only to be refused.
+    Ok(step.can_execute(submission) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
 }
 
 fn build_request(step: &Step<'_, '_>, entry: &Entry) -> Request {
     let (submission, progress) = (&entry.submission, &entry.progress);
-    if progress.is_cancel_requested {
+    if progress.phase.is_cancelling() {
         let (request_id, kind) = (submission.request_id.clone(), submission.kind.clone());
         return Request::CancelSubmission { request_id, content_hash: submission.content_hash, kind };
     }

@@ -25,6 +25,7 @@ fn migrate_version_1(connection: &Connection) -> Result<()> {
     add_document_checksums(connection)?;
     record_household(connection)?;
     extend_state(connection)?;
+    crate::action::migrate_actions(connection, |name, bytes| documents::write_bytes(connection, name, bytes))?;
     Ok(())
 }
 

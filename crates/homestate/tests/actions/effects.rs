@@ -121,7 +121,7 @@ fn late_report_lowers_the_charge_and_applies_its_writes_once() {
     let store = world.get_store(LAPTOP);
     let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("confirmed".into()) }];
     let report = Report { charged: Some(250), writes, ..Outcome::Succeeded.into() };
-    assert!(store.report_outcome("trip", Report { charged: Some(301), ..report.clone() }).is_err());
+    assert!(store.report_outcome("trip", Report { outcome: Outcome::Failed, ..report.clone() }).is_err());
     assert!(store.get("trip/17").unwrap().item.is_absent());
 
     assert_eq!(store.report_outcome("trip", report.clone()).unwrap().charged, Some(250));

@@ -102,8 +102,11 @@ fn recall_from_a_silent_holder_ends_in_a_refusal_and_keeps_the_share_reserved() 
     let mut world = World::create_with_shares([0, 400, 0]);
     [LAPTOP, PHONE].into_iter().for_each(|index| world.connect(index));
     world.disconnect_silently(PHONE);
-    assert_held(&world.submit(LAPTOP, build_booking("trip", 700)), Reason::EscrowRecall);
-    world.advance_time(5_000);
+    assert_held(&world.submit(LAPTOP, build_booking("trip", 700)), Reason::NeedsGate);
+    world.advance_time(1_000);
+    world.deliver_messages();
+    assert_held(&world.get_status(LAPTOP, "trip"), Reason::EscrowRecall);
+    world.advance_time(4_000);
     world.deliver_messages();
     assert_refused(&world.get_status(LAPTOP, "trip"), Reason::OverBudget);
     assert_eq!(get_totals(&mut world), (0, 400, 600));

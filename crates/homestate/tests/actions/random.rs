@@ -144,6 +144,15 @@ impl Schedule {
         // A restored store ends a forgotten effect at the first ping after its record arrives. A new
         // session here would hide an action that is stuck in the open one.
         if self.restores == Restores::Devices {
+            // A commit whose entry a restore removed waits for its resubmission, which claims the permit.
+            for (index, action) in &self.submissions {
+                let store = self.world.get_store(*index);
+                let status = store.get_action_status(&action.request_id);
+                if status.is_ok_and(|status| status.state == ActionState::Committed && status.outcome.is_none()) {
+                    store.submit_action(action.clone()).unwrap();
+                }
+            }
+            self.world.deliver_messages();
             let mut expected = self.list_agreed_statuses();
             for status in expected.iter_mut().filter(|status| status.state == ActionState::Committed) {
                 status.outcome.get_or_insert(Outcome::Unknown);

@@ -304,12 +304,13 @@ fn restored_cloud_holds_the_gate_until_every_device_has_uploaded() {
             &world.submit_and_sync(PHONE, Action { request_id: "again".into(), ..trip }),
             Reason::CloudRestored,
         );
-        world.submit_and_sync(LAPTOP, build_booking("large", 201));
+        world.submit_and_sync(LAPTOP, build_booking("large", 401));
         assert_held(&world.get_status(LAPTOP, "large"), Reason::CloudRestored);
         [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
         assert_refused(&world.get_status(PHONE, "again"), Reason::Duplicate);
         assert_refused(&world.get_status(LAPTOP, "large"), Reason::OverBudget);
         assert_eq!((world.effects.len(), world.get_budget().spent), (1, 600));
+        assert_refused(&world.submit_and_sync(LAPTOP, build_booking("share", 201)), Reason::OverBudget);
     }
 }
 

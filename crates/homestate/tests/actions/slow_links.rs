@@ -60,7 +60,7 @@ fn recall_overtakes_a_large_push() {
     let mut world = start_large_push([0, 0, 400]);
     world.get_store(LAPTOP).submit_action(build_booking("flight", 900)).unwrap();
     run_round_trips(&mut world, LAPTOP, 2);
-    assert_held(&world.get_status(LAPTOP, "flight"), Reason::EscrowRecall);
+    assert_held(&world.get_status(LAPTOP, "flight"), Reason::NeedsGate);
     run_round_trips(&mut world, WATCH, 1);
     run_round_trips(&mut world, LAPTOP, 2);
     assert_committed(&world.get_status(LAPTOP, "flight"));

@@ -1,0 +1,149 @@
+//! Decides the held actions whose cause has ended, at the end of a round.
+
+use super::{
+    SessionId,
+    round::Evaluator,
+    session::{Phase, Session},
+};
+use crate::{
+    Error, Principal, Result, Role,
+    contract::{self, Answer, DeferredRequest, HoldIndex},
+    request::Response,
+    view::ItemView,
+    wire::Message,
+};
+
+/// Bounds the wait of a live request behind held actions.
+const MAX_RESUMED_PER_ROUND: usize = 32;
+
+/// What an authority remembers of its held actions between rounds.
+#[derive(Debug)]
+pub(super) struct HeldActions {
+    /// With the session and the id of the request that each answers.
+    deferred: Vec<(SessionId, u64, DeferredRequest)>,
+    /// The answers to deferred requests, until the end of the round.
+    replies: Vec<(SessionId, Message)>,
+    is_index_empty: bool,
+    /// An action may be due although the next round changes nothing.
+    needs_evaluation: bool,
+    deadline_ms: Option<i64>,
+}
+
+impl HeldActions {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let is_index_empty = HoldIndex::load(view)?.is_empty();
+        let (deferred, replies) = Default::default();
+        Ok(Self { deferred, replies, is_index_empty, needs_evaluation: !is_index_empty, deadline_ms: None })
+    }
+
+    pub fn get_deadline_ms(&self) -> Option<i64> {
+        self.deferred.iter().map(|(_, _, request)| request.get_deadline_ms()).chain(self.deadline_ms).min()
+    }
+
+    pub fn handle_disconnect(&mut self, session: SessionId) {
+        let requests = self.deferred.iter_mut().filter(|(id, _, _)| *id == session);
+        requests.for_each(|(_, _, request)| request.handle_disconnect());
+    }
+}
+
+impl Evaluator<'_> {
+    /// Returns `None` if [`Self::resume_held_actions`] answers the request later.
+    pub fn evaluate_contract_request(
+        &mut self,
+        session: &Session,
+        id: u64,
+        request: contract::Request,
+    ) -> Result<Option<Response>> {
+        if let contract::Request::Cancel { .. } | contract::Request::GetStatus { .. } = request {
+            // These find an action only by its record.
+            self.household.held.deferred.iter_mut().for_each(|(_, _, request)| request.end_deferral());
+            self.resume_deferred_requests()?;
+        }
+        let previous_count = self.overlay.get_write_count();
+        match self.run_step(&session.principal, |context| contract::begin_request(context, request))? {
+            Answer::Ready(response) => {
+                if response.is_decision() {
+                    self.decision_write_count += self.overlay.get_write_count() - previous_count;
+                }
+                Ok(Some(Response::Contract(response)))
+            }
+            Answer::Deferred(request) => {
+                self.household.held.deferred.push((session.id, id, request));
+                Ok(None)
+            }
+        }
+    }
+
+    /// Evaluates the deferred requests and the due held actions, if the round may have ended a cause. Returns
+    /// whether that wrote anything.
+    pub fn resume_held_actions(&mut self, sessions: &mut [&mut Session], is_timer_due: bool) -> Result<bool> {
+        let (held, write_count) = (&self.household.held, self.overlay.get_write_count());
+        // A decision alone holds no action, but may make room for one.
+        let has_holds = !held.is_index_empty || !held.deferred.is_empty();
+        let is_relevant = has_holds || write_count > self.decision_write_count;
+        let is_due = is_timer_due || held.needs_evaluation || (is_relevant && self.overlay.has_system_writes());
+        if is_due && !self.household.is_recovery_running {
+            self.resume_deferred_requests()?;
+            self.resume_stored_actions(sessions)?;
+        }
+        for (id, reply) in self.household.held.replies.drain(..) {
+            if let Some(session) =
+                sessions.iter_mut().find(|session| session.id == id && session.phase != Phase::Closed)
+            {
+                session.unconfirmed_replies.push(reply);
+            }
+        }
+        let has_written = self.overlay.get_write_count() > write_count;
+        self.household.watches.is_current &= !has_written;
+        Ok(has_written)
+    }
+
+    fn resume_deferred_requests(&mut self) -> Result<()> {
+        for (session, id, request) in std::mem::take(&mut self.household.held.deferred) {
+            let principal = request.get_principal().clone();
+            if self.household.marker_rules.removed_devices.contains(&principal.device) {
+                continue;
+            }
+            let result = match self.run_step(&principal, |context| request.resume(context)) {
+                Ok(Answer::Deferred(request)) => {
+                    self.household.held.deferred.push((session, id, request));
+                    continue;
+                }
+                Ok(Answer::Ready(response)) => Ok(Response::Contract(response)),
+                Err(error @ Error::Storage(_)) => return Err(error),
+                Err(error) => Err(error),
+            };
+            self.household.held.replies.push((session, Message::Response { id, result }));
+        }
+        Ok(())
+    }
+
+    fn resume_stored_actions(&mut self, sessions: &[&mut Session]) -> Result<()> {
+        let mut index = HoldIndex::load(&mut self.overlay)?;
+        let (mut resumed_count, mut is_backlog_awaited) = (0, false);
+        if !index.is_empty() {
+            let operator = Principal::for_cloud(Role::Owner);
+            for (id, is_overdue) in self.run_step(&operator, |context| index.list_due_actions(context))? {
+                // The rest of the submitter's backlog may change what the action read.
+                let is_uploading = |session: &&mut Session| {
+                    session.principal.device == id.device && session.phase == Phase::ReceivingBacklog
+                };
+                if !is_overdue && !self.connected_devices.contains(&id.device) && sessions.iter().any(is_uploading) {
+                    is_backlog_awaited = true;
+                } else if resumed_count < MAX_RESUMED_PER_ROUND {
+                    let previous_count = self.overlay.get_write_count();
+                    let submitter = Principal { device: id.device, ..operator.clone() };
+                    self.run_step(&submitter, |context| contract::resume_action(context, &id))?;
+                    resumed_count += usize::from(self.overlay.get_write_count() > previous_count);
+                }
+            }
+            index = HoldIndex::load(&mut self.overlay)?;
+        }
+        let held = &mut self.household.held;
+        (held.is_index_empty, held.needs_evaluation) = (index.is_empty(), is_backlog_awaited);
+        // One action's end may be what another waited for.
+        let has_more = resumed_count > 0 && !index.is_empty();
+        held.deadline_ms = if has_more { Some(self.overlay.now_ms) } else { index.get_deadline_ms() };
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! The actions that wait at the gate.
+//!
+//! A held action has three parts: its record, an item with its content, and an entry in one small index that says
+//! when to evaluate it again. A commit whose permit nobody has claimed keeps only the entry, until it expires.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ActionId, Submission, barrier::Barriers, outbox, suspension::find_suspension};
+use crate::{Principal, Result, request::Context, system, view::ItemView};
+
+const INDEX_KEY: &str = "\0holds";
+const CONTENT_PREFIX: &str = "\0held/";
+/// Of each household. A device keeps its further actions until there is room.
+pub const MAX_HELD_ACTIONS: usize = 256;
+
+/// What a held action waits for. Stored by index: append only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Condition {
+    /// The end of [`find_suspension`].
+    Suspension,
+    /// A change in the number of `fresh_from` devices that have not synchronized.
+    Devices {
+        awaited_count: usize,
+    },
+    /// A release of escrowed money, until the recall ends.
+    Recall {
+        deadline_ms: i64,
+    },
+    OutboxRoom,
+    /// Only its expiry, unless a request of the submitter comes first.
+    Submitter,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IndexEntry {
+    pub condition: Condition,
+    pub expires_at_ms: i64,
+}
+
+impl IndexEntry {
+    fn get_deadline_ms(&self) -> Option<i64> {
+        match self.condition {
+            Condition::Suspension => None,
+            Condition::Recall { deadline_ms } => Some(deadline_ms.min(self.expires_at_ms)),
+            Condition::Devices { .. } | Condition::OutboxRoom | Condition::Submitter => Some(self.expires_at_ms),
+        }
+    }
+}
+
+/// What the gate needs to decide an action without its submitter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Content {
+    pub principal: Principal,
+    pub submission: Submission,
+}
+
+impl system::SystemValue for Content {}
+
+/// In order of arrival.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HoldIndex(Vec<(ActionId, IndexEntry)>);
+
+impl system::SystemValue for HoldIndex {}
+
+impl HoldIndex {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        Ok(system::read_value(view, INDEX_KEY, Self::merge)?.unwrap_or_default())
+    }
+
+    fn merge(mut self, mut other: Self) -> Self {
+        other.0.retain(|(id, _)| self.get_entry(id).is_none());
+        self.0.append(&mut other.0);
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = &ActionId> {
+        self.0.iter().map(|(id, _)| id)
+    }
+
+    pub(super) fn get_entry(&self, id: &ActionId) -> Option<IndexEntry> {
+        self.0.iter().find(|(known, _)| known == id).map(|(_, entry)| *entry)
+    }
+
+    pub(super) fn has_room_for(&self, id: &ActionId) -> bool {
+        self.0.len() < MAX_HELD_ACTIONS || self.get_entry(id).is_some()
+    }
+
+    /// Returns when an entry is next due even if the log does not change.
+    pub fn get_deadline_ms(&self) -> Option<i64> {
+        self.0.iter().filter_map(|(_, entry)| entry.get_deadline_ms()).min()
+    }
+
+    /// Returns the actions whose condition may have ended, each with whether its deadline has passed.
+    pub fn list_due_actions(&self, context: &mut Context<'_>) -> Result<Vec<(ActionId, bool)>> {
+        let (barriers, is_outbox_full) = (Barriers::load(context.transaction)?, outbox::is_full(context.transaction)?);
+        let (mut suspensions, mut due) = (BTreeMap::new(), Vec::new());
+        for (id, entry) in &self.0 {
+            let is_overdue = entry.get_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= context.now_ms);
+            let has_ended = match entry.condition {
+                Condition::Suspension => match suspensions.get(&id.device) {
+                    Some(&has_ended) => has_ended,
+                    None => *suspensions.entry(id.device).or_insert(find_suspension(context, id.device)?.is_none()),
+                },
+                Condition::Devices { awaited_count } => barriers.count_awaited_devices(id) != awaited_count,
+                Condition::Recall { .. } => true,
+                Condition::OutboxRoom => !is_outbox_full,
+                Condition::Submitter => false,
+            };
+            due.extend((is_overdue || has_ended).then(|| (id.clone(), is_overdue)));
+        }
+        Ok(due)
+    }
+}
+
+/// Returns how many more actions the gate can hold, as `view` shows it.
+pub fn count_free_hold_slots(view: &mut dyn ItemView) -> Result<usize> {
+    Ok(MAX_HELD_ACTIONS.saturating_sub(HoldIndex::load(view)?.0.len()))
+}
+
+/// Adds, replaces or with `None` removes the index entry of `id`. Writes nothing if nothing changes.
+pub(super) fn set_index_entry(context: &mut Context<'_>, id: &ActionId, entry: Option<IndexEntry>) -> Result<()> {
+    let mut index = HoldIndex::load(context.transaction)?;
+    match (index.0.iter().position(|(known, _)| known == id), entry) {
+        (Some(offset), Some(entry)) if index.0[offset].1 != entry => index.0[offset].1 = entry,
+        (Some(offset), None) => drop(index.0.remove(offset)),
+        (None, Some(entry)) => index.0.push((id.clone(), entry)),
+        _ => return Ok(()),
+    }
+    system::write_value(context.transaction, INDEX_KEY, &index)
+}
+
+/// Returns the submission that the gate holds. Its payload is present only for the cloud executor.
+pub fn get_held_submission(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Submission>> {
+    Ok(get_content(view, id)?.map(|content| content.submission))
+}
+
+pub(super) fn get_content(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Content>> {
+    system::read_value(view, &id.build_key(CONTENT_PREFIX), |left, _| left)
+}
+
+/// Stores `content` unless `id` has its content already.
+pub(super) fn store_content(context: &mut Context<'_>, id: &ActionId, content: &Content) -> Result<()> {
+    let key = id.build_key(CONTENT_PREFIX);
+    if context.transaction.get_item(&key)?.is_absent() {
+        system::write_value(context.transaction, &key, content)?;
+    }
+    Ok(())
+}
+
+pub(super) fn delete_content(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    let key = id.build_key(CONTENT_PREFIX);
+    if !context.transaction.get_item(&key)?.is_absent() {
+        system::delete_value(context.transaction, &key)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,283 @@
+//! The replicated state of an action, and the one function that changes it.
+//!
+//! ```text
+//!           Hold, Cancel
+//!             v    |
+//!            Held -+-- Refuse --> Refused
+//!             |
+//!           Commit
+//!             v
+//!          Committed:  pending -- IssuePermit, Cancel, Refund --> pending
+//!                      pending -- Skip --> not_run
+//!                      pending -- Finish --> succeeded, failed, not_run or unknown
+//!                      unknown -- Finish, Report --> succeeded, failed or not_run
+//! ```
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Cause, Consistency, ContentHash, EffectResult, Executor, JsonText, MAX_RESULT_BYTES, Outcome, Process, Reason,
+    Spend,
+    action::{validate_count, validate_json_size},
+};
+use crate::{
+    Error, Result, Version,
+    escrow::{Funding, MAX_AMOUNT, validate_amount},
+};
+
+const MAX_REFUNDS_PER_ACTION: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Decision {
+    Held(Box<Hold>),
+    Refused(Cause),
+    Committed(Box<Commit>),
+}
+
+/// An action that the gate has stored, and decides when `cause` ends.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hold {
+    pub cause: Cause,
+    pub spend: Option<Spend>,
+    pub expires_at_ms: i64,
+    /// The gate could not decide when the cancellation arrived.
+    pub is_cancel_requested: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Commit {
+    pub class: Consistency,
+    pub executor: Executor,
+    /// The only process that gets the permit of [`Executor::Device`]. `None` until one claims it.
+    pub process: Option<Process>,
+    /// The last of the action's writes and their count. Their sequences are consecutive.
+    pub writes: Option<(Version, u32)>,
+    pub charge: Option<Charge>,
+    pub outcome: Option<Outcome>,
+    /// Why no further attempt of the effect may start: a failed recheck, a cancellation or a full refund.
+    pub stop_cause: Option<Cause>,
+    pub result: Option<JsonText>,
+    /// Makes a repeated report, and so its writes, apply once.
+    pub report_hash: Option<ContentHash>,
+    pub is_contested: bool,
+}
+
+/// The money side of a committed action.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Charge {
+    pub spend: Spend,
+    pub funding: Funding,
+    /// What the effect really cost. It may exceed `spend.amount`.
+    pub reported: Option<u64>,
+    /// By refund id.
+    pub refunds: BTreeMap<String, u64>,
+    /// What the authority has returned to the ledger, or if negative, charged beyond `spend.amount`.
+    pub credited: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Transition {
+    /// The gate still cannot decide, for this cause.
+    Hold(Cause),
+    Refuse(Cause),
+    Commit(Box<Commit>),
+    /// Prevents a held action's commit, or a pending effect's next attempt.
+    Cancel,
+    IssuePermit(Process),
+    /// The effect was never started.
+    Skip(Option<Cause>),
+    /// The executor's result. A weaker [`Outcome`] than the known one changes nothing.
+    Finish(EffectResult),
+    /// The application's result, which must not contradict the known one.
+    Report(EffectResult, ContentHash),
+    Refund {
+        refund_id: String,
+        amount: u64,
+    },
+    /// The ledger now reflects this value of [`Charge::credited`].
+    Credit(i64),
+    Contest,
+}
+
+impl Decision {
+    /// Fails, without a change, if this state does not allow `transition`.
+    pub fn apply(&mut self, transition: Transition) -> Result<()> {
+        match (&mut *self, transition) {
+            (Self::Held(hold), Transition::Hold(cause)) => hold.cause = cause,
+            (Self::Held(hold), Transition::Cancel) => hold.is_cancel_requested = true,
+            (Self::Held(_), Transition::Refuse(cause)) => *self = Self::Refused(cause),
+            (Self::Held(_), Transition::Commit(commit)) => *self = Self::Committed(commit),
+            (Self::Held(_), _) => return Err(build_state_error("is still held")),
+
+            (Self::Refused(_), Transition::Cancel) => {}
+            (Self::Refused(_), _) => return Err(build_state_error("was refused")),
+
+            (Self::Committed(_), Transition::Hold(_) | Transition::Refuse(_) | Transition::Commit(_)) => {
+                return Err(build_state_error("has committed"));
+            }
+            (Self::Committed(commit), Transition::Cancel) => commit.stop_effect(Cause::new(Reason::Cancelled, "")),
+            (Self::Committed(commit), Transition::IssuePermit(process)) if commit.is_unclaimed() => {
+                commit.process = Some(process);
+            }
+            (Self::Committed(_), Transition::IssuePermit(_)) => {
+                return Err(build_state_error("has no permit to issue"));
+            }
+            (Self::Committed(commit), Transition::Skip(cause)) => {
+                commit.merge_result(Outcome::NotRun.into());
+                commit.stop_cause = cause.or(commit.stop_cause.take());
+            }
+            (Self::Committed(commit), Transition::Finish(result)) => commit.merge_result(result),
+            (Self::Committed(commit), Transition::Report(result, report_hash)) => {
+                commit.validate_report(&result)?;
+                commit.merge_result(result);
+                commit.report_hash = Some(report_hash);
+            }
+            (Self::Committed(commit), Transition::Refund { refund_id, amount }) => {
+                commit.add_refund(refund_id, amount)?
+            }
+            (Self::Committed(commit), Transition::Credit(credited)) => {
+                commit.charge.iter_mut().for_each(|charge| charge.credited = credited);
+            }
+            (Self::Committed(commit), Transition::Contest) => commit.is_contested = true,
+        }
+        Ok(())
+    }
+}
+
+fn build_state_error(state: &str) -> Error {
+    Error::InvalidInput(format!("the action {state}"))
+}
+
+impl Hold {
+    /// Returns the cause that a status shows.
+    pub fn get_visible_cause(&self) -> Cause {
+        let mut cause = self.cause.clone();
+        if self.is_cancel_requested {
+            cause.detail += "; the action is cancelled then, unless it had committed";
+        }
+        cause
+    }
+}
+
+impl Charge {
+    pub(super) fn new(spend: Spend, funding: Funding) -> Self {
+        Self { spend, funding, reported: None, refunds: BTreeMap::new(), credited: 0 }
+    }
+}
+
+impl Commit {
+    pub fn get_write_versions(&self) -> Vec<Version> {
+        let Some((last, count)) = self.writes else { return Vec::new() };
+        let get_version = |offset: u32| Version { sequence: last.sequence.saturating_sub(offset.into()), ..last };
+        (0..count).rev().map(get_version).collect()
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.outcome.is_some_and(Outcome::is_void)
+    }
+
+    /// Reports whether the effect is waiting to start or is running.
+    pub fn is_pending(&self) -> bool {
+        self.executor != Executor::None && self.outcome.is_none()
+    }
+
+    /// Reports whether the effect waits for a process of the submitter to claim its permit.
+    pub fn is_unclaimed(&self) -> bool {
+        self.executor == Executor::Device && self.outcome.is_none() && self.process.is_none()
+    }
+
+    pub fn is_overcharged(&self) -> bool {
+        self.charge.as_ref().is_some_and(|charge| charge.reported > Some(charge.spend.amount))
+    }
+
+    /// Returns what the spend costs after its outcome and refunds.
+    pub fn get_net_charge(&self) -> Option<u64> {
+        let charge = self.charge.as_ref()?;
+        let cost = if self.is_void() { 0 } else { charge.reported.unwrap_or(charge.spend.amount) };
+        Some(charge.refunds.values().fold(cost, |cost, refund| cost.saturating_sub(*refund)))
+    }
+
+    /// Combines concurrent versions, field by field.
+    pub(super) fn merge(&mut self, other: Self) {
+        self.process = self.process.or(other.process);
+        self.outcome = self.outcome.max(other.outcome);
+        self.stop_cause = self.stop_cause.take().or(other.stop_cause);
+        self.result = self.result.take().or(other.result);
+        self.report_hash = self.report_hash.or(other.report_hash);
+        self.is_contested |= other.is_contested;
+        if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
+            charge.reported = charge.reported.max(other.reported);
+            charge.refunds.extend(other.refunds);
+            // Only the authority changes it, from 0: down for an overcharge, and otherwise up.
+            charge.credited = match (charge.credited, other.credited) {
+                (0, credited) | (credited, 0) => credited,
+                (left, right) => left.max(right),
+            };
+        }
+    }
+
+    fn stop_effect(&mut self, cause: Cause) {
+        if self.is_pending() {
+            self.stop_cause.get_or_insert(cause);
+        }
+    }
+
+    fn merge_result(&mut self, result: EffectResult) {
+        if self.outcome > Some(result.outcome) {
+            return;
+        }
+        self.outcome = Some(result.outcome);
+        self.result = result.result.filter(|text| text.as_str().len() <= MAX_RESULT_BYTES).or(self.result.take());
+        if let Some(charge) = self.charge.as_mut().filter(|_| result.outcome == Outcome::Succeeded) {
+            charge.reported = charge.reported.or(result.charged.map(|charged| charged.min(MAX_AMOUNT)));
+        }
+    }
+
+    fn validate_report(&self, &EffectResult { outcome, charged, ref result }: &EffectResult) -> Result<()> {
+        validate_json_size("result", result.as_ref(), MAX_RESULT_BYTES)?;
+        // Any other outcome would free the money and the idempotency key of an effect that may still happen.
+        if self.is_pending() && outcome != Outcome::Succeeded {
+            return Err(build_state_error(&format!(
+                "has a pending effect, so it cannot be reported as {outcome}; cancel it, or wait for its outcome"
+            )));
+        }
+        if let Some(known) = self.outcome.filter(|&known| known != Outcome::Unknown && known != outcome) {
+            return Err(build_state_error(&format!("already has the outcome {known}")));
+        }
+        let Some(charged) = charged else { return Ok(()) };
+        validate_amount("charged", charged)?;
+        let problem = match self.charge.as_ref().map(|charge| charge.reported) {
+            None if charged > 0 => "has no budget, because the action declared no spend".to_owned(),
+            _ if outcome != Outcome::Succeeded && !(outcome.is_void() && charged == 0) => {
+                format!("contradicts the outcome {outcome}")
+            }
+            Some(Some(known)) if known != charged => format!("contradicts the reported charge {known}; use a refund"),
+            _ => return Ok(()),
+        };
+        Err(Error::InvalidInput(format!("charged {charged} {problem}")))
+    }
+
+    fn add_refund(&mut self, refund_id: String, amount: u64) -> Result<()> {
+        let (Some(net_charge), Some(charge)) = (self.get_net_charge(), &mut self.charge) else {
+            return Err(build_state_error("spent nothing"));
+        };
+        let problem = match charge.refunds.get(&refund_id) {
+            Some(&known) if known == amount => return Ok(()),
+            Some(known) => format!("refund_id {refund_id:?} already has the amount {known}"),
+            None if amount == 0 || amount > net_charge => {
+                format!("refund amount {amount} is not in 1..={net_charge}, the remaining charge")
+            }
+            None => {
+                validate_count("refunds", charge.refunds.len() + 1, MAX_REFUNDS_PER_ACTION)?;
+                charge.refunds.insert(refund_id, amount);
+                if amount == net_charge {
+                    self.stop_effect(Cause::new(Reason::Cancelled, "the action was refunded in full"));
+                }
+                return Ok(());
+            }
+        };
+        Err(Error::InvalidInput(problem))
+    }
+}

@@ -1,0 +1,90 @@
+//! Permits: the gate's consent that one process starts a committed action's effect now.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ActionId, ActionRecord, Cause, Commit, Transition, Verdict, apply_transition, checks::recheck_commit,
+    gate::GateInput, get_outbox, get_record, hold, outbox, outcome::credit_action, suspension::find_suspension,
+};
+use crate::{Result, request::Context};
+
+/// Whether the process that asked may start the effect.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Permit {
+    /// The action has no pending effect for this process.
+    None,
+    Granted,
+    /// The recheck failed. Only the process knows whether it has started, so it records `not_run`.
+    Denied(Cause),
+    /// The gate is suspended. Ask again when the log has grown.
+    Postponed,
+}
+
+/// Answers a repeated submission of a decided action, which claims or renews its permit.
+pub(super) fn request_permit(
+    context: &mut Context<'_>,
+    GateInput { id, content, attempt, .. }: &GateInput,
+    mut record: ActionRecord,
+    expires_at_ms: i64,
+) -> Result<Verdict> {
+    let (Some(commit), Some(process)) = (record.get_commit(), attempt.process) else {
+        return Ok(Verdict::Decided { record, permit: Permit::None });
+    };
+    let is_unclaimed = commit.is_unclaimed();
+    if !(is_unclaimed || (commit.is_pending() && commit.process == Some(process))) {
+        return Ok(Verdict::Decided { record, permit: Permit::None });
+    }
+    if let Some(cause) = find_suspension(context, id.device)? {
+        let permit = if is_unclaimed { Permit::Postponed } else { Permit::Denied(cause) };
+        return Ok(Verdict::Decided { record, permit });
+    }
+    let permit = match recheck_commit(context, &record.kind, commit, &content.submission.reads, expires_at_ms)? {
+        None if is_unclaimed => {
+            record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
+            hold::set_index_entry(context, id, None)?;
+            Permit::Granted
+        }
+        None => Permit::Granted,
+        Some(cause) if is_unclaimed => {
+            record = skip_unclaimed_effect(context, id, record, cause)?;
+            Permit::None
+        }
+        Some(cause) => Permit::Denied(cause),
+    };
+    Ok(Verdict::Decided { record, permit })
+}
+
+/// Ends a device's effect for which no permit was ever issued, as `not_run`.
+pub(super) fn skip_unclaimed_effect(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    record: ActionRecord,
+    cause: Cause,
+) -> Result<ActionRecord> {
+    let record = apply_transition(context.transaction, id, record, Transition::Skip(Some(cause)))?;
+    hold::set_index_entry(context, id, None)?;
+    credit_action(context, id)?;
+    Ok(get_record(context.transaction, id)?.unwrap_or(record))
+}
+
+/// Ends the effect of `record` as `not_run` if it has a [`Commit::stop_cause`] and provably has not started.
+pub(super) fn skip_stopped_effect(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    record: ActionRecord,
+) -> Result<ActionRecord> {
+    let Some(commit @ Commit { stop_cause: Some(cause), outcome: None, .. }) = record.get_commit() else {
+        return Ok(record);
+    };
+    if find_suspension(context, id.device)?.is_some() {
+        return Ok(record);
+    }
+    let cause = cause.clone();
+    if commit.is_unclaimed() {
+        return skip_unclaimed_effect(context, id, record, cause);
+    }
+    if get_outbox(context.transaction)?.get(id).is_some_and(|entry| entry.start.is_none()) {
+        outbox::skip_effect(context, id, cause)?;
+    }
+    Ok(get_record(context.transaction, id)?.unwrap_or(record))
+}

@@ -1,0 +1,183 @@
+//! What ends a hold: the end of its cause, its expiry, a cancellation, or the removal of its submitter.
+
+use super::{
+    ActionId, ActionRecord, Attempt, Cause, Commit, ContentHash, Decision, Permit, Reason, Response, Transition,
+    Verdict,
+    action::validate_name,
+    apply_transition,
+    barrier::Barriers,
+    build_removal_cause,
+    checks::build_expiry_cause,
+    gate::{GateInput, GateOutput, evaluate_action, hold_action},
+    hold::{self, Condition, HoldIndex, IndexEntry},
+    permit::{skip_stopped_effect, skip_unclaimed_effect},
+    record::{build_unknown_action_error, get_record_or_hold},
+    suspension::find_suspension,
+    write_record,
+};
+use crate::{DeviceId, Error, Principal, Result, membership, request::Context};
+
+/// The result of a request that may wait for a recall.
+pub(crate) enum Answer {
+    Ready(Response),
+    Deferred(DeferredRequest),
+}
+
+/// A submission that only the authority's memory holds. It is unanswered, so its submitter repeats it after a failure.
+#[derive(Debug)]
+pub(crate) struct DeferredRequest {
+    input: Box<GateInput>,
+    /// The request is answered by [`Response::Status`].
+    expects_status: bool,
+}
+
+impl Answer {
+    pub(super) fn evaluate(context: &mut Context<'_>, input: GateInput, expects_status: bool) -> Result<Self> {
+        let id = expects_status.then(|| input.id.clone());
+        Ok(match (evaluate_action(context, input)?, id) {
+            (GateOutput::Deferred(input), _) => Self::Deferred(DeferredRequest { input, expects_status }),
+            (GateOutput::Answered(verdict), Some(id)) => Self::Ready(verdict.into_status(&id)?),
+            (GateOutput::Answered(verdict), None) => Self::Ready(Response::Verdict { verdict, now_ms: context.now_ms }),
+        })
+    }
+}
+
+impl DeferredRequest {
+    pub fn get_principal(&self) -> &Principal {
+        &self.input.content.principal
+    }
+
+    /// Returns when [`Self::resume`] logs the hold and answers.
+    pub fn get_deadline_ms(&self) -> i64 {
+        self.input.log_deadline_ms
+    }
+
+    /// Makes the next [`Self::resume`] answer.
+    pub fn end_deferral(&mut self) {
+        self.input.log_deadline_ms = i64::MIN;
+    }
+
+    /// As [`Self::end_deferral`], when the answer cannot reach the submitter, which so gets no permit.
+    pub fn handle_disconnect(&mut self) {
+        self.end_deferral();
+        self.input.attempt.process = None;
+    }
+
+    pub fn resume(self, context: &mut Context<'_>) -> Result<Answer> {
+        Answer::evaluate(context, *self.input, self.expects_status)
+    }
+}
+
+impl Verdict {
+    /// Returns the answer to a principal that has no replica, and so cannot keep the action itself.
+    pub(super) fn into_status(self, id: &ActionId) -> Result<Response> {
+        match self {
+            Self::Decided { record, .. } | Self::Held { record, .. } => {
+                Ok(Response::Status(record.get_status(id).into()))
+            }
+            Self::Full { cause, .. } => Err(Error::InvalidInput(format!(
+                "the action must wait ({}), and the household has {} held actions, the limit",
+                cause.reason,
+                hold::MAX_HELD_ACTIONS
+            ))),
+        }
+    }
+}
+
+/// Evaluates an action of the hold index again. `context` attributes user writes to its submitter.
+pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    let Some(entry) = HoldIndex::load(context.transaction)?.get_entry(id) else { return Ok(()) };
+    let is_waiting = |record: &ActionRecord| record.is_held() || record.get_commit().is_some_and(Commit::is_unclaimed);
+    let Some(record) = get_record_or_hold(context.transaction, id)?.filter(is_waiting) else {
+        // A device has uploaded the decision or the outcome.
+        hold::delete_content(context, id)?;
+        return hold::set_index_entry(context, id, None);
+    };
+    let wait_for = |condition| IndexEntry { condition, ..entry };
+    match (find_suspension(context, id.device)?, record.is_held()) {
+        (Some(cause), true) => {
+            return hold_action(context, id, record, cause, wait_for(Condition::Suspension)).map(drop);
+        }
+        (Some(_), false) => return hold::set_index_entry(context, id, Some(wait_for(Condition::Suspension))),
+        (None, _) => {}
+    }
+    let is_removed = membership::get_device(context.transaction, id.device)?.is_some_and(|device| device.is_removed());
+    let end_cause = match &record.decision {
+        _ if is_removed => Some(build_removal_cause()),
+        Decision::Held(hold) if hold.is_cancel_requested => Some(Cause::new(Reason::Cancelled, "")),
+        Decision::Committed(commit) if commit.stop_cause.is_some() => commit.stop_cause.clone(),
+        _ => (context.now_ms >= entry.expires_at_ms).then(build_expiry_cause),
+    };
+    match (end_cause, hold::get_content(context.transaction, id)?) {
+        (Some(cause), _) if record.is_held() => refuse_action(context, id, record, cause).map(drop),
+        (Some(cause), _) => skip_unclaimed_effect(context, id, record, cause).map(drop),
+        (None, Some(content)) if record.is_held() => {
+            let (attempt, expires_at_ms) = (Attempt::default(), Some(entry.expires_at_ms));
+            let input = GateInput { id: id.clone(), content, attempt, expires_at_ms, log_deadline_ms: i64::MIN };
+            evaluate_action(context, input).map(drop)
+        }
+        (None, _) => hold::set_index_entry(context, id, Some(wait_for(Condition::Submitter))),
+    }
+}
+
+/// Ends the holds and the unclaimed effects of a removed device.
+pub(super) fn resume_actions_of(context: &mut Context<'_>, device: DeviceId) -> Result<()> {
+    let index = HoldIndex::load(context.transaction)?;
+    index.iter_ids().filter(|id| id.device == device).try_for_each(|id| resume_action(context, id))
+}
+
+/// Ends the hold or the unclaimed effect of `id` if it has expired, which an inactive household has not noticed.
+pub(super) fn expire_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    match HoldIndex::load(context.transaction)?.get_entry(id) {
+        Some(entry) if context.now_ms >= entry.expires_at_ms => resume_action(context, id),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses the principal's action unless it is decided, and otherwise stops its effect if that has not started.
+/// `content` is its hash and kind, which a device knows even if the gate has never received the action.
+pub(super) fn cancel_action(
+    context: &mut Context<'_>,
+    request_id: &str,
+    content: Option<(ContentHash, String)>,
+) -> Result<Verdict> {
+    validate_name("request_id", request_id)?;
+    let id = ActionId::new(request_id, context.principal.device);
+    let mut record = match get_record_or_hold(context.transaction, &id)? {
+        Some(record) => record,
+        None => {
+            // Version 1 kept only the barrier of an action that waited for `fresh_from`.
+            let waiting = Barriers::load(context.transaction)?.find_action(&id);
+            let content = content.or(waiting.map(|action| (action.content_hash, action.kind)));
+            let (content_hash, kind) = content.ok_or_else(|| build_unknown_action_error(request_id))?;
+            ActionRecord::for_arrival(content_hash, &kind, None, i64::MAX)
+        }
+    };
+    let Decision::Held(hold) = &record.decision else {
+        let record = apply_transition(context.transaction, &id, record, Transition::Cancel)?;
+        return Ok(Verdict::Decided { record: skip_stopped_effect(context, &id, record)?, permit: Permit::None });
+    };
+    if let Some(cause) = find_suspension(context, id.device)? {
+        let entry = IndexEntry { condition: Condition::Suspension, expires_at_ms: hold.expires_at_ms };
+        record.decision.apply(Transition::Cancel)?;
+        return hold_action(context, &id, record, cause, entry);
+    }
+    let record = refuse_action(context, &id, record, Cause::new(Reason::Cancelled, ""))?;
+    Ok(Verdict::Decided { record, permit: Permit::None })
+}
+
+/// Refuses the held `record`, and removes whatever the gate keeps for it.
+pub(super) fn refuse_action(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    mut record: ActionRecord,
+    cause: Cause,
+) -> Result<ActionRecord> {
+    let position = context.transaction.get_knowledge()?.cursor.position;
+    record.decide(Transition::Refuse(cause), position, context.now_ms)?;
+    write_record(context.transaction, id, &record)?;
+    Barriers::load(context.transaction)?.remove_action(context, id)?;
+    hold::delete_content(context, id)?;
+    hold::set_index_entry(context, id, None)?;
+    Ok(record)
+}

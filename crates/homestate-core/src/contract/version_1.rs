@@ -1,0 +1,143 @@
+//! The layouts of format version 1. They never change: stored items and content hashes depend on them.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+use super::{
+    Action, ActionRecord, Cause, Charge, Commit, Consistency, ContentHash, Decision, Executor, JsonText, KindPolicy,
+    Outcome, Policy, Process, Report, Spend, Writers, action::compute_hash,
+};
+use crate::{Position, Result, Role, Version, escrow::Funding};
+
+/// Hashes the fields that version 1 had, as it encoded them. A later field is appended only if it is set, so that an
+/// action that is retried across an upgrade is its own duplicate.
+pub(super) fn hash_action(action: &Action) -> Result<ContentHash> {
+    let Action {
+        request_id,
+        kind,
+        consistency,
+        reads,
+        accept_conflicts,
+        spend,
+        writes,
+        idempotency_key,
+        fresh_from,
+        expires_in_s,
+        on_unavailable,
+        executor,
+        payload,
+    } = action;
+    let payload = payload.as_ref().map(JsonText::normalize).transpose()?;
+    compute_hash(&(
+        (request_id, kind, consistency, reads, accept_conflicts, spend, writes),
+        (idempotency_key, fresh_from, expires_in_s, on_unavailable, executor.resolve(None), payload),
+    ))
+}
+
+/// As [`hash_action`].
+pub(super) fn hash_report(Report { outcome, charged, result, writes }: &Report) -> Result<ContentHash> {
+    compute_hash(&(outcome, charged, result.as_ref().map(JsonText::normalize).transpose()?, writes))
+}
+
+#[derive(Deserialize)]
+pub struct ActionRecordV1 {
+    content_hash: ContentHash,
+    kind: String,
+    position: Position,
+    decided_at_ms: Option<i64>,
+    decision: DecisionV1,
+}
+
+#[derive(Deserialize)]
+enum DecisionV1 {
+    Refused(Cause),
+    Committed(Box<CommitV1>),
+}
+
+#[derive(Deserialize)]
+struct CommitV1 {
+    class: Consistency,
+    executor: Executor,
+    process: Option<Process>,
+    writes: Option<(Version, u32)>,
+    charge: Option<ChargeV1>,
+    outcome: Option<Outcome>,
+    not_run_cause: Option<Cause>,
+    result: Option<JsonText>,
+    report_hash: Option<ContentHash>,
+    is_contested: bool,
+}
+
+#[derive(Deserialize)]
+struct ChargeV1 {
+    spend: Spend,
+    funding: Funding,
+    reported: Option<u64>,
+    refunds: BTreeMap<String, u64>,
+    credited: u64,
+}
+
+impl From<ActionRecordV1> for ActionRecord {
+    fn from(ActionRecordV1 { content_hash, kind, position, decided_at_ms, decision }: ActionRecordV1) -> Self {
+        let decision = match decision {
+            DecisionV1::Refused(cause) => Decision::Refused(cause),
+            DecisionV1::Committed(commit) => Decision::Committed(Box::new(Commit {
+                class: commit.class,
+                executor: commit.executor,
+                process: commit.process,
+                writes: commit.writes,
+                charge: commit.charge.map(|ChargeV1 { spend, funding, reported, refunds, credited }| Charge {
+                    spend,
+                    funding,
+                    reported,
+                    refunds,
+                    credited: credited.try_into().unwrap_or(i64::MAX),
+                }),
+                outcome: commit.outcome,
+                stop_cause: commit.not_run_cause,
+                result: commit.result,
+                report_hash: commit.report_hash,
+                is_contested: commit.is_contested,
+            })),
+        };
+        Self { content_hash, kind, position, decided_at_ms, decision }
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct PolicyV1 {
+    kinds: BTreeMap<String, KindPolicyV1>,
+    writers: BTreeMap<String, Writers>,
+}
+
+#[derive(Deserialize)]
+struct KindPolicyV1 {
+    consistency: Consistency,
+    required_reads: Vec<String>,
+    grant: Option<String>,
+    budget: Option<String>,
+    max_amount: Option<u64>,
+    roles: Option<Vec<Role>>,
+    expires_in_s: Option<u64>,
+    fresh_from: Vec<String>,
+    max_staleness_s: Option<u64>,
+}
+
+impl From<PolicyV1> for Policy {
+    fn from(PolicyV1 { kinds, writers }: PolicyV1) -> Self {
+        let convert = |old: KindPolicyV1| KindPolicy {
+            consistency: old.consistency,
+            required_reads: old.required_reads,
+            grant: old.grant,
+            budget: old.budget,
+            max_amount: old.max_amount,
+            roles: old.roles,
+            expires_in_s: old.expires_in_s,
+            fresh_from: old.fresh_from,
+            max_staleness_s: old.max_staleness_s,
+            ..KindPolicy::default()
+        };
+        Self { kinds: kinds.into_iter().map(|(kind, old)| (kind, convert(old))).collect(), writers }
+    }
+}

@@ -1,0 +1,55 @@
+# Restores
+
+## Problem
+
+Steady state held under 1,361 faults in an audit, and restores did not. The hold was a barrier over the devices that the
+backup listed. Three traces broke it with default settings:
+
+- A phone that enrolled after the backup paid 900 of 1,000. The hold did not know it, and the laptop paid again.
+- An owner that was removed after the backup synchronized first, ended the hold, and removed the real owner.
+- If the real owner synchronized first, the hold waited for the removed device forever.
+
+Each earlier fix had added a case: a set of excused devices, a second phase for lost writes, and a comparison of clocks to
+tell whether a decision preceded a restore.
+
+## Designs
+
+An exhaustive model compared four designs (122 million states for the chosen one). Its numbers are steps of the shortest
+counterexample.
+
+| Design | Result |
+|---|---|
+| Await every enrolled device | Safe after 13 repairs, and one unused watch holds the gate. Kept for backups without an archive |
+| Commits wait for the archive | Stale read in 8 unless writes wait too. Every commit then takes an object store's latency |
+| Reserve money ahead | Repeats an idempotency key in 6 |
+| **Await the stores that were active** | Safe, with three limits. Each of its 21 rules has a counterexample of 3 to 10 steps, and each is a test |
+
+## Mapping the model to the code
+
+These were argued, not measured against each other.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the generation lives | A system item in the household log. An epoch belongs to one generation, so cursors, tokens and decisions identify theirs already | A field in each cursor changes five stored formats and proves nothing more |
+| The device's fence | That same item. A store reports only after it has downloaded it | A separate record can be ahead of the log. A peer could then hand the store the old log, which looks like a new loss |
+| What a report is | The existing rewind and upload, then one request | A report message would repeat the merges that system items already have |
+| Where activations live | A private item, so they are never reported and need no merge | A reported activation from the lost log would restart a hold that had ended |
+| What an inactive store may do | Nothing until its activation is archived | Accepting its upload while withholding the log needs a second download horizon, for one archive write of gain |
+| Knowing that an activation is archived | Logged, in the round that serves the store | Comparing positions each time. A new leader that cannot reach the object store would stop every device |
+| Activations without an archive | None are written | They would cost each reconnect of a cluster that can never use them |
+| Writes of a commit that no store downloaded | The submitter reports them, and the authority applies them when the hold ends | The old second phase made the submitter synchronize twice, and needed the clock comparison |
+| A put that the cloud service repeats during the hold | Stored, and the original is retired when a report brings it | Refusing such puts would stop the service's writes for as long as a phone stays offline |
+| Confirmations during the hold | The authority acknowledges as for a staged upload, and the device discounts positions after the hold's start | Withholding positions would stop relaying |
+| Disks rolled back without a restore | A counter within the generation, raised when a store that has seen the current value diverges | Treating every divergence as a new loss restarts the hold for each late store |
+| An owner during the hold | No invite, removal or policy change | The model holds only removals. A thief's invite would outlive the thief's own removal |
+
+## Wrong guesses
+
+- Deactivation had to stop during a hold, so that no timeout ends it. It need not: the awaited set is copied when the
+  generation begins, and a later generation inherits it.
+- A restore could skip the stores that had been idle too long. The refresh of a store's time may be in the lost log, so
+  only a logged deactivation counts. A household that is wholly dormant therefore awaits its last active stores.
+- Removing the clock from decisions also removed the floor under the gate's time. An action that had expired before a
+  restore committed on a cluster whose clock was behind. The restore's own time is now that floor, and identifies nothing.
+- An unarchived grant could be dropped when ledgers merge. Its holder may already have released it, which leaves a debt.
+  It is kept instead, and becomes spendable only while the shares fit the cap and the limit.

@@ -150,7 +150,6 @@ define_operations! {
     Post "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, "Settle a committed action with its outcome.";
     Post "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, "Return money to the period that an action charged.";
     Post "effect/finish" FinishEffect -> Empty, Device, "Return the outcome of an effect received from the effect stream.";
-    Post "restore/override" OverrideRestoreHold -> Empty, Device, "Resume the gate after a cloud restore. Online, owner only.";
 }
 
 define_responses! {

@@ -43,7 +43,6 @@ define_requests! {
     pub struct ListDevices {}
     pub struct ShowPolicy {}
     pub struct ListBudgets {}
-    pub struct OverrideRestoreHold {}
 
     pub struct Synchronize {
         /// The `host:port` of a device of this household. The cloud is then not contacted.

@@ -1,7 +1,7 @@
 //! The interfaces through which contract, escrow and membership logic reads and writes items.
 
 use crate::{
-    ActorId, Cursor, HouseholdId, Knowledge, Position, Result, Version,
+    ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Position, Result, Version,
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
     token::{JournalRange, ReadPoint, SelectorSet},
@@ -66,4 +66,7 @@ pub trait ItemView {
 pub trait Transaction: ItemView {
     /// Adds `write` without checking limits or permissions, and returns its version.
     fn write(&mut self, write: PreparedWrite) -> Result<Version>;
+
+    /// Attributes the following user writes to `device`. A store attributes all its writes to its own device.
+    fn set_author(&mut self, _device: DeviceId) {}
 }

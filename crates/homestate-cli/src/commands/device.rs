@@ -55,8 +55,6 @@ pub enum DeviceCommand {
     Policy(InStore<Group<store::PolicyCommand>>),
     /// List or remove the household's devices
     Device(InStore<Group<store::DeviceCommand>>),
-    /// After a cloud restore, stop waiting for devices to upload what it lost (online, owner only)
-    ResumeGate(DirectoryArgs),
 }
 
 pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output> {
@@ -79,6 +77,5 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Device(group) => {
             store::run_device_command(group.arguments.command, &Target::open(&group.directory)?).await
         }
-        DeviceCommand::ResumeGate(directory) => store::run_resume_gate(&Target::open(&directory)?).await,
     }
 }

@@ -5,8 +5,8 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use homestate_api::{
-    Compact, DeviceList, GetStatus, ListDevices, OverrideRestoreHold, RemoveDevice, SetPolicy, ShowPolicy, Status,
-    StreamEffects, Synchronize,
+    Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetPolicy, ShowPolicy, Status, StreamEffects,
+    Synchronize,
 };
 use serde_json::json;
 
@@ -115,10 +115,6 @@ pub async fn run_status(target: &Target) -> Result<Output> {
 pub async fn run_compact(target: &Target) -> Result<Output> {
     let status = target.call(Compact {}).await?;
     Ok(Output::new(&status, format!("Compacted. The store is {} bytes.", status.stored_bytes)))
-}
-
-pub async fn run_resume_gate(target: &Target) -> Result<Output> {
-    Ok(Output::new(&target.call(OverrideRestoreHold {}).await?, "The gate no longer waits for other devices."))
 }
 
 pub async fn run_device_command(command: DeviceCommand, target: &Target) -> Result<Output> {

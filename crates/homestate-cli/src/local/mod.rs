@@ -121,10 +121,6 @@ impl LocalBackend {
             Request::RefundAction(RefundAction { request_id, refund_id, amount }) => {
                 return Ok(self.require_cloud()?.refund_action(&request_id, &refund_id, amount).await?.into());
             }
-            Request::OverrideRestoreHold(_) => {
-                self.require_cloud()?.override_restore_hold().await?;
-                return Ok(Empty {}.into());
-            }
             Request::RemoveDevice(RemoveDevice { device }) => {
                 self.require_cloud()?.remove_device(device).await?;
                 ListDevices {}.into()

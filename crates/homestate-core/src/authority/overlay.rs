@@ -291,6 +291,10 @@ impl ItemView for Overlay<'_> {
 }
 
 impl Transaction for Overlay<'_> {
+    fn set_author(&mut self, device: DeviceId) {
+        self.device = device;
+    }
+
     fn write(&mut self, write: PreparedWrite) -> Result<Version> {
         let operation = if write.value.is_some() { Operation::Put } else { Operation::Delete };
         if operation == Operation::Put

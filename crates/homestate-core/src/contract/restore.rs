@@ -71,7 +71,9 @@ pub(super) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
             && let Some(commit) = record.get_commit_mut()
             && has_lost_writes(transaction, commit)?
         {
+            transaction.set_author(id.device);
             commit.writes = apply_submitted_writes(transaction, cursor, writes)?;
+            transaction.set_author(context.principal.device);
             write_record(transaction, &id, &record)?;
         }
         system::delete_value(transaction, &item.key)?;

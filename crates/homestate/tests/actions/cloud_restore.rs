@@ -3,7 +3,7 @@
 use homestate::{
     Exchange, ReadToken,
     action::{Action, ActionWrite, Executor, Outcome, Reason},
-    core::{contract::Request, view::ItemView, wire::Message},
+    core::{view::ItemView, wire::Message},
 };
 
 use crate::world::*;
@@ -29,14 +29,14 @@ fn writes_of_a_lost_commit_apply_once_whether_or_not_another_device_has_them() {
         if is_downloaded_by_phone {
             world.sync(PHONE);
         }
-        world.restore_cloud(backup);
-        world.send_request(Request::HoldForRestore).unwrap();
+        world.restore_snapshot(backup);
         [LAPTOP, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
         assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), None);
 
         [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
         let item = world.get_store(WATCH).get("trip/17").unwrap().item;
         let versions: Vec<_> = item.versions.iter().map(|live| live.version).collect();
+        assert_eq!(item.versions[0].device, get_device_id(LAPTOP));
         assert_eq!((versions.len(), &versions), (1, &world.get_status(WATCH, "trip").write_versions));
         assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), None);
     }
@@ -51,8 +51,7 @@ fn action_that_was_sent_before_a_rewind_is_decided_when_the_hold_ends() {
     world.sync(PHONE);
     world.log.compact().unwrap();
     world.sync(LAPTOP);
-    world.restore_cloud(backup);
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(backup);
     world.submit(LAPTOP, Action::new("trip", "book"));
     world.connect(LAPTOP);
     assert_held(&world.get_status(LAPTOP, "trip"), Reason::CloudRestored);
@@ -106,8 +105,7 @@ fn lost_commit_keeps_an_idempotency_key_that_a_failed_action_had_before() {
     world.step_device(LAPTOP, Vec::new());
     deliver_only_replies(&mut world);
     assert!(world.run_effects(LAPTOP));
-    world.restore_cloud(backup);
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(backup);
     world.sync_all();
     assert_refused(&world.submit_and_sync(PHONE, build_trip("repeated")), Reason::Duplicate);
 }
@@ -128,8 +126,7 @@ fn action_write_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_log_
         if is_submitted_before_restore {
             world.submit(LAPTOP, action.clone());
         }
-        world.restore_cloud(backup);
-        world.send_request(Request::HoldForRestore).unwrap();
+        world.restore_snapshot(backup);
         world.get_store(WATCH).delete("trip/17").unwrap();
         [WATCH, WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
         assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions, [], "the tombstone was not purged");
@@ -150,8 +147,7 @@ fn commit_after_the_hold_applies_its_writes_once_although_the_clock_went_backwar
     world.get_store(LAPTOP).submit_action(build_trip("lost")).unwrap();
     world.step_device(LAPTOP, Vec::new());
     deliver_only_replies(&mut world);
-    world.restore_cloud(backup);
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(backup);
     [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
     // The hold has ended, and the watch still sees it.
     assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), Some(vec![get_device_id(LAPTOP)]));
@@ -167,8 +163,7 @@ fn action_that_expired_before_the_hold_is_refused_although_the_clock_went_backwa
     world.submit_and_sync(LAPTOP, Action::new("earlier", "book"));
     world.submit(LAPTOP, Action { expires_in_s: Some(1), ..Action::new("trip", "book") });
     world.advance_time(2_000);
-    world.restore_cloud(world.log.clone());
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(world.log.clone());
     world.now_ms -= 2_000;
     [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Expired);

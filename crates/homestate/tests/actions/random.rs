@@ -102,8 +102,7 @@ impl Schedule {
             23 if self.restores == Restores::Devices && world.devices.len() < 5 => drop(world.copy_device(index)),
             21 if self.cloud_backup.is_some() => self.cloud_backup = Some(world.log.clone()),
             22 if self.restores == Restores::Cloud && self.cloud_backup.is_some() && step_index > STEP_COUNT / 3 => {
-                world.restore_cloud(self.cloud_backup.take().unwrap());
-                world.send_request(Request::HoldForRestore).unwrap();
+                world.restore_snapshot(self.cloud_backup.take().unwrap());
             }
             _ => {
                 if let Some((index, action)) = self.submissions.get(step_index % self.submissions.len().max(1)) {

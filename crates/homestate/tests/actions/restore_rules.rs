@@ -253,6 +253,7 @@ fn owner_whose_removal_was_lost_changes_neither_membership_nor_policy() {
     }
     assert_held(&world.submit_and_sync(PHONE, build_payment("stolen")), Reason::CloudRestored);
     pay(&mut world, LAPTOP);
+    assert_refused(&world.get_status(LAPTOP, "stolen"), Reason::Cancelled);
     assert_eq!(world.send_from_device(PHONE, build_removal(LAPTOP)), (None, Some(CloseReason::DeviceRemoved)));
 }
 

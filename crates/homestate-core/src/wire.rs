@@ -19,7 +19,11 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::sync::packing::Packed;
+pub use crate::sync::{
+    fragments::{Fragment, FragmentKind},
+    packing::Packed,
+    resumption::PartialMessage,
+};
 use crate::{
     ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result,
     batch::Batch,
@@ -37,8 +41,22 @@ pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 /// A node that keeps a session waiting sends [`Message::build_keepalive`] this often.
 pub const KEEPALIVE_INTERVAL_MS: u64 = 1_000;
 
+/// The first six variants can be resumed by bytes. [`crate::sync::resumption`] relies on their order and
+/// on their first fields. A field that may differ in the next session is last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
+    /// Replies may come between two fragments of a message.
+    Fragment(Fragment),
+    Log(LogChunk),
+    Writes(Writes),
+    /// Stands for a `Log` or `Writes`.
+    Packed(Box<Packed>),
+    CatchUpEnd(CatchUpEnd),
+    /// Evaluated after every earlier `Writes` of the session.
+    Request {
+        request: Request,
+        id: u64,
+    },
     Hello(Hello),
     Welcome(Welcome),
     /// Replaces `Welcome` if the sender's log does not contain the cursor of `Hello`. The device
@@ -48,9 +66,6 @@ pub enum Message {
         head: Position,
         epochs: EpochHistory,
     },
-    Log(LogChunk),
-    CatchUpEnd(CatchUpEnd),
-    Writes(Writes),
     /// The sender durably has these writes, whichever device delivered them.
     Seen(VersionVector),
     /// The device has sent every write that it held at `Hello`.
@@ -58,11 +73,6 @@ pub enum Message {
     /// Answers `BacklogEnd`. The log through `head` has the backlog and all that it caused.
     BacklogConfirmed {
         head: Position,
-    },
-    /// Evaluated after every earlier `Writes` of the session.
-    Request {
-        id: u64,
-        request: Request,
     },
     /// Confirmed by a quorum.
     Response {
@@ -81,20 +91,17 @@ pub enum Message {
     LeaderHint {
         address: String,
     },
+    /// The cloud's addresses: from a node at the start of a session and when they change, and likewise from a peer.
+    Addresses(AddressList),
     Close(CloseReason),
-    /// Stands for a `Log` or `Writes`.
-    Packed(Box<Packed>),
     /// From a node: the session has ended with its leader, and the connection stays open. The node
     /// discards input until the device sends this too, followed by the `Hello` of a new session.
     Restart,
     /// The authority has stored these writes and does not confirm them: the household is held after a restore, or the
     /// device is rewound, so that they take effect only after its `BacklogEnd`. One before `Welcome` resumes an upload.
     Staged(VersionVector),
-    /// A part of an encoded `Log` or `Packed`. Replies may come between two fragments.
-    Fragment {
-        bytes: Bytes,
-        is_last: bool,
-    },
+    /// More bytes of a slow frame have arrived. It shows the frame's sender that the link works.
+    FrameProgress,
     /// Acknowledges the oldest fragments that were not acknowledged yet.
     FragmentsReceived {
         fragment_count: u32,
@@ -119,7 +126,7 @@ impl Message {
     pub fn get_bulk_bytes(&self) -> usize {
         match self {
             Self::Log(chunk) => chunk.get_encoded_bytes(),
-            Self::Fragment { bytes, .. } => bytes.len(),
+            Self::Fragment(fragment) => fragment.bytes.len(),
             Self::Packed(packed) => packed.get_bulk_bytes(),
             Self::Writes(writes) => writes.batch.get_encoded_bytes(),
             _ => 0,
@@ -147,6 +154,8 @@ pub struct Hello {
     pub features: Features,
     pub knowledge: Knowledge,
     pub staged: Option<StagedCatchUp>,
+    /// What the device holds of a message from the same counterpart.
+    pub partial: Option<PartialMessage>,
     /// The requests that follow the backlog. The authority starts the download once it has answered
     /// them, so that no decision waits behind bulk data on a slow link.
     pub request_count: u32,
@@ -187,6 +196,16 @@ pub struct Welcome {
     pub head: Position,
     /// The sender's highest sequence for each actor that `Hello` listed.
     pub seen: VersionVector,
+    /// What the authority holds of a message from the device. A peer states that in its `Hello`.
+    pub partial: Option<PartialMessage>,
+}
+
+/// The `host:port` addresses at which devices reach the cloud.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddressList {
+    /// By the clock of the node that sent it.
+    pub issued_at_ms: i64,
+    pub addresses: Vec<String>,
 }
 
 /// A committed value of a budget's ledger. A device uses it until its own log reaches `position`.
@@ -212,16 +231,16 @@ pub struct StagedCatchUp {
 /// The log in `(after, through]`, as records and as positions of writes that the receiver holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogChunk {
-    pub after: Cursor,
     pub through: Cursor,
-    /// Present if superseded writes may be omitted, so that the chunk must be staged. See
-    /// [`StagedCatchUp::required_head`].
-    pub required_head: Option<Cursor>,
+    pub after: Cursor,
     /// The epochs that start in the chunk.
     pub epochs: Vec<Epoch>,
     /// In position order. The first may start at or before `after`.
     pub records: Vec<Record>,
     pub assignments: Vec<Assignment>,
+    /// Present if superseded writes may be omitted, so that the chunk must be staged. See
+    /// [`StagedCatchUp::required_head`].
+    pub required_head: Option<Cursor>,
 }
 
 impl LogChunk {
@@ -232,18 +251,18 @@ impl LogChunk {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CatchUpEnd {
-    pub head: Cursor,
     /// A serialized `RoaringTreemap`.
     pub live_positions: Bytes,
     /// The changes to the actor table since the receiver's visible cursor.
     pub actors: Vec<ActorEntry>,
+    pub head: Cursor,
 }
 
 /// Writes that have no position. They depend on `cursor` and on the session's earlier `Writes`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Writes {
-    pub cursor: Cursor,
     pub batch: Batch,
+    pub cursor: Cursor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -7,9 +7,10 @@ use hyper_util::client::{
     legacy::connect::{HttpConnector, dns::Name, proxy::Tunnel},
     proxy::matcher::Matcher,
 };
+use hyper_util::rt::TokioIo;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
-use tower::{ServiceExt, service_fn};
+use tower::{Service, ServiceExt, service_fn};
 
 /// A resolver whose first name server is down answers after 5 s, or after 10 s with two.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -115,17 +116,27 @@ impl HttpProxy {
     /// Opens a tunnel to `address`, whose name the proxy resolves.
     pub async fn connect(&self, address: &str) -> io::Result<TcpStream> {
         let connect = async {
-            let mut stream = Some(hyper_util::rt::TokioIo::new(connect_tcp(&self.address).await?));
-            let connector = service_fn(move |_| std::future::ready(stream.take().ok_or("the stream was taken")));
-            let mut tunnel = Tunnel::new(build_uri(&self.address)?, connector);
-            if let Some(authorization) = &self.authorization {
-                tunnel = tunnel.with_auth(authorization.clone());
-            }
-            let request = tunnel.oneshot(build_uri(address)?);
-            run_step("CONNECT", TUNNEL_TIMEOUT, async { request.await.map_err(|error| flatten_error(&error)) }).await
+            let stream = connect_tcp(&self.address).await?;
+            run_step("CONNECT", TUNNEL_TIMEOUT, self.open_tunnel(stream, build_uri(address)?)?).await
         };
-        let result = connect.await.map(|stream| stream.into_inner());
-        result.map_err(|error| io::Error::new(error.kind(), format!("proxy {}: {error}", self.address)))
+        connect.await.map_err(|error| io::Error::new(error.kind(), format!("proxy {}: {error}", self.address)))
+    }
+
+    fn open_tunnel(
+        &self,
+        stream: TcpStream,
+        target: Uri,
+    ) -> io::Result<impl Future<Output = io::Result<TcpStream>> + Send> {
+        let mut stream = Some(TokioIo::new(stream));
+        let connector =
+            service_fn(move |_| std::future::ready(stream.take().ok_or(io::Error::from(io::ErrorKind::NotConnected))));
+        let mut tunnel = Tunnel::new(build_uri(&self.address)?, connector);
+        if let Some(authorization) = &self.authorization {
+            tunnel = tunnel.with_auth(authorization.clone());
+        }
+        // The inner connector is always ready.
+        let request = tunnel.call(target);
+        Ok(async { request.await.map(TokioIo::into_inner).map_err(|error| flatten_error(&error)) })
     }
 }
 

@@ -16,7 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use tokio_util::io::poll_write_buf;
 
-use crate::{Error, Result, output_queue::OutputQueue};
+use crate::{Error, Result, output_queue::OutputQueue, preview::Previewer};
 
 const HEADER_BYTES: usize = 4;
 /// The size of a read while the length of the next frame is unknown.
@@ -42,6 +42,7 @@ pub struct Framed<S> {
     needs_flush: bool,
     sent_bytes: u64,
     received_bytes: u64,
+    previewer: Option<Previewer>,
 }
 
 impl<S> Framed<S> {
@@ -54,7 +55,14 @@ impl<S> Framed<S> {
             needs_flush: false,
             sent_bytes: 0,
             received_bytes: 0,
+            previewer: None,
         }
+    }
+
+    /// For the frames of a sync session. A frame that arrives slowly, or is cut off, is preceded by
+    /// frames with its previews: see [`homestate_core::sync::resumption`].
+    pub fn with_previews(self) -> Self {
+        Self { previewer: Some(Previewer::default()), ..self }
     }
 
     pub fn get_ref(&self) -> &S {
@@ -131,6 +139,22 @@ impl<S: AsyncRead + Unpin> Framed<S> {
     }
 
     pub fn poll_receive_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
+        let result = self.poll_whole_frame(context);
+        let Some(previewer) = &mut self.previewer else { return result };
+        match (&result, self.input.split_first_chunk::<HEADER_BYTES>()) {
+            (Poll::Pending | Poll::Ready(Err(Error::Closed | Error::Io(_))), Some((header, prefix))) => {
+                // After a failure, the next call fails again.
+                let preview = previewer.poll_preview(prefix, u32::from_le_bytes(*header) as usize, result.is_ready());
+                preview.map_or(result, |preview| Poll::Ready(Ok(preview)))
+            }
+            _ => {
+                *previewer = Previewer::default();
+                result
+            }
+        }
+    }
+
+    fn poll_whole_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         loop {
             let mut missing_bytes = 0;
             if let Some(header) = self.input.first_chunk::<HEADER_BYTES>() {

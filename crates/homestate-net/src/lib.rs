@@ -13,6 +13,7 @@ mod frame;
 mod identity;
 mod invite;
 mod output_queue;
+mod preview;
 mod protocol;
 mod socket;
 mod stream;

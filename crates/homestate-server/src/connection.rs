@@ -53,7 +53,10 @@ impl Connection {
 
     fn new(node: &Node, stream: Either<Stream, RelayStream>, direct_identity: Option<DeviceIdentity>) -> Box<Self> {
         let _count = GaugeGuard::new(&node.metrics.connections);
-        Box::new(Self { framed: Framed::new(stream, MAX_MESSAGE_BYTES), direct_identity, _count })
+        let framed = Framed::new(stream, MAX_MESSAGE_BYTES);
+        // A relaying node forwards the previews of its own connection.
+        let framed = if direct_identity.is_some() { framed.with_previews() } else { framed };
+        Box::new(Self { framed, direct_identity, _count })
     }
 
     /// Sends what is queued and `reason`, and discards input until the other side closes. Closing a

@@ -53,10 +53,10 @@ async fn issue_certificate(
         (Request::Renew, _) => return Err(Error::PermissionDenied("renewal needs a device certificate".into()).into()),
     };
     // Behind a load balancer a node's own address may be unreachable, which would delay the first session.
-    let leader = node.consensus.get_leader(household.shard).filter(|_| node.config.public_addresses.is_empty());
+    let leader = node.consensus.get_leader(household.shard).filter(|_| !node.has_public_addresses());
     Ok(Issued {
         certificate: certificate.map_err(NodeError::from_invalid_input)?,
-        addresses: node.list_public_addresses(),
+        addresses: node.get_address_list(household).addresses,
         leader_address: leader.and_then(|leader| node.get_device_address(leader.node)),
     })
 }

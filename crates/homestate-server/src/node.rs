@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use homestate_consensus::{Consensus, NodeState, ShardId};
+use homestate_consensus::{Consensus, ShardId};
 use homestate_core::{
     Error, HouseholdId, Position, Principal, Role,
     authority::is_recovery_running,
@@ -24,7 +24,6 @@ use crate::{
     forward::{self, HttpForwarder, SessionForwarder},
     household::{Command, Households, SendError},
     metrics::Metrics,
-    public_addresses::choose_addresses,
     test_controls::ActiveTestControls,
 };
 
@@ -182,16 +181,6 @@ impl Node {
 
     pub(crate) fn get_forward_address(&self, node: NodeId) -> Option<String> {
         self.get_device_address(node).filter(|_| !self.is_peer_blocked(node))
-    }
-
-    /// Returns the addresses at which a device first tries to connect.
-    pub(crate) fn list_public_addresses(&self) -> Vec<String> {
-        if !self.config.public_addresses.is_empty() {
-            return self.config.public_addresses.clone();
-        }
-        let map = self.consensus.get_cluster_map();
-        let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
-        choose_addresses(nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str())))
     }
 
     pub(crate) fn refuse_for_overload(&self) -> CloseReason {

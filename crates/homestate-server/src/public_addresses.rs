@@ -1,15 +1,41 @@
 //! Chooses the node addresses that a device is given.
 
-use rand::seq::SliceRandom;
+use homestate_consensus::{Clock, NodeState, SystemClock};
+use homestate_core::{HouseholdId, wire::AddressList};
+use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
+
+use crate::Node;
 
 /// Keeps an invite short. A device learns other addresses from leader hints.
 const MAX_ADDRESS_COUNT: usize = 6;
 
-/// Returns the addresses of random `nodes`, which are pairs of a zone and an address. The zones take
+impl Node {
+    /// Returns the addresses at which the devices of `household` connect. They change only with the cluster.
+    pub(crate) fn get_address_list(&self, household: HouseholdId) -> AddressList {
+        let addresses = if self.has_public_addresses() {
+            self.config.public_addresses.clone()
+        } else {
+            let map = self.consensus.get_cluster_map();
+            let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
+            choose_addresses(
+                nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str())),
+                household.suffix,
+            )
+        };
+        AddressList { issued_at_ms: SystemClock.get_wall_time_ms() as i64, addresses }
+    }
+
+    /// If so, devices may be unable to reach the nodes' own addresses, and get no leader hints.
+    pub(crate) fn has_public_addresses(&self) -> bool {
+        !self.config.public_addresses.is_empty()
+    }
+}
+
+/// Returns the addresses of the `nodes` that `seed` selects, which are pairs of a zone and an address. The zones take
 /// turns, so a device that tries the addresses in order passes a lost zone at its next attempt.
-pub(crate) fn choose_addresses<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<String> {
+fn choose_addresses<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>, seed: u64) -> Vec<String> {
     let mut nodes: Vec<_> = nodes.collect();
-    nodes.shuffle(&mut rand::rng());
+    nodes.shuffle(&mut SmallRng::seed_from_u64(seed));
     let mut zones: Vec<(&str, Vec<&str>)> = Vec::new();
     for (zone, address) in nodes {
         match zones.iter_mut().find(|(name, _)| *name == zone) {
@@ -31,8 +57,8 @@ mod tests {
     fn consecutive_addresses_are_in_different_zones_and_every_node_is_used() {
         let nodes: Vec<String> = (0..48).map(|index| format!("{}{index}", ["a", "b", "c"][index % 3])).collect();
         let mut used = BTreeSet::new();
-        for _ in 0..1000 {
-            let addresses = choose_addresses(nodes.iter().map(|address| (&address[..1], address.as_str())));
+        for seed in 0..1000 {
+            let addresses = choose_addresses(nodes.iter().map(|address| (&address[..1], address.as_str())), seed);
             assert_eq!(addresses.iter().collect::<BTreeSet<_>>().len(), MAX_ADDRESS_COUNT);
             let mut pairs = addresses.iter().zip(addresses.iter().cycle().skip(1));
             assert!(pairs.all(|(address, next)| address[..1] != next[..1]), "{addresses:?}");

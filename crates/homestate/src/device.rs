@@ -1,6 +1,6 @@
 //! A store together with its identity and its connections.
 
-use std::{ops::Deref, path::Path, sync::Arc, time::Duration};
+use std::{ops::Deref, path::Path, sync::Arc};
 
 use homestate_core::{
     DeviceId, HouseholdId,
@@ -93,11 +93,6 @@ impl Device {
     /// [`Options::request_timeout`]. It uses the background connection if there is one.
     pub async fn sync(&self) -> Result<SyncReport> {
         self.sync_with_timeout(self.context.options.request_timeout).await
-    }
-
-    /// As [`Self::sync`]. Progress made before the timeout is kept.
-    pub async fn sync_with_timeout(&self, timeout: Duration) -> Result<SyncReport> {
-        network::sync_cloud(&self.context, timeout).await
     }
 
     /// Sends `request` to the household's authority after all saved writes, and returns once the

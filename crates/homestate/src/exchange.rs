@@ -15,7 +15,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
-use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession};
+use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession, partial_messages};
 
 /// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
 /// ends even while the application keeps submitting.
@@ -79,6 +79,8 @@ pub struct Exchange {
     counterpart: Counterpart,
     /// When `Hello` was built.
     started_at: Option<BootTime>,
+    /// The session has been given what an interrupted one left in the store.
+    is_restored: bool,
     is_welcomed: bool,
     is_synchronized: bool,
     caller_request_ids: BTreeSet<u64>,
@@ -117,6 +119,7 @@ impl Exchange {
             session: Session::new(kind),
             counterpart,
             started_at: None,
+            is_restored: false,
             is_welcomed: false,
             is_synchronized: false,
             caller_request_ids: BTreeSet::new(),
@@ -246,9 +249,15 @@ impl Exchange {
         step: &mut Step,
     ) -> Result<()> {
         let (has_input, mut events, mut result) = (!incoming.is_empty(), Vec::new(), Ok(()));
+        let counterpart = if let Counterpart::Peer(peer) = self.counterpart { peer } else { DeviceId::CLOUD };
+        let now_ms = store.get_clock().get_wall_time_ms();
         let committed = store.write_without_maintenance(|transaction| {
+            if !std::mem::replace(&mut self.is_restored, true) {
+                partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
+            }
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
+            partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
             Ok(transaction.get_received_position())
         });
         step.position = match committed {

@@ -24,6 +24,7 @@ mod error;
 pub mod exchange;
 mod network;
 mod options;
+mod partial_messages;
 mod store;
 mod subscription;
 
@@ -41,8 +42,8 @@ pub use self::{
     error::{Error, Result},
     exchange::Exchange,
     network::{
-        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions, PeerListener, SyncReport,
-        SyncState, TaskGuard, TcpDialer,
+        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions, PeerListener, ProxyDialer,
+        RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard, TcpDialer,
     },
     options::Options,
     store::{

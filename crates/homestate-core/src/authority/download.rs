@@ -9,34 +9,38 @@ use crate::{
     sync::{
         LogSender,
         fragments::{FragmentSender, MIN_FRAGMENTED_BYTES},
-        packing::{is_link_slow, pack_message},
+        packing::is_link_slow,
+        resumption::RemotePartial,
     },
     view::ItemView,
-    wire::{EarlyLedger, Message},
+    wire::{EarlyLedger, Hello, Message},
 };
 
 #[derive(Debug)]
 pub(super) struct Download {
     pub log_sender: LogSender,
     round_trip_ms: u64,
+    remote_partial: RemotePartial,
     /// On a slow link, present once the session has caught up. The catch-up itself has no window,
     /// which would cost it round trips.
     fragment_sender: Option<Box<FragmentSender>>,
 }
 
 impl Download {
-    pub fn new(log_sender: LogSender, round_trip_ms: u32) -> Self {
-        Self { log_sender, round_trip_ms: round_trip_ms.into(), fragment_sender: None }
+    pub fn new(log_sender: LogSender, hello: &Hello) -> Self {
+        let remote_partial = RemotePartial::new(hello.partial);
+        Self { log_sender, round_trip_ms: hello.round_trip_ms.into(), remote_partial, fragment_sender: None }
     }
 
     pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Message>> {
-        if !is_link_slow(self.round_trip_ms) {
-            return self.log_sender.poll_message(log);
-        }
-        if self.fragment_sender.is_none() && self.log_sender.is_caught_up() {
+        let is_slow = is_link_slow(self.round_trip_ms);
+        if is_slow && self.fragment_sender.is_none() && self.log_sender.is_caught_up() {
             self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms)));
         }
-        let mut poll_log = || Ok(self.log_sender.poll_message(log)?.map(pack_message));
+        let mut poll_log = || match self.log_sender.poll_message(log, self.remote_partial.get_resumable())? {
+            Some(message) => self.remote_partial.prepare_message(message, is_slow).map(Some),
+            None => Ok(self.remote_partial.poll_discard()),
+        };
         match &mut self.fragment_sender {
             Some(fragment_sender) => fragment_sender.poll_message(now_ms, poll_log),
             None => poll_log(),

@@ -19,6 +19,7 @@ mod held;
 mod ingest;
 mod maintenance;
 mod overlay;
+mod partial_uploads;
 mod recovery;
 mod round;
 mod session;
@@ -31,6 +32,7 @@ use self::{
     held::HeldActions,
     ingest::MarkerRules,
     overlay::Overlay,
+    partial_uploads::PartialUploads,
     recovery::Repair,
     round::Evaluator,
     session::{Phase, Session},
@@ -66,6 +68,7 @@ struct Household {
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
     held: HeldActions,
+    partial_uploads: PartialUploads,
     restore: RestoreState,
     /// Loaded by the first round with an archive.
     activations: Option<Activations>,
@@ -87,6 +90,7 @@ impl Household {
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
             held: HeldActions::load(view)?,
+            partial_uploads: PartialUploads::load(view)?,
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
         })
     }
@@ -141,8 +145,11 @@ impl Authority {
     }
 
     pub fn close_session(&mut self, id: SessionId) {
-        self.sessions.remove(&id);
-        self.household.iter_mut().for_each(|household| household.held.handle_disconnect(id));
+        let session = self.sessions.remove(&id);
+        if let Some(household) = &mut self.household {
+            household.held.handle_disconnect(id);
+            session.iter().for_each(|session| household.partial_uploads.record_session_end(session.principal.device));
+        }
     }
 
     /// Queues `message` for a later round. The driver bounds what it queues.
@@ -184,7 +191,10 @@ impl Authority {
             true => session.is_activation_due(self.archive_progress),
             false => !session.inbox.is_empty(),
         };
-        self.is_recovery_running() || self.is_timer_due(now_ms) || self.sessions.values().any(has_input)
+        self.is_recovery_running()
+            || self.is_timer_due(now_ms)
+            || self.sessions.values().any(has_input)
+            || self.household.as_ref().is_some_and(|household| household.partial_uploads.needs_round())
     }
 
     /// Reports whether every queued message is an upload of system writes alone.
@@ -252,6 +262,7 @@ impl Authority {
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
 
         let Evaluator { mut overlay, household, upload_bytes, decision_write_count, .. } = evaluator;
+        household.partial_uploads.update_items(&mut overlay, &household.marker_rules.removed_devices)?;
         download::queue_early_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
             session.acknowledge_writes(&mut overlay, household.restore.is_held())?;

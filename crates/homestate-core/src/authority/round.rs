@@ -87,6 +87,11 @@ impl<'a> Evaluator<'a> {
 
     fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {
         let is_cloud = session.principal.device == DeviceId::CLOUD;
+        let message = match session.phase {
+            Phase::AwaitingHello => Some(message),
+            _ => self.household.partial_uploads.receive(&mut self.overlay, session, message)?,
+        };
+        let Some(message) = message else { return Ok(()) };
         match (session.phase, unpack_message(message)?) {
             (Phase::AwaitingHello, Message::Hello(hello)) => self.evaluate_hello(session, hello)?,
             (Phase::AwaitingHello, _) if !is_cloud => {}
@@ -138,6 +143,7 @@ impl<'a> Evaluator<'a> {
         if hello.recovery.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
             log_sender.omit_superseded(self.overlay.log)?;
         }
+        let download = Download::new(log_sender, &hello);
         if let Some(actors) = hello.recovery {
             let fork = hello.knowledge.cursor.position;
             let upload = Upload::open(&mut self.overlay, session.principal.device, fork, actors)?;
@@ -146,13 +152,14 @@ impl<'a> Evaluator<'a> {
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
         let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
-        let mut welcome = Welcome { features, generation, head, seen: seen.clone() };
+        let partial = self.household.partial_uploads.describe_partial(&mut self.overlay, session.principal.device)?;
+        let mut welcome = Welcome { features, generation, head, seen: seen.clone(), partial };
         if self.household.restore.is_held() && !seen.is_empty() {
             session.unconfirmed_replies.push(Message::Staged(std::mem::take(&mut welcome.seen)));
         }
         session.unconfirmed_replies.push(Message::Welcome(welcome));
         session.phase = Phase::ReceivingBacklog;
-        session.download = Some(Download::new(log_sender, hello.round_trip_ms));
+        session.download = Some(download);
         session.awaited_request_count = hello.request_count;
         (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
         Ok(())

@@ -11,7 +11,7 @@ use crate::{
     knowledge::VersionVector,
     sync::get_seen,
     view::ItemView,
-    wire::{CloseReason, Message},
+    wire::{CloseReason, FragmentKind, Message},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +43,8 @@ pub(super) struct Session {
     /// What the device has been told about the actors in `unacknowledged`.
     pub acknowledged: VersionVector,
     pub archive_wait: ArchiveWait,
+    /// The last message was a preview, so the next whole message is the one that it belongs to.
+    pub is_previewed: bool,
 }
 
 impl Session {
@@ -61,6 +63,7 @@ impl Session {
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
             archive_wait: ArchiveWait::default(),
+            is_previewed: false,
         }
     }
 
@@ -85,6 +88,7 @@ impl Session {
     pub fn has_at_most_hello(&self) -> bool {
         self.inbox.iter().all(|message| match message {
             Message::Hello(hello) => !hello.knowledge.unpositioned.is_empty(),
+            Message::Fragment(fragment) => fragment.kind == FragmentKind::Preview,
             other => matches!(other, Message::FragmentsReceived { .. }),
         })
     }

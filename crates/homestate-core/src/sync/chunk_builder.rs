@@ -29,6 +29,7 @@ pub(super) struct LiveFilter {
 /// Which writes a receiver needs.
 pub(super) struct Selection<'a> {
     pub after: Position,
+    pub through: Position,
     /// Writes that the receiver holds, and needs only the positions of.
     pub held: &'a VersionVector,
     pub live_filter: Option<&'a LiveFilter>,
@@ -37,6 +38,7 @@ pub(super) struct Selection<'a> {
 impl Selection<'_> {
     fn needs_position(&self, position: Position) -> bool {
         position > self.after
+            && position <= self.through
             && self.live_filter.is_none_or(|filter| position > filter.head || filter.positions.contains(position))
     }
 
@@ -44,10 +46,26 @@ impl Selection<'_> {
         self.needs_position(position) && !self.held.contains(version) && device != DeviceId::PRIVATE
     }
 
+    /// Lowers `through` so that the needed writes of `records` have about `max_raw_bytes`. A larger write is alone.
+    pub fn limit_raw_bytes(&mut self, records: &[Record], max_raw_bytes: usize) {
+        let mut raw_bytes = 0;
+        for (position, entry) in records.iter().flat_map(Record::iter_entries) {
+            if self.needs_content(position, (entry.header.version, entry.header.device)) {
+                let write_bytes = entry.header.key.len() + entry.value_range.len();
+                if raw_bytes > 0 && raw_bytes + write_bytes > max_raw_bytes {
+                    self.through = position - 1;
+                    return;
+                }
+                raw_bytes += write_bytes;
+            }
+        }
+    }
+
     fn needs_all(&self, record: &Record) -> bool {
         let mut actors = record.batch.versions.get_actors().iter();
         self.live_filter.is_none()
             && record.positions.get_first() > self.after
+            && record.positions.get_last() <= self.through
             && actors.all(|range| self.held.get_sequence(range.actor) < range.first_sequence)
     }
 }
@@ -65,7 +83,7 @@ pub(super) fn build_content(records: Vec<Record>, selection: &Selection<'_>) -> 
     let is_small = |record: &Record| record.batch.get_encoded_bytes() < SMALL_RECORD_BYTES;
     let merges_small_records = records.iter().filter(|record| is_small(record)).count() >= MIN_MERGED_RECORD_COUNT;
     let mut builder = ChunkBuilder::default();
-    for record in records {
+    for record in records.into_iter().take_while(|record| record.positions.get_first() <= selection.through) {
         let is_merged = merges_small_records && is_small(&record);
         builder.add_record(record, selection, is_merged)?;
     }
@@ -85,7 +103,8 @@ impl ChunkBuilder {
         } else {
             iter_versions().filter(|(position, author)| selection.needs_content(*position, *author)).count()
         };
-        if !is_merged && !is_private && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
+        let is_forwardable = !is_merged && !is_private && record.positions.get_last() <= selection.through;
+        if is_forwardable && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
             self.finish_merged_record();
             self.records.push(record);
             return Ok(());

@@ -95,6 +95,11 @@ impl Run {
         if self.batches.len() == 1 && !self.is_worthwhile() {
             return Ok(self.batches.remove(0));
         }
+        self.elide_values()
+    }
+
+    /// Returns the run as one transaction without the superseded values, however little that saves.
+    pub fn elide_values(self) -> Result<Batch> {
         let mut builder = BatchBuilder::default();
         for batch in self.batches {
             batch.visit_writes(|entry, value| {

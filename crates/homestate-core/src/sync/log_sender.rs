@@ -3,15 +3,22 @@
 //! A prefix of a compacted log is not causally closed. From behind the compaction horizon the
 //! chunks are therefore marked for staging, and the catch-up ends with the live positions.
 
-use super::chunk_builder::{LiveFilter, Selection, build_content};
+use super::{
+    chunk_builder::{LiveFilter, Selection, build_content},
+    resumption::{Extent, PartialMessage},
+};
 use crate::{
-    DeviceId, Position, Result, Version,
+    Cursor, DeviceId, Position, Result, Version,
     knowledge::VersionVector,
     log::LogSource,
+    record::Record,
     wire::{CatchUpEnd, Hello, LogChunk, Message, encode_positions},
 };
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// A chunk without superseded writes cannot be resumed once another of its writes is superseded.
+/// So it is this small for a receiver whose last session was interrupted.
+const MAX_VOLATILE_CHUNK_RAW_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
 struct Staging {
@@ -29,6 +36,7 @@ pub struct LogSender {
     staging: Option<Box<Staging>>,
     /// The head when the session began. A chunk ends there, so later writes do not delay the catch-up.
     initial_head: Position,
+    was_interrupted: bool,
 }
 
 impl LogSender {
@@ -40,6 +48,7 @@ impl LogSender {
             held: hello.knowledge.unpositioned.clone(),
             staging: None,
             initial_head: log.get_head()?.position,
+            was_interrupted: hello.partial.is_some(),
         };
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
@@ -88,7 +97,12 @@ impl LogSender {
     }
 
     /// Returns the next `Log` or `CatchUpEnd`, or `None` if the receiver has been sent everything.
-    pub fn poll_message(&mut self, log: &mut (impl LogSource + ?Sized)) -> Result<Option<Message>> {
+    /// It is the message that `partial` is a prefix of, if that can be built again.
+    pub fn poll_message(
+        &mut self,
+        log: &mut (impl LogSource + ?Sized),
+        partial: Option<&PartialMessage>,
+    ) -> Result<Option<Message>> {
         let head = log.get_head()?;
         if self.sent_position >= head.position {
             let Some(staging) = self.staging.take() else { return Ok(None) };
@@ -97,27 +111,59 @@ impl LogSender {
             let live_positions = encode_positions(&log.get_live_positions()?);
             return Ok(Some(Message::CatchUpEnd(CatchUpEnd { head, live_positions, actors })));
         }
-        let after = self.sent_position;
-        if after < log.get_compaction_horizon()? {
+        if self.sent_position < log.get_compaction_horizon()? {
             self.start_staging();
         }
-        let mut stored_records = log.read_records(after, MAX_CHUNK_BYTES)?;
-        if let Some(index) = stored_records.iter().position(|record| record.positions.get_last() == self.initial_head) {
-            stored_records.truncate(index + 1);
+        if let Some(partial @ &PartialMessage { extent: Extent::Log { through }, .. }) = partial
+            && self.can_end_chunk(log, through)?
+        {
+            let message = Message::Log(self.build_chunk(log, head, Some(through.position))?);
+            // The prefix includes `through`.
+            if partial.build_remainder(&message)?.is_some() {
+                self.sent_position = through.position;
+                return Ok(Some(message));
+            }
         }
-        let through = stored_records.last().map_or(head.position, |record| record.positions.get_last());
+        let chunk = self.build_chunk(log, head, None)?;
+        self.sent_position = chunk.through.position;
+        Ok(Some(Message::Log(chunk)))
+    }
+
+    /// Only a staged chunk may end within a transaction.
+    fn can_end_chunk(&self, log: &mut (impl LogSource + ?Sized), through: Cursor) -> Result<bool> {
+        if through.position <= self.sent_position || !log.contains_cursor(through)? {
+            return Ok(false);
+        }
+        let is_last = |record: &Record| record.positions.get_last() == through.position;
+        Ok(self.staging.is_some() || log.read_records(through.position - 1, 1)?.last().is_some_and(is_last))
+    }
+
+    /// Builds the chunk after `sent_position`. It ends at `end` if that is within the size limit.
+    fn build_chunk(
+        &self,
+        log: &mut (impl LogSource + ?Sized),
+        head: Cursor,
+        end: Option<Position>,
+    ) -> Result<LogChunk> {
+        let after = self.sent_position;
+        let stored_records = log.read_records(after, MAX_CHUNK_BYTES)?;
+        let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
+        let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());
+        let through = end.or(has_initial_head.then_some(self.initial_head)).unwrap_or(last_position).min(last_position);
         let live_filter = self.staging.as_ref().and_then(|staging| staging.live_filter.as_ref());
-        let (records, assignments) =
-            build_content(stored_records, &Selection { after, held: &self.held, live_filter })?;
+        let mut selection = Selection { after, through, held: &self.held, live_filter };
+        if self.was_interrupted && live_filter.is_some() && end.is_none() {
+            selection.limit_raw_bytes(&stored_records, MAX_VOLATILE_CHUNK_RAW_BYTES);
+        }
+        let (records, assignments) = build_content(stored_records, &selection)?;
         let epochs = log.get_epochs()?;
-        self.sent_position = through;
-        Ok(Some(Message::Log(LogChunk {
+        Ok(LogChunk {
             after: epochs.get_cursor(after),
-            through: epochs.get_cursor(through),
+            through: epochs.get_cursor(selection.through),
             required_head: self.staging.is_some().then_some(head),
-            epochs: epochs.get_range(after, through).to_vec(),
+            epochs: epochs.get_range(after, selection.through).to_vec(),
             records,
             assignments,
-        })))
+        })
     }
 }

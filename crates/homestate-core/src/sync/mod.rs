@@ -9,12 +9,13 @@ pub(crate) mod fragments;
 mod log_receiver;
 mod log_sender;
 pub(crate) mod packing;
+pub mod resumption;
 mod session;
 mod uploader;
 mod window;
 
 pub(crate) use self::log_sender::LogSender;
-pub use self::session::{Event, Session, SessionKind, Statistics};
+pub use self::session::{Event, Progress, Session, SessionKind, Statistics};
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};
 
 /// Checks that `view` has the predecessor of each actor's first write in `batch`.

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::resumption::Extent;
 use crate::{
     Error, Result,
     batch::{KeyColumn, ValueColumn},
@@ -31,9 +32,11 @@ enum Bulk {
 /// A `Log` or `Writes` whose key rows were moved into one compressed column.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packed {
-    bulk: Bulk,
+    /// First, so that it can be read from a prefix.
+    extent: Extent,
     row_lengths: Vec<u32>,
     rows: ValueColumn,
+    bulk: Bulk,
 }
 
 impl Bulk {
@@ -54,9 +57,11 @@ impl Bulk {
 
 /// Returns `message` as [`Message::Packed`] if that is worthwhile, and otherwise unchanged.
 pub(crate) fn pack_message(message: Message) -> Message {
-    let mut bulk = match message {
-        Message::Log(chunk) => Bulk::Log(chunk),
-        Message::Writes(writes) => Bulk::Writes(writes),
+    let (extent, mut bulk) = match message {
+        Message::Log(chunk) => (Extent::Log { through: chunk.through }, Bulk::Log(chunk)),
+        Message::Writes(writes) => {
+            (Extent::Writes { write_count: writes.batch.get_write_count() as u32 }, Bulk::Writes(writes))
+        }
         other => return other,
     };
     let columns = bulk.list_key_columns();
@@ -66,13 +71,13 @@ pub(crate) fn pack_message(message: Message) -> Message {
     }
     let rows: Vec<Bytes> = columns.into_iter().map(|column| column.replace_rows(Bytes::new())).collect();
     let row_lengths = rows.iter().map(|rows| rows.len() as u32).collect();
-    Message::Packed(Box::new(Packed { bulk, row_lengths, rows: ValueColumn::compress(rows.concat()) }))
+    Message::Packed(Box::new(Packed { extent, bulk, row_lengths, rows: ValueColumn::compress(rows.concat()) }))
 }
 
 /// Reverses [`pack_message`]. The batches are validated later, as any others.
 pub(crate) fn unpack_message(message: Message) -> Result<Message> {
     let Message::Packed(packed) = message else { return Ok(message) };
-    let Packed { mut bulk, row_lengths, rows } = *packed;
+    let Packed { mut bulk, row_lengths, rows, .. } = *packed;
     let (mut rows, columns) = (rows.decompress()?, bulk.list_key_columns());
     let byte_count: u64 = row_lengths.iter().copied().map(u64::from).sum();
     if row_lengths.len() != columns.len() || byte_count != rows.len() as u64 {

@@ -10,7 +10,8 @@ use super::{
     LogSender, check_sequences,
     fragments::FragmentReceiver,
     log_receiver::{LogReceiver, build_divergence_error},
-    packing::{is_link_slow, pack_message, unpack_message},
+    packing::{is_link_slow, unpack_message},
+    resumption::{Part, RemotePartial},
     uploader::{Upload, Uploader},
 };
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     log::Replica,
     request::{Request, Response},
     restore::{self, Generation},
-    wire::{CloseReason, Features, Hello, Message, Welcome, Writes},
+    wire::{CloseReason, Features, Fragment, FragmentKind, Hello, Message, Welcome, Writes},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +62,17 @@ pub struct Statistics {
     /// User writes only: system items are not counted.
     pub sent_writes: u64,
     pub received_writes: u64,
+    /// One of the two sides durably has something that it lacked before the session.
+    pub has_made_progress: bool,
+}
+
+/// A change to the state that [`Session::resume_interrupted`] needs.
+#[derive(Debug)]
+pub struct Progress {
+    /// A slow transfer is unfinished. If not, the stored parts are obsolete.
+    pub is_interrupted: bool,
+    /// To append to the stored parts. One at offset 0 replaces them.
+    pub part: Option<Part>,
 }
 
 /// Something to send once the writes that preceded it are delivered.
@@ -93,6 +105,11 @@ pub struct Session {
     checked_head: Cursor,
     control_messages: VecDeque<Message>,
     fragment_receiver: FragmentReceiver,
+    remote_partial: RemotePartial,
+    /// A slow transfer of this session or the previous one is unfinished. Nothing is then sent ahead of `Welcome`.
+    is_transfer_slow: bool,
+    /// The value of [`Progress::is_interrupted`] that the driver has stored.
+    is_stored_as_interrupted: bool,
     queued_requests: VecDeque<Queued>,
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
     unanswered: BTreeMap<u64, Message>,
@@ -119,6 +136,9 @@ impl Session {
             checked_head: Cursor::default(),
             control_messages: VecDeque::new(),
             fragment_receiver: FragmentReceiver::default(),
+            remote_partial: RemotePartial::None,
+            is_transfer_slow: false,
+            is_stored_as_interrupted: false,
             queued_requests: VecDeque::new(),
             unanswered: BTreeMap::new(),
             events: VecDeque::new(),
@@ -144,6 +164,22 @@ impl Session {
     /// Sets the reading of a monotonic clock. It affects only pacing.
     pub fn set_time_ms(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
+    }
+
+    /// Continues the slow transfer of an earlier session with the same counterpart. Call it before the first poll.
+    pub fn resume_interrupted(&mut self, parts: Vec<Part>) {
+        self.fragment_receiver = FragmentReceiver::restore(parts);
+        (self.is_transfer_slow, self.is_stored_as_interrupted) = (true, true);
+    }
+
+    /// Returns what to store together with the messages received since the last call.
+    pub fn take_progress(&mut self) -> Option<Progress> {
+        let part = self.fragment_receiver.take_unstored_part();
+        self.is_transfer_slow =
+            self.fragment_receiver.has_stored_parts() || (self.is_transfer_slow && self.is_awaiting_reply());
+        let is_interrupted = self.is_transfer_slow;
+        let was_interrupted = std::mem::replace(&mut self.is_stored_as_interrupted, is_interrupted);
+        (part.is_some() || is_interrupted != was_interrupted).then_some(Progress { is_interrupted, part })
     }
 
     /// Queues `request` behind every write that the replica holds, and returns its id. Requests
@@ -190,7 +226,7 @@ impl Session {
         // The uplink to the cloud is slower than the downlink, so packing pays at half the round trip.
         let round_trip_ms =
             if self.kind == SessionKind::Cloud { self.round_trip_ms.saturating_mul(2) } else { self.round_trip_ms };
-        Ok(Some(if is_link_slow(round_trip_ms) { pack_message(message) } else { message }))
+        self.remote_partial.prepare_message(message, is_link_slow(round_trip_ms)).map(Some)
     }
 
     /// Ends a peer session if another session has rewound the replica. Until its recovery has ended,
@@ -231,10 +267,14 @@ impl Session {
         {
             return Ok(Some(message));
         }
+        if self.is_transfer_slow && self.kind == SessionKind::Cloud && !exchange.uploader.is_welcomed() {
+            return Ok(None);
+        }
+        let partial = self.remote_partial.get_resumable();
         // Writes without a position depend on the log, so a peer gets the log first.
         if self.kind == SessionKind::Peer {
             let Some(log_sender) = &mut self.log_sender else { return Ok(None) };
-            if let Some(message) = log_sender.poll_message(replica)? {
+            if let Some(message) = log_sender.poll_message(replica, partial)? {
                 return Ok(Some(message));
             }
         }
@@ -245,7 +285,7 @@ impl Session {
             None => None,
         };
         if !preceding_writes.is_some_and(|writes| exchange.uploader.get_delivered().contains_all(writes)) {
-            match exchange.uploader.poll_upload(replica, self.now_ms)? {
+            match exchange.uploader.poll_upload(replica, partial, self.now_ms)? {
                 Upload::Message(message) => {
                     if let (Some(log_sender), Message::Writes(writes)) = (&mut self.log_sender, &*message) {
                         log_sender.add_held(writes.batch.versions.iter_last_versions());
@@ -260,7 +300,7 @@ impl Session {
         if !std::mem::replace(&mut exchange.is_backlog_end_sent, true) {
             return Ok(Some(Message::BacklogEnd));
         }
-        Ok(self.queued_requests.pop_front().map(|queued| queued.message))
+        Ok(self.queued_requests.pop_front().map(|queued| queued.message).or_else(|| self.remote_partial.poll_discard()))
     }
 
     pub fn receive(&mut self, replica: &mut (impl Replica + ?Sized), message: Message) -> Result<()> {
@@ -269,10 +309,8 @@ impl Session {
             let hello = self.start_exchange(replica)?;
             self.control_messages.push_back(hello);
         }
-        let message = match message {
-            Message::Fragment { bytes, is_last } => self.fragment_receiver.receive(&bytes, is_last)?,
-            whole => Some(whole),
-        };
+        self.record_progress(&message);
+        let message = self.fragment_receiver.receive(message, self.now_ms)?;
         let Some(message) = message.map(unpack_message).transpose()? else { return Ok(()) };
         if self.is_fenced(replica, &message)? {
             self.events.push_back(Event::Closed(CloseReason::StaleGeneration));
@@ -282,7 +320,10 @@ impl Session {
         let is_peer = self.kind == SessionKind::Peer;
         match message {
             Message::Hello(hello) if is_peer => self.receive_hello(replica, &hello)?,
-            Message::Welcome(Welcome { head, seen, .. }) => {
+            Message::Welcome(Welcome { head, seen, partial, .. }) => {
+                if partial.is_some() {
+                    (self.remote_partial, self.is_transfer_slow) = (RemotePartial::new(partial), true);
+                }
                 self.acknowledge(seen.iter());
                 self.exchange.iter_mut().for_each(|exchange| exchange.uploader.record_welcome());
                 self.events.push_back(Event::Welcomed { head });
@@ -301,6 +342,9 @@ impl Session {
             Message::EarlyLedgers(ledgers) if !is_peer => replica.add_early_ledgers(ledgers),
             Message::Staged(staged) if !is_peer => self.acknowledge(staged.iter()),
             Message::AwaitingArchive if !is_peer => {}
+            Message::FrameProgress => self.is_transfer_slow = true,
+            // The driver handles them, because they concern no replica.
+            Message::Addresses(_) => {}
             Message::BacklogEnd if is_peer => {
                 self.control_messages.push_back(Message::BacklogConfirmed { head: 0 });
                 self.close_backlog(0);
@@ -326,6 +370,25 @@ impl Session {
         Ok(())
     }
 
+    fn record_progress(&mut self, message: &Message) {
+        self.statistics.has_made_progress |= match message {
+            Message::Fragment(Fragment { kind: FragmentKind::Preview, bytes, .. }) => {
+                if self.kind == SessionKind::Peer && self.control_messages.back() != Some(&Message::FrameProgress) {
+                    self.control_messages.push_back(Message::FrameProgress);
+                }
+                self.is_transfer_slow |= !bytes.is_empty();
+                !bytes.is_empty()
+            }
+            Message::Seen(versions) | Message::Staged(versions) => !versions.is_empty(),
+            Message::Fragment(_)
+            | Message::FrameProgress
+            | Message::Log(_)
+            | Message::Writes(_)
+            | Message::Packed(_) => true,
+            _ => false,
+        };
+    }
+
     fn queue_request(&mut self, build_message: impl FnOnce(u64) -> Message) -> u64 {
         self.next_id += 1;
         let message = build_message(self.next_id);
@@ -339,6 +402,7 @@ impl Session {
             features: Features::SUPPORTED,
             knowledge: replica.get_knowledge()?,
             staged: replica.get_staged()?,
+            partial: self.fragment_receiver.describe_partial(),
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32,
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
@@ -364,6 +428,7 @@ impl Session {
         let welcome = Welcome { features: hello.features.negotiate(), head, seen, ..Welcome::default() };
         self.control_messages.push_back(Message::Welcome(welcome));
         self.log_sender = Some(LogSender::new(replica, hello)?);
+        self.remote_partial = RemotePartial::new(hello.partial);
         self.acknowledge(hello.knowledge.unpositioned.iter());
         Ok(())
     }

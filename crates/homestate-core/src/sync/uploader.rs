@@ -11,12 +11,14 @@ use std::collections::VecDeque;
 use super::{
     SessionKind,
     elision::{Run, can_start_run},
+    resumption::{Extent, PartialMessage},
     window::{Window, WindowOptions},
 };
 use crate::{
-    Result, Version,
+    Cursor, Result, Version,
     batch::Batch,
     knowledge::VersionVector,
+    limits::MAX_BATCH_VALUE_BYTES,
     log::Replica,
     wire::{Hello, Message, Writes},
 };
@@ -97,6 +99,10 @@ impl Uploader {
         !self.in_flight.is_empty()
     }
 
+    pub fn is_welcomed(&self) -> bool {
+        self.is_welcomed
+    }
+
     pub fn record_welcome(&mut self) {
         self.is_welcomed = true;
     }
@@ -150,6 +156,32 @@ impl Uploader {
         run.finish().map(Some)
     }
 
+    /// Builds the batch that `partial` is a prefix of, if it is the next one.
+    fn rebuild_batch(&self, replica: &mut (impl Replica + ?Sized), partial: &PartialMessage) -> Result<Option<Batch>> {
+        let Extent::Writes { write_count: write_count @ 1.. } = partial.extent else { return Ok(None) };
+        let (write_count, mut max_raw_bytes) = (write_count as usize, MAX_BATCH_RAW_BYTES);
+        let batch = loop {
+            match replica.read_unpositioned(&self.delivered, max_raw_bytes)? {
+                Some(batch) if batch.get_write_count() >= write_count => break batch,
+                Some(_) if max_raw_bytes < MAX_BATCH_VALUE_BYTES => max_raw_bytes *= 4,
+                _ => return Ok(None),
+            }
+        };
+        if !batch.iter_entries().nth(write_count - 1).is_some_and(|entry| entry.header.ends_transaction) {
+            return Ok(None);
+        }
+        let Some(batch) = batch.filter(|entry| entry.index < write_count)? else { return Ok(None) };
+        let is_resumed = |batch: &Batch| {
+            let message = Message::Writes(Writes { batch: batch.clone(), cursor: Cursor::default() });
+            partial.build_remainder(&message).is_ok_and(|remainder| remainder.is_some())
+        };
+        if is_resumed(&batch) {
+            return Ok(Some(batch));
+        }
+        let elided = (self.elides_values && can_start_run(&batch)).then(|| Run::new(batch).elide_values());
+        Ok(elided.transpose()?.filter(is_resumed))
+    }
+
     /// Returns the raw size of the next batch, or `None` if the window is full.
     fn reserve_batch(&mut self) -> Option<usize> {
         if !self.is_welcomed {
@@ -164,11 +196,18 @@ impl Uploader {
         (in_flight_bytes < window_bytes).then_some((window_bytes / 3 * 2).max(MIN_BATCH_RAW_BYTES))
     }
 
-    pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized), now_ms: u64) -> Result<Upload> {
+    pub fn poll_upload(
+        &mut self,
+        replica: &mut (impl Replica + ?Sized),
+        partial: Option<&PartialMessage>,
+        now_ms: u64,
+    ) -> Result<Upload> {
         let Some(batch_raw_bytes) = self.reserve_batch() else { return Ok(Upload::WindowFull) };
-        let Some(batch) = self.read_batch(replica, batch_raw_bytes.min(MAX_BATCH_RAW_BYTES))? else {
-            return Ok(Upload::Exhausted);
+        let batch = match partial.map(|partial| self.rebuild_batch(replica, partial)).transpose()?.flatten() {
+            None => self.read_batch(replica, batch_raw_bytes.min(MAX_BATCH_RAW_BYTES))?,
+            resumed => resumed,
         };
+        let Some(batch) = batch else { return Ok(Upload::Exhausted) };
         let last_versions: VersionVector = batch.versions.iter_last_versions().collect();
         self.delivered.extend(last_versions.iter());
         self.in_flight.push_back(SentBatch {

@@ -101,7 +101,7 @@ pub async fn create_invite(
         other => return Err(NodeError::from_unexpected(other)),
     };
     let trust_root = node.secrets.device_issuer.trust_root().clone();
-    let invite = Invite { addresses: node.list_public_addresses(), trust_root, household, secret };
+    let invite = Invite { addresses: node.get_address_list(household).addresses, trust_root, household, secret };
     Ok(Json(InviteCreated { invite: invite.to_string(), expires_at_ms }))
 }
 

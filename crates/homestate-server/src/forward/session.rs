@@ -30,6 +30,7 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
 /// Waits out an election rather than closing, because a new connection costs the device three round trips.
 pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut connection: Box<Connection>) {
     let shard = identity.household.shard;
+    let _ = connection.framed.queue(&Message::Addresses(node.get_address_list(identity.household)));
     let mut search = LeaderSearch::new(&node, shard);
     while let Ok(leader) = search.find_next().await {
         if leader.node == node.get_id() {
@@ -41,7 +42,9 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 () = wait_for_leader_change(&node, shard, leader) => None,
             };
             if let Some(upstream) = upstream {
-                let _ = connection.framed.queue(&Message::LeaderHint { address });
+                if !node.has_public_addresses() {
+                    let _ = connection.framed.queue(&Message::LeaderHint { address });
+                }
                 let upstream = Connection::from_node(&node, upstream);
                 // A task of its own holds only the relay's state for the life of the connection.
                 tokio::spawn(relay_session(node.clone(), shard, leader, connection, upstream));

@@ -135,8 +135,10 @@ fn unmutated_download_has_every_bulk_message_and_applies() {
 
 #[test]
 fn fragments_without_a_last_one_end_the_session_at_the_message_limit() {
+    use homestate_core::wire::{Fragment, FragmentKind};
     const FRAGMENT_BYTES: usize = 1 << 20;
-    let fragment = Message::Fragment { bytes: vec![0; FRAGMENT_BYTES].into(), is_last: false };
-    let (_, error) = replay_download(vec![vec![fragment]; MAX_MESSAGE_BYTES / FRAGMENT_BYTES + 1]);
+    let (kind, bytes) = (FragmentKind::Windowed { is_last: false }, bytes::Bytes::from(vec![0; FRAGMENT_BYTES]));
+    let build_step = |offset| vec![Message::Fragment(Fragment { kind, offset: offset as u32, bytes: bytes.clone() })];
+    let (_, error) = replay_download((0..=MAX_MESSAGE_BYTES).step_by(FRAGMENT_BYTES).map(build_step).collect());
     assert!(error.unwrap().to_string().contains("a fragmented message exceeds"));
 }

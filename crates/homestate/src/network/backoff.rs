@@ -1,4 +1,7 @@
 //! Exponential backoff with jitter.
+//!
+//! Opening a connection, or even completing an empty exchange, does not reset it: see
+//! [`Link::is_productive`](super::link::Link::is_productive).
 
 use std::time::Duration;
 
@@ -16,15 +19,33 @@ const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Backoff {
     max_delay: Duration,
     next_delay: Duration,
+    /// Where the delays start after a session. It grows with each unproductive session in a row.
+    initial_delay: Duration,
 }
 
 impl Backoff {
     pub fn new(max_delay: Duration) -> Self {
-        Self { max_delay, next_delay: INITIAL_DELAY }
+        Self { max_delay, next_delay: INITIAL_DELAY, initial_delay: INITIAL_DELAY }
     }
 
     pub fn reset(&mut self) {
-        self.next_delay = INITIAL_DELAY;
+        (self.next_delay, self.initial_delay) = (INITIAL_DELAY, INITIAL_DELAY);
+    }
+
+    /// Records the end of a session. One that only `has_synchronized` ends the delays of the outage
+    /// before it, but not those of other unproductive sessions.
+    pub fn record_session(&mut self, is_productive: bool, has_synchronized: bool) {
+        if is_productive {
+            self.reset();
+        } else if has_synchronized {
+            self.next_delay = self.initial_delay;
+            self.initial_delay = self.initial_delay.mul_f64(GROWTH_FACTOR).min(self.max_delay);
+        }
+    }
+
+    /// Reports whether no failure has been counted since the last productive session.
+    pub fn is_initial(&self) -> bool {
+        self.next_delay == INITIAL_DELAY
     }
 
     pub fn record_overload(&mut self) {

@@ -17,10 +17,14 @@ use super::{
     demand::Call,
     enrollment::renew_certificate,
     link::{Link, Work},
+    priority::PriorityTracker,
     standby::Standbys,
-    urgency::Urgency,
+    transport::describe_cloud_error,
 };
 use crate::{CloseReason, Error, Result, exchange::Event};
+
+/// An error is stored after this many failures in a row, so that a failover costs no write.
+const STORED_ERROR_FAILURE_COUNT: u32 = 8;
 
 struct Driver<'a> {
     context: &'a Arc<Context>,
@@ -28,11 +32,13 @@ struct Driver<'a> {
     calls: Vec<Call>,
     backoff: Backoff,
     network_changes: watch::Receiver<()>,
-    urgency: Urgency,
+    priority: PriorityTracker,
     /// The current session has caught up.
     is_synchronized: bool,
     /// The handshakes that nodes have shed since the last connection.
     shed_count: u32,
+    /// The failures since the device last caught up.
+    failure_count: u32,
 }
 
 enum SessionEnd {
@@ -48,11 +54,12 @@ pub(super) async fn stay_connected(context: &Arc<Context>, cancellation: &Cancel
         calls: Vec::new(),
         backoff,
         network_changes,
-        urgency: Urgency::default(),
+        priority: PriorityTracker::default(),
         is_synchronized: false,
         shed_count: 0,
+        failure_count: 0,
     };
-    context.update_sync_state(|state| (state.phase, state.last_error) = (ConnectionPhase::Connecting, None));
+    context.update_sync_state(|state| state.phase = ConnectionPhase::Connecting);
     loop {
         let Err(mut error) = driver.run_connection().await;
         if matches!(error, Error::CertificateExpired) {
@@ -69,6 +76,7 @@ impl Driver<'_> {
         loop {
             let result = self.run_session(&mut link).await;
             let was_synchronized = std::mem::take(&mut self.is_synchronized);
+            self.backoff.record_session(link.is_productive(), was_synchronized);
             if let Ok(SessionEnd::Replaced(mut replacement)) = result {
                 self.context.routing.lock().failed_address = Some(link.address.clone());
                 replacement.liveness.inherit_delays(&link.liveness, Instant::now());
@@ -77,14 +85,18 @@ impl Driver<'_> {
                 continue;
             }
             if was_synchronized {
-                self.urgency.enter_background(self.context);
+                self.priority.enter_background(self.context);
             }
             if let Err(error) = result {
                 self.context.routing.lock().failed_address = Some(link.address);
                 return Err(error);
             }
-            // The backoff ends a loop of restarts. A session that had caught up is not in one.
-            let max_delay = if was_synchronized { Duration::ZERO } else { Duration::MAX };
+            if link.liveness.is_transfer_slow {
+                // The next session would wait behind this one's buffered bytes.
+                return Err(CloseReason::Unavailable.into());
+            }
+            // The backoff ends a loop of restarts.
+            let max_delay = if was_synchronized && self.backoff.is_initial() { Duration::ZERO } else { Duration::MAX };
             self.wait_after_failure(CloseReason::Unavailable.into(), max_delay).await;
             link.restart_session()?;
         }
@@ -106,15 +118,15 @@ impl Driver<'_> {
     async fn connect(&mut self) -> Result<Link> {
         self.network_changes.mark_unchanged();
         let result = loop {
-            let priority = self.urgency.get_priority();
+            let priority = self.priority.get_priority();
             tokio::select! {
                 result = connect_any_node(self.context, priority) => break result,
-                () = self.urgency.wait_for_promotion() => {}
+                () = self.priority.wait_for_promotion() => {}
                 () = self.context.demand.call_added.notified(), if priority == Priority::Background => {
                     self.take_calls();
                 }
                 _ = self.network_changes.changed() => {
-                    self.urgency.enter_foreground();
+                    self.priority.enter_foreground();
                     self.backoff.reset();
                 }
             }
@@ -132,12 +144,13 @@ impl Driver<'_> {
         self.submit_calls(link, 0);
         let mut standbys = Standbys::new(self.context, &link.address);
         loop {
-            link.liveness.priority = self.urgency.get_priority();
+            link.liveness.priority = self.priority.get_priority();
             tokio::select! {
                 biased;
-                () = self.urgency.wait_for_promotion() => {}
+                () = self.priority.wait_for_promotion() => {}
                 () = self.context.demand.call_added.notified() => self.submit_calls(link, self.calls.len()),
                 Some(result) = standbys.attempts.next() => match result {
+                    Ok(_) if standbys.is_needless(link) => {}
                     Ok(replacement) => return Ok(SessionEnd::Replaced(Box::new(replacement))),
                     Err(error) => standbys.handle_failure(&error, link),
                 },
@@ -155,7 +168,7 @@ impl Driver<'_> {
                 }
                 // The connection may belong to the previous network.
                 _ = self.network_changes.changed() => {
-                    self.urgency.enter_foreground();
+                    self.priority.enter_foreground();
                     link.liveness.priority = Priority::Foreground;
                     link.modify_exchange().send_probe();
                     standbys.start_attempt(link.address.clone(), link, false);
@@ -169,7 +182,7 @@ impl Driver<'_> {
         let initial_count = self.calls.len();
         self.calls.extend(self.context.demand.take_calls(self.cancellation));
         if !self.calls.is_empty() {
-            self.urgency.enter_foreground();
+            self.priority.enter_foreground();
         }
         self.calls.len() > initial_count
     }
@@ -186,26 +199,26 @@ impl Driver<'_> {
 
     fn handle_events(&mut self, link: &mut Link, events: Vec<Event>, standbys: &mut Standbys<'_>) {
         let report = link.take_report();
-        self.calls.iter_mut().for_each(|call| call.report = call.report.combine(report, u64::saturating_add));
+        self.calls.iter_mut().for_each(|call| call.add_report(report));
         self.context.update_sync_state(|state| state.position = link.position);
         for event in events {
             match event {
                 Event::Welcomed { head } => {
-                    let leader_address = standbys.leader_hint.clone().unwrap_or_else(|| link.address.clone());
-                    let mut routing = self.context.routing.lock();
-                    (routing.leader_address, routing.failed_address) = (Some(leader_address), None);
+                    self.calls.iter().for_each(|call| call.progress.lock().target_position = Some(head));
+                    self.context.routing.lock().failed_address = None;
+                    self.context
+                        .update_addresses(|book| book.record_session(&link.address, standbys.leader_hint.as_deref()));
                     self.context.update_sync_state(|state| {
                         (state.phase, state.target_position) = (ConnectionPhase::Syncing, head);
                         state.address = Some(link.address.clone());
                     });
                 }
                 Event::Synchronized => {
-                    self.backoff.reset();
-                    self.urgency.enter_foreground();
-                    self.is_synchronized = true;
+                    self.priority.enter_foreground();
+                    (self.is_synchronized, self.failure_count) = (true, 0);
                     self.context
                         .update_sync_state(|state| (state.phase, state.last_error) = (ConnectionPhase::Synced, None));
-                    self.context.save_leader_address();
+                    drop(self.context.save_changes());
                 }
                 Event::SyncCompleted => self.calls.drain(..).for_each(|call| call.finish(Ok(()))),
                 Event::Response { id, result } => {
@@ -214,10 +227,7 @@ impl Driver<'_> {
                     }
                 }
                 Event::Rewound { fork } => tracing::warn!(fork, "the cloud was restored; uploading what it lost"),
-                Event::LeaderHint { address } => {
-                    self.context.routing.lock().leader_address = Some(address.clone());
-                    standbys.schedule_move(address, link);
-                }
+                Event::LeaderHint { address } => standbys.schedule_move(address, link),
             }
         }
     }
@@ -228,8 +238,12 @@ impl Driver<'_> {
         let is_removed = matches!(error, Error::Closed(CloseReason::DeviceRemoved));
         self.context.update_sync_state(|state| {
             state.phase = if is_removed { ConnectionPhase::Removed } else { ConnectionPhase::Connecting };
-            (state.address, state.last_error) = (None, Some(error.to_string()));
+            (state.address, state.last_error) = (None, Some(describe_cloud_error(&error)));
         });
+        self.failure_count += 1;
+        if self.failure_count == STORED_ERROR_FAILURE_COUNT || !error.is_transient() {
+            drop(self.context.save_changes());
+        }
         self.take_calls();
         self.calls.retain(|call| !call.reply.is_closed());
         if !error.is_transient() {
@@ -239,22 +253,24 @@ impl Driver<'_> {
         let background_delay = self.backoff.draw_background_delay(random);
         let retry_time = Instant::now() + self.backoff.take_delay(&error, random).min(max_foreground_delay);
         let mut action_changes = self.context.store.watch_actions();
+        let mut address_lists = self.context.routing.lock().shared_list.subscribe();
         let retry_after = get_retry_after(&error);
         if !retry_after.is_zero() {
             sleep(retry_after).await;
         }
         loop {
-            let is_background = self.urgency.get_priority() == Priority::Background;
+            let is_background = self.priority.get_priority() == Priority::Background;
             tokio::select! {
                 () = sleep_until(if is_background { retry_time + background_delay } else { retry_time }) => return,
-                // New work gets one attempt at once, and the backoff then continues.
-                () = self.urgency.wait_for_promotion() => return,
+                () = self.priority.wait_for_promotion() => {}
+                // A new action gets one attempt at once, and the backoff then continues.
                 _ = action_changes.changed(), if !is_background => return,
                 _ = self.network_changes.changed() => break,
+                _ = address_lists.changed() => break,
                 () = self.context.demand.call_added.notified() => if self.take_calls() { break },
             }
         }
-        self.urgency.enter_foreground();
+        self.priority.enter_foreground();
         self.backoff.reset();
     }
 }

@@ -13,7 +13,7 @@ use tokio_util::io::InspectReader;
 use super::{
     Context,
     link::Link,
-    transport::{estimate_round_trip, run_handshake},
+    transport::{estimate_round_trip, run_dial, run_handshake},
 };
 use crate::{BoxedStream, Error, Exchange};
 
@@ -45,22 +45,26 @@ pub(super) async fn connect_node(
     priority: Priority,
     has_answered: Arc<AtomicBool>,
 ) -> Result<Link, Failure> {
-    // Loading the key costs a point multiplication, which an offline device's attempts should not pay.
-    let build_connector = || Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync);
-    let (start, mut is_shed) = (Instant::now(), false);
+    let (start, dialer) = (Instant::now(), &*context.options.dialer);
+    let stream = run_dial(dialer, &address, dialer.dial(&address)).await?;
+    let dial_time = start.elapsed();
+    context.routing.lock().record_dial(dial_time);
     let handshake = async {
-        let stream = context.options.dialer.dial(&address).await?;
-        let dial_time = start.elapsed();
-        context.routing.lock().record_dial(dial_time);
-        let connector = build_connector()?.with_priority(priority);
+        // Loading the key costs a point multiplication, which an offline device's attempts should not pay.
+        let connector = Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync)?;
         let record_input = move |input: &[u8]| has_answered.store(!input.is_empty(), Relaxed);
         let stream: BoxedStream = Box::new(InspectReader::new(stream, record_input));
-        let connected = connector.connect(stream).await.inspect_err(|_| is_shed = true)?;
-        Ok((connected.stream, estimate_round_trip(dial_time, start.elapsed() - dial_time)))
+        connector
+            .with_priority(priority)
+            .with_server_name(&address)
+            .connect(stream)
+            .await
+            .map(|connected| connected.stream)
     };
-    let result = run_handshake(&address, handshake.boxed()).await;
-    let (stream, round_trip) =
-        result.map_err(|error| Failure { shed_count: u32::from(is_shed && error.is_transient()), error })?;
+    let mut is_shed = false;
+    let result = run_handshake(&address, handshake.inspect(|result| is_shed = result.is_err()).boxed()).await;
+    let stream = result.map_err(|error| Failure { shed_count: u32::from(is_shed && error.is_transient()), error })?;
+    let round_trip = estimate_round_trip(dial_time, start.elapsed() - dial_time);
     context.routing.lock().round_trip = round_trip;
     Ok(Link::new(&context, &address, stream, exchange, round_trip))
 }

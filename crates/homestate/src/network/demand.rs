@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use super::{ConnectionPhase, Context, SyncReport, cloud};
+use super::{ConnectionPhase, Context, SyncReport, cloud, timed_sync::CallProgress, transport::CLOUD_ADVICE};
 use crate::{Error, Result};
 
 /// A caller that waits for a complete exchange, and for the answer to its request if it has one.
@@ -22,11 +22,17 @@ pub(super) struct Call {
     /// The id of the request in the current session.
     pub request_id: Option<u64>,
     pub response: Option<core::Result<Response>>,
-    pub report: SyncReport,
-    pub reply: oneshot::Sender<Result<(SyncReport, Option<Response>)>>,
+    /// Shared with the caller, which reads it even after a timeout.
+    pub progress: Arc<Mutex<CallProgress>>,
+    pub reply: oneshot::Sender<Result<Option<Response>>>,
 }
 
 impl Call {
+    pub fn add_report(&self, report: SyncReport) {
+        let mut progress = self.progress.lock();
+        progress.report = progress.report.combine(report, u64::saturating_add);
+    }
+
     /// An answered request has taken effect, so it succeeds even if the exchange then fails.
     pub fn finish(self, result: Result<()>) {
         let result = match self.response {
@@ -34,7 +40,7 @@ impl Call {
             None => result.map(|()| None),
         };
         // The caller may have timed out.
-        let _ = self.reply.send(result.map(|response| (self.report, response)));
+        let _ = self.reply.send(result);
     }
 }
 
@@ -124,38 +130,57 @@ pub(crate) fn set_background_sync(context: &Arc<Context>, is_enabled: bool) {
     }
 }
 
-pub(crate) async fn sync_cloud(context: &Arc<Context>, timeout: Duration) -> Result<SyncReport> {
-    Ok(run_call(context, "sync", None, timeout).await?.0)
+pub(super) async fn sync_cloud(context: &Arc<Context>, timeout: Duration) -> Result<CallProgress> {
+    Ok(run_call(context, None, timeout).await?.0)
 }
 
 pub(crate) async fn send_request(context: &Arc<Context>, request: Request) -> Result<Response> {
-    let (_, response) = run_call(context, "the request", Some(request), context.options.request_timeout).await?;
-    response.ok_or_else(|| core::Error::Protocol("the cloud did not answer the request".to_owned()).into())
+    let timeout = context.options.request_timeout;
+    let (progress, response) = run_call(context, Some(request), timeout).await?;
+    response.ok_or_else(|| match progress.incomplete_cause {
+        Some(cause) => Error::from_timeout("the request", timeout, cause),
+        None => core::Error::Protocol("the cloud did not answer the request".to_owned()).into(),
+    })
 }
 
+/// A timeout is reported in [`CallProgress::incomplete_cause`].
 async fn run_call(
     context: &Arc<Context>,
-    operation: &'static str,
     request: Option<Request>,
     timeout: Duration,
-) -> Result<(SyncReport, Option<Response>)> {
-    let (reply, receiver) = oneshot::channel();
+) -> Result<(CallProgress, Option<Response>)> {
+    let ((reply, receiver), progress) = (oneshot::channel(), Arc::<Mutex<CallProgress>>::default());
     acquire(context, |state| {
         state.guard_count += 1;
-        state.new_calls.push(Call { request, request_id: None, response: None, report: SyncReport::default(), reply });
+        // A stored error is from an earlier connection.
+        if state.cancellation.is_none() {
+            context.update_sync_state(|state| state.last_error = None);
+        }
+        state.new_calls.push(Call { request, request_id: None, response: None, progress: progress.clone(), reply });
     });
     let _guard = ConnectionGuard(context.demand.clone());
     context.demand.call_added.notify_one();
-    match context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, receiver)).await {
+    let result = match context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, receiver)).await {
         Some(Ok(Ok(result))) => result,
-        None | Some(Ok(Err(_))) => Err(Error::DeviceClosed),
+        None | Some(Ok(Err(_))) => return Err(Error::DeviceClosed),
         Some(Err(_)) => {
-            let cause = context.sync_state.borrow().last_error.clone();
-            Err(Error::from_timeout(
-                operation,
-                timeout,
-                cause.unwrap_or_else(|| "the cloud has not finished answering".to_owned()),
-            ))
+            record_timeout(context, &mut progress.lock());
+            Ok(None)
         }
-    }
+    };
+    // The process may end with this call.
+    context.save_changes().await;
+    result.map(|response| (progress.lock().clone(), response))
+}
+
+fn record_timeout(context: &Context, progress: &mut CallProgress) {
+    let addresses = context.routing.lock().book.list_addresses(0).join(", ");
+    context.update_sync_state(|state| {
+        progress.incomplete_cause = Some(if state.is_connected() {
+            progress.target_position = Some(state.target_position);
+            "the cloud has not finished answering".to_owned()
+        } else {
+            state.last_error.get_or_insert_with(|| format!("no answer from {addresses}; {CLOUD_ADVICE}")).clone()
+        });
+    });
 }

@@ -11,7 +11,11 @@ use homestate_net::{
 use serde::{Deserialize, Serialize};
 use tokio::time::Duration;
 
-use super::{Context, backoff::Backoff, transport::run_handshake};
+use super::{
+    Context,
+    backoff::Backoff,
+    transport::{run_dial, run_handshake},
+};
 use crate::{Error, Options, Result, Store};
 
 /// How long a node may be silent before the request also goes to the next one.
@@ -20,7 +24,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Enrollment {
     pub credentials: Credentials,
-    /// The nodes that the cloud named at enrollment or at the last renewal.
+    /// The nodes that the cloud named at enrollment or at the last renewal. They only initialize the address book.
     pub addresses: Vec<String>,
 }
 
@@ -126,7 +130,9 @@ async fn send_request(
 }
 
 async fn send_to_node(connector: &Connector, address: &str, request: &Request, options: &Options) -> Result<Issued> {
-    let exchange = async { enrollment::send_request(connector, options.dialer.dial(address).await?, request).await };
+    let stream = run_dial(&*options.dialer, address, options.dialer.dial(address)).await?;
+    let connector = connector.clone().with_server_name(address);
+    let exchange = enrollment::send_request(&connector, stream, request);
     run_handshake(address, exchange.boxed()).await?.map_err(|refusal| match refusal {
         Refusal::Rejected(cause) => core::Error::PermissionDenied(cause).into(),
         unavailable => Error::Connection { address: address.to_owned(), cause: unavailable.to_string() },

@@ -10,7 +10,12 @@ use std::{
     task::{self, Poll},
 };
 
-use homestate_core::{Position, limits::MAX_MESSAGE_BYTES, wire::Message};
+use futures::future::OptionFuture;
+use homestate_core::{
+    Position,
+    limits::MAX_MESSAGE_BYTES,
+    wire::{AddressList, Fragment, FragmentKind, Message},
+};
 use homestate_net::{Framed, TlsStream, decode_frame};
 use tokio::{
     io::AsyncWriteExt,
@@ -30,6 +35,8 @@ use crate::{CloseReason, Error, Exchange, Result, exchange::Event};
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
 const MAINTENANCE_INPUT_BYTES: u64 = 8 << 20;
+/// A session that lasts this long resets the backoff, even if it had nothing to exchange.
+const STABLE_SESSION_DURATION: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why [`Link::wait_for_work`] returned.
@@ -53,6 +60,8 @@ pub(super) struct Link {
     pub liveness: Liveness,
     commits: watch::Receiver<u64>,
     action_changes: watch::Receiver<()>,
+    /// In a peer session, the cloud's addresses to pass on.
+    address_lists: Option<watch::Receiver<AddressList>>,
     inbox: Arc<Inbox>,
     /// Reported after the messages that preceded it.
     failure: Option<Error>,
@@ -66,6 +75,9 @@ pub(super) struct Link {
     maintained_input_bytes: u64,
     reported: SyncReport,
     pub position: Position,
+    /// When the other side accepted the session.
+    welcome_time: Option<Instant>,
+    has_made_progress: bool,
 }
 
 impl Link {
@@ -77,11 +89,16 @@ impl Link {
         round_trip: Duration,
     ) -> Self {
         let keepalive_interval = apply_jitter(context.options.keepalive_interval, &*context.options.random);
+        let mut address_lists = (!exchange.is_cloud()).then(|| context.routing.lock().shared_list.subscribe());
+        address_lists.iter_mut().for_each(watch::Receiver::mark_changed);
         Self {
+            address_lists,
+            welcome_time: None,
+            has_made_progress: false,
             context: context.clone(),
             address: address.to_owned(),
             is_cloud: exchange.is_cloud(),
-            framed: Framed::new(stream, MAX_MESSAGE_BYTES),
+            framed: Framed::new(stream, MAX_MESSAGE_BYTES).with_previews(),
             exchange: Some(exchange.with_round_trip(round_trip)),
             round_trip,
             liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
@@ -111,6 +128,7 @@ impl Link {
         self.exchange = Some(Exchange::for_cloud().with_round_trip(self.round_trip));
         (self.reported.sent_writes, self.reported.received_writes) = (0, 0);
         (self.is_restart_requested, self.has_more_output, self.is_step_due) = (false, false, true);
+        (self.welcome_time, self.has_made_progress) = (None, false);
         self.liveness.restart(Instant::now());
         self.framed.queue(&Message::Restart).map_err(|error| translate_error(&self.address, error))
     }
@@ -124,7 +142,12 @@ impl Link {
     }
 
     pub fn get_received_bytes(&self) -> u64 {
-        self.framed.received_bytes()
+        self.framed.get_ref().get_received_bytes()
+    }
+
+    /// Reports whether the session has made durable progress or has lasted, and no step has failed.
+    pub fn is_productive(&self) -> bool {
+        self.has_made_progress || self.welcome_time.is_some_and(|time| time.elapsed() >= STABLE_SESSION_DURATION)
     }
 
     /// Returns the traffic since the last call.
@@ -151,7 +174,7 @@ impl Link {
             (self.is_write_blocked, self.is_write_failed) =
                 (result.is_pending(), matches!(result, Poll::Ready(Err(_))));
         }
-        let initial_bytes = self.framed.received_bytes();
+        let initial_bytes = self.get_received_bytes();
         while self.failure.is_none() && !self.is_restart_requested && self.inbox.has_room(task_context.waker()) {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
             match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
@@ -159,11 +182,24 @@ impl Link {
                 Ok((message, _)) if self.is_cloud && message.is_keepalive() => {
                     self.liveness.record_keepalive(Instant::now());
                 }
-                Ok((message, frame_bytes)) => self.inbox.push_message(message, frame_bytes),
+                Ok((Message::Addresses(list), _)) => self.context.update_addresses(|book| match self.is_cloud {
+                    true => book.accept_from_cloud(list),
+                    false => book.accept_from_peer(list),
+                }),
+                Ok((message, frame_bytes)) => {
+                    if let Message::FrameProgress | Message::Fragment(Fragment { kind: FragmentKind::Preview, .. }) =
+                        message
+                    {
+                        self.liveness.record_slow_transfer(Instant::now());
+                    }
+                    self.inbox.push_message(message, frame_bytes);
+                }
                 Err(error) => self.failure = Some(translate_error(&self.address, error)),
             }
         }
-        if self.framed.received_bytes() != initial_bytes {
+        if self.get_received_bytes() != initial_bytes {
+            // After the step, the caller cancels its hedge.
+            self.is_step_due |= self.liveness.has_hedged();
             self.liveness.record_input(Instant::now());
         }
     }
@@ -176,10 +212,12 @@ impl Link {
             Instant::now() + Duration::from_millis(delay_ms).min(self.context.options.keepalive_interval)
         });
         let (mut commits, mut action_changes) = (self.commits.clone(), self.action_changes.clone());
+        let mut address_lists = self.address_lists.clone();
         let mut commit = pin!(async {
             tokio::select! {
                 _ = commits.changed() => {}
                 _ = action_changes.changed() => {}
+                Some(_) = OptionFuture::from(address_lists.as_mut().map(watch::Receiver::changed)) => {}
             }
         });
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
@@ -257,6 +295,13 @@ impl Link {
         if let Some(action_changes) = step.action_changes.take() {
             self.action_changes = action_changes;
         }
+        let changed_lists = self.address_lists.as_mut().filter(|lists| lists.has_changed().unwrap_or(false));
+        let address_list = changed_lists.map(|lists| lists.borrow_and_update().clone());
+        step.messages.extend(address_list.filter(|_| step.error.is_none()).map(Message::Addresses));
+        if step.events.iter().any(|event| matches!(event, Event::Welcomed { .. })) {
+            self.welcome_time = Some(Instant::now());
+        }
+        self.has_made_progress = exchange.get_statistics().has_made_progress;
         let initial_bytes = self.framed.queued_bytes();
         let queued = step.messages.iter().try_for_each(|message| self.framed.queue(message));
         if !exchange.has_unacknowledged_writes() {
@@ -274,6 +319,10 @@ impl Link {
         (self.exchange, self.has_more_output) = (Some(exchange), step.has_more);
         match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
             Some(error) => {
+                // The same failure is likely to follow the same transfer in the next session.
+                if !matches!(error, Error::Closed(CloseReason::Unavailable)) {
+                    (self.welcome_time, self.has_made_progress) = (None, false);
+                }
                 self.failure = Some(error);
                 self.inbox.take_messages();
             }

@@ -18,6 +18,8 @@ const BYTES_PER_ROUND_TRIP: f64 = 16_384.0;
 /// A larger upload may queue behind others for replication, and a ping waits behind it.
 const BULK_BYTES: usize = 16 << 10;
 const BULK_DELAY: Duration = Duration::from_secs(2);
+/// The least interval between alarms during a slow transfer, whose progress reports may be over a second apart.
+const SLOW_TRANSFER_DELAY: Duration = Duration::from_secs(3);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
 const MAX_DELAY_FACTOR: u32 = 64;
 /// The delays halve after this long, and not at once, because a node that was slow for one request is for the next.
@@ -39,6 +41,8 @@ pub(super) struct Liveness {
     factor_change_time: Instant,
     pub priority: Priority,
     is_awaiting_reply: bool,
+    /// A frame has been slow in either direction since the other side last owed nothing.
+    pub is_transfer_slow: bool,
     /// The later of the last input and the start of the wait.
     silent_since: Instant,
     /// When the bytes sent so far should have arrived.
@@ -59,6 +63,7 @@ impl Liveness {
             factor_change_time: now,
             priority: Priority::Foreground,
             is_awaiting_reply: true,
+            is_transfer_slow: false,
             silent_since: now,
             upload_end: now,
             busy_until: now,
@@ -71,6 +76,12 @@ impl Liveness {
         (self.is_awaiting_reply, self.silent_since, self.upload_end, self.alarm_count) = (true, now, now, 0);
     }
 
+    /// Reports whether the silence has caused a [`Alarm::Hedge`].
+    pub fn has_hedged(&self) -> bool {
+        self.alarm_count > 1
+    }
+
+    /// Any byte counts, even one of an incomplete TLS record.
     pub fn record_input(&mut self, now: Instant) {
         if self.alarm_count > 0 {
             self.double_delays(self.delay_factor, now);
@@ -80,6 +91,11 @@ impl Liveness {
 
     pub fn record_keepalive(&mut self, now: Instant) {
         self.busy_until = now + Duration::from_millis(KEEPALIVE_INTERVAL_MS * 3 / 2);
+    }
+
+    /// From now on the transfer's progress reports show that it is alive, and no estimate is needed.
+    pub fn record_slow_transfer(&mut self, now: Instant) {
+        (self.is_transfer_slow, self.upload_end) = (true, now);
     }
 
     /// A full socket has accepted more bytes, so the other side is reading.
@@ -102,7 +118,7 @@ impl Liveness {
 
     pub fn record_step(&mut self, sent_bytes: usize, is_awaiting_reply: bool, now: Instant) {
         if !is_awaiting_reply {
-            self.upload_end = now;
+            (self.upload_end, self.is_transfer_slow) = (now, false);
         } else if !self.is_awaiting_reply {
             self.silent_since = now;
             let halving_count = (now - self.factor_change_time).as_secs() / DELAY_HALF_LIFE.as_secs();
@@ -112,6 +128,9 @@ impl Liveness {
             }
         }
         self.is_awaiting_reply = is_awaiting_reply;
+        if self.is_transfer_slow {
+            return;
+        }
         if sent_bytes > BULK_BYTES {
             self.upload_end = self.upload_end.max(now + BULK_DELAY);
         }
@@ -129,6 +148,7 @@ impl Liveness {
         let start = self.silent_since.max(self.upload_end).max(self.busy_until);
         let base_delay = if self.priority == Priority::Background { BACKGROUND_DELAY } else { BASE_DELAY };
         let interval = (base_delay + self.round_trip + self.round_trip / 4) * self.delay_factor;
+        let interval = if self.is_transfer_slow { interval.max(SLOW_TRANSFER_DELAY) } else { interval };
         // The alarms are 1, 1 2/3, 3, 5, 7 2/3... intervals after the start.
         let delay = interval + interval * (self.alarm_count * (self.alarm_count + 1)) / 3;
         let timeout = SILENCE_TIMEOUT.max(interval * 4);

@@ -2,6 +2,7 @@
 //!
 //! Each connection is one task, and store work runs on the blocking pool, so a device owns no thread.
 
+mod addresses;
 mod backoff;
 mod cloud;
 mod connect;
@@ -12,11 +13,13 @@ mod inbox;
 mod link;
 mod liveness;
 mod peer;
+mod persistence;
+mod priority;
 mod routing;
 mod standby;
 mod state;
+mod timed_sync;
 mod transport;
-mod urgency;
 
 use std::sync::Arc;
 
@@ -30,10 +33,11 @@ pub use self::{
     discovery::DiscoveryOptions,
     peer::PeerListener,
     state::{ConnectionPhase, SyncReport, SyncState},
-    transport::{BoxedStream, ByteStream, Dialer, TcpDialer},
+    timed_sync::{RemainingWork, SyncOutcome},
+    transport::{BoxedStream, ByteStream, Dialer, ProxyDialer, TcpDialer},
 };
 pub(crate) use self::{
-    demand::{send_request, set_background_sync, sync_cloud},
+    demand::{send_request, set_background_sync},
     enrollment::{Enrollment, enroll},
 };
 use crate::{Options, Result, Store};
@@ -49,6 +53,7 @@ pub(crate) struct Context {
     pub tasks: TaskTracker,
     enrollment: Mutex<Enrollment>,
     routing: Mutex<routing::Routing>,
+    unsaved_changes: persistence::UnsavedChanges,
     demand: Arc<demand::Demand>,
     /// Held by each running step, so that sessions wait for their turn without occupying a thread.
     step_lock: Arc<tokio::sync::Mutex<()>>,
@@ -57,13 +62,15 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(store: Store, options: Options) -> Result<Self> {
         let enrollment = Enrollment::load(&store)?;
+        let (unsaved_changes, sync_state) = persistence::UnsavedChanges::load(&store)?;
         Ok(Self {
             household: enrollment.parse_identity()?.household,
+            routing: Mutex::new(routing::Routing::load(&store, &enrollment.addresses)?),
             enrollment: Mutex::new(enrollment),
-            routing: Mutex::new(routing::Routing::load(&store)?),
+            unsaved_changes,
             store,
             options,
-            sync_state: watch::Sender::default(),
+            sync_state: watch::Sender::new(sync_state),
             network_changes: watch::Sender::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -15,7 +15,8 @@ use super::{
     backoff::Backoff,
     enrollment::build_credentials_error,
     link::{Link, Work},
-    transport::run_handshake,
+    timed_sync::CallProgress,
+    transport::{run_dial, run_handshake},
 };
 use crate::{Device, Error, Exchange, Result, exchange::Event};
 
@@ -47,12 +48,14 @@ impl Device {
 
     /// As [`Self::sync_peer`]. Progress made before the timeout is kept.
     pub async fn sync_peer_with_timeout(&self, address: &str, timeout: Duration) -> Result<SyncReport> {
-        sync_once(&self.context, address, None, timeout).await
+        self.require_complete(sync_once(&self.context, address, None, timeout).await?, timeout).await
     }
 
     /// As [`Self::sync_peer`], on a stream whose other end goes to [`Self::serve_peer_stream`].
     pub async fn sync_peer_stream(&self, stream: BoxedStream) -> Result<SyncReport> {
-        sync_once(&self.context, SUPPLIED_STREAM_NAME, Some(stream), self.context.options.request_timeout).await
+        let timeout = self.context.options.request_timeout;
+        self.require_complete(sync_once(&self.context, SUPPLIED_STREAM_NAME, Some(stream), timeout).await?, timeout)
+            .await
     }
 
     /// Stays connected to the device that listens on `address`, until the guard is dropped.
@@ -91,6 +94,7 @@ pub(super) async fn stay_connected(context: Arc<Context>, addresses: Vec<String>
             _ = network_changes.changed() => continue,
         };
         tracing::debug!(%error, "the peer connection failed");
+        context.update_sync_state(|state| state.last_peer_error = Some(describe_peer_error(&error)));
         let delay = backoff.take_delay(&error, &*context.options.random);
         if tokio::time::timeout(delay, network_changes.changed()).await.is_ok() {
             backoff.reset();
@@ -123,15 +127,12 @@ async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
 
 async fn connect_peer(context: &Arc<Context>, address: &str, stream: Option<BoxedStream>) -> Result<Link> {
     let connector = Connector::for_peer(&context.enrollment.lock().credentials).map_err(build_credentials_error)?;
-    let start = Instant::now();
-    let handshake = async {
-        let stream = match stream {
-            Some(stream) => stream,
-            None => context.options.dialer.dial(address).await?,
-        };
-        connector.connect(stream).await
+    let (start, dialer) = (Instant::now(), &*context.options.dialer);
+    let stream = match stream {
+        Some(stream) => stream,
+        None => run_dial(dialer, address, dialer.dial_peer(address)).await?,
     };
-    let connected = run_handshake(address, handshake.boxed()).await?;
+    let connected = run_handshake(address, connector.connect(stream).boxed()).await?;
     build_link(context, address, connected.stream, Some(connected.identity), start.elapsed())
 }
 
@@ -165,38 +166,82 @@ fn build_link(
     }
 }
 
-async fn run_until_event(link: &mut Link, expected: &Event) -> Result<()> {
-    while link.wait_for_work().await? != Work::Step || !link.run_step().await.contains(expected) {}
-    Ok(())
+fn describe_peer_error(error: &Error) -> String {
+    match error {
+        Error::Connection { .. } => format!("peer {error}; check that it runs `homestate serve --listen` there"),
+        _ => format!("peer sync failed: {error}"),
+    }
 }
 
-async fn sync_once(
+/// Returns the events of the next step.
+async fn run_next_step(context: &Arc<Context>, link: &mut Link) -> Result<Vec<Event>> {
+    while link.wait_for_work().await? != Work::Step {}
+    let events = link.run_step().await;
+    if events.contains(&Event::Synchronized) {
+        context.update_sync_state(|state| state.last_peer_error = None);
+        drop(context.save_changes());
+    }
+    Ok(events)
+}
+
+/// A timeout is reported in [`CallProgress::incomplete_cause`].
+pub(super) async fn sync_once(
     context: &Arc<Context>,
     address: &str,
     stream: Option<BoxedStream>,
     timeout: Duration,
-) -> Result<SyncReport> {
+) -> Result<CallProgress> {
+    let mut progress = CallProgress::default();
     let exchange = async {
         let mut link = connect_peer(context, address, stream).await?;
         link.modify_exchange().request_sync();
-        let result = run_until_event(&mut link, &Event::SyncCompleted).await;
+        let result = run_until_completed(context, &mut link, &mut progress).await;
         Ok::<_, Error>((link, result))
     };
-    let build_error = |_| Error::from_timeout("peer sync", timeout, "the peer has not finished answering".to_owned());
-    let (mut link, result) = tokio::time::timeout(timeout, exchange).await.map_err(build_error)??;
-    let report = link.take_report();
-    link.close(result.as_ref().err()).await;
-    result.map(|()| report)
+    let result = match tokio::time::timeout(timeout, exchange).await {
+        Ok(Ok((link, result))) => {
+            link.close(result.as_ref().err()).await;
+            result
+        }
+        Ok(Err(error)) => Err(error),
+        Err(_) => {
+            progress.incomplete_cause = Some(format!("the peer at {address} has not finished answering"));
+            Ok(())
+        }
+    };
+    let silence = progress.incomplete_cause.clone().filter(|_| progress.target_position.is_none());
+    context
+        .update_sync_state(|state| state.last_peer_error = result.as_ref().err().map(describe_peer_error).or(silence));
+    context.save_changes().await;
+    result.map(|()| progress)
+}
+
+async fn run_until_completed(context: &Arc<Context>, link: &mut Link, progress: &mut CallProgress) -> Result<()> {
+    loop {
+        let events = run_next_step(context, link).await?;
+        progress.report = progress.report.combine(link.take_report(), u64::saturating_add);
+        for event in events {
+            match event {
+                Event::Welcomed { head } => progress.target_position = Some(head),
+                Event::SyncCompleted => return Ok(()),
+                _ => {}
+            }
+        }
+    }
 }
 
 async fn stay_synchronized(context: &Arc<Context>, mut link: Link, backoff: &mut Backoff) -> Result<Infallible> {
     let _count = PeerCount::new(context);
+    let mut has_synchronized = false;
     loop {
-        if let Err(error) = run_until_event(&mut link, &Event::Synchronized).await {
-            link.close(Some(&error)).await;
-            return Err(error);
+        match run_next_step(context, &mut link).await {
+            Ok(events) => has_synchronized |= events.contains(&Event::Synchronized),
+            Err(error) => {
+                backoff.record_session(link.is_productive(), has_synchronized);
+                link.close(Some(&error)).await;
+                return Err(error);
+            }
         }
-        backoff.reset();
     }
 }
 

@@ -1,19 +1,27 @@
-//! Which node to connect to.
+//! Which node to connect to, and the stored copy of that state.
 
 use std::{sync::Arc, time::Duration};
 
-use super::Context;
-use crate::{Result, Store};
+use homestate_core::wire::AddressList;
+use tokio::sync::watch;
 
-const DOCUMENT_NAME: &str = "leader_hint";
+use super::{
+    Context,
+    addresses::{AddressBook, MAX_ADDRESS_COUNT},
+};
+use crate::{Device, Error, Result, Store};
+
+const DOCUMENT_NAME: &str = "addresses";
+/// Written by release 0.1.0, and read until the first change of the address book.
+const VERSION_1_LEADER_DOCUMENT_NAME: &str = "leader_hint";
 /// Assumed until a handshake has measured it.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct Routing {
-    /// The node that led the household's shard at the last connection.
-    pub leader_address: Option<String>,
-    saved_address: Option<String>,
+    pub book: AddressBook,
+    /// The newest list, which every peer session passes on.
+    pub shared_list: watch::Sender<AddressList>,
     /// The node whose session failed last. It is tried after the others.
     pub failed_address: Option<String>,
     pub round_trip: Duration,
@@ -22,11 +30,17 @@ pub(super) struct Routing {
 }
 
 impl Routing {
-    pub fn load(store: &Store) -> Result<Self> {
-        let address: Option<String> = store.read(|transaction| transaction.read_document(DOCUMENT_NAME))?;
+    pub fn load(store: &Store, enrolled_addresses: &[String]) -> Result<Self> {
+        let book = store.read(|transaction| match transaction.read_document(DOCUMENT_NAME)? {
+            Some(book) => Ok(book),
+            None => Ok(AddressBook::new(
+                enrolled_addresses.to_vec(),
+                transaction.read_document(VERSION_1_LEADER_DOCUMENT_NAME)?,
+            )),
+        })?;
         Ok(Self {
-            leader_address: address.clone(),
-            saved_address: address,
+            shared_list: watch::Sender::new(book.get_newest_list().clone()),
+            book,
             failed_address: None,
             round_trip: INITIAL_ROUND_TRIP,
             has_attempted_renewal: false,
@@ -42,40 +56,63 @@ impl Routing {
 impl Context {
     /// Returns the node addresses in the order in which to try them.
     pub(super) fn list_addresses(&self) -> Vec<String> {
-        let mut addresses = self.enrollment.lock().addresses.clone();
-        let rotation = self.options.random.generate_u64() as usize % addresses.len().max(1);
-        addresses.rotate_left(rotation);
         let routing = self.routing.lock();
-        if let Some(leader_address) = &routing.leader_address {
-            addresses.retain(|address| address != leader_address);
-            addresses.insert(0, leader_address.clone());
-        }
+        let mut addresses = routing.book.list_addresses(self.options.random.generate_u64() as usize);
         addresses.sort_by_key(|address| routing.failed_address.as_ref() == Some(address));
         addresses
     }
 
-    /// Stores the leader's address in the background, if it has changed.
-    pub(super) fn save_leader_address(self: &Arc<Self>) {
+    /// Applies `update` to the address book. A change is stored in the background, and one that brings a
+    /// new address ends the backoff.
+    pub(super) fn update_addresses(self: &Arc<Self>, update: impl FnOnce(&mut AddressBook)) {
         let mut routing = self.routing.lock();
-        let Some(address) =
-            routing.leader_address.clone().filter(|address| routing.saved_address.as_ref() != Some(address))
-        else {
+        let previous = routing.book.clone();
+        update(&mut routing.book);
+        if routing.book == previous {
             return;
-        };
-        routing.saved_address = Some(address.clone());
-        drop(self.spawn_blocking(move |context| context.write_leader_address(&address)));
+        }
+        if routing.book.get_newest_list().addresses != previous.get_newest_list().addresses {
+            routing.shared_list.send_replace(routing.book.get_newest_list().clone());
+        }
+        self.unsaved_changes.mark_addresses();
+        drop(routing);
+        drop(self.save_changes());
+    }
+
+    pub(super) fn write_address_book(&self) -> Result<()> {
+        // Read within the transaction, so that the last one to commit has the latest book.
+        self.store.write(|transaction| transaction.write_document(DOCUMENT_NAME, &self.routing.lock().book.clone()))
     }
 
     /// Sets and stores the leader's address of a device that has not connected yet. It blocks.
     pub(crate) fn initialize_leader_address(&self, address: String) {
-        self.write_leader_address(&address);
-        let mut routing = self.routing.lock();
-        (routing.leader_address, routing.saved_address) = (Some(address.clone()), Some(address));
-    }
-
-    fn write_leader_address(&self, address: &str) {
-        if let Err(error) = self.store.write(|transaction| transaction.write_document(DOCUMENT_NAME, &address)) {
+        self.routing.lock().book.preferred = Some(address);
+        if let Err(error) = self.write_address_book() {
             tracing::warn!(%error, "the leader's address was not saved");
         }
+    }
+}
+
+impl Device {
+    /// Returns the `host:port` addresses at which the device looks for its cloud.
+    pub fn list_cloud_addresses(&self) -> Vec<String> {
+        self.context.routing.lock().book.list_addresses(0)
+    }
+
+    /// Replaces the cloud's addresses, without connecting. They come before any that the cloud or a
+    /// peer sends later. Each is `host:port`.
+    pub fn set_cloud_addresses(&self, addresses: Vec<String>) -> Result<()> {
+        if !(1..=MAX_ADDRESS_COUNT).contains(&addresses.len()) {
+            let count = addresses.len();
+            return Err(Error::from_invalid_input(format!("expected 1 to {MAX_ADDRESS_COUNT} addresses, not {count}")));
+        }
+        for address in &addresses {
+            homestate_net::parse_host(address).map_err(|error| Error::from_invalid_input(error.to_string()))?;
+        }
+        let previous = self.context.routing.lock().book.clone();
+        self.context.routing.lock().book.set_supplied(addresses);
+        self.context.write_address_book().inspect_err(|_| self.context.routing.lock().book = previous)?;
+        self.notify_network_available();
+        Ok(())
     }
 }

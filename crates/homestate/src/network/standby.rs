@@ -67,7 +67,8 @@ impl<'a> Standbys<'a> {
 
     pub fn schedule_move(&mut self, leader_address: String, active: &Link) {
         let delay = apply_jitter(MOVE_DELAY, &*self.context.options.random);
-        self.move_time = (leader_address != active.address).then(|| Instant::now() + delay);
+        let is_allowed = self.context.routing.lock().book.allows_hint(&leader_address);
+        self.move_time = (leader_address != active.address && is_allowed).then(|| Instant::now() + delay);
         self.leader_hint = Some(leader_address);
     }
 
@@ -79,10 +80,13 @@ impl<'a> Standbys<'a> {
         }
     }
 
-    /// A hedge is needless once the active session answers, and a move waits until it is idle.
+    /// A hedge is needless once the active session receives a byte, and a move waits until it is idle.
+    pub fn is_needless(&self, active: &Link) -> bool {
+        if self.is_moving { active.is_awaiting_reply() } else { active.get_received_bytes() != self.received_bytes }
+    }
+
     pub fn cancel_if_needless(&mut self, active: &Link) {
-        let has_answered = active.get_received_bytes() != self.received_bytes;
-        if !self.attempts.is_empty() && if self.is_moving { active.is_awaiting_reply() } else { has_answered } {
+        if !self.attempts.is_empty() && self.is_needless(active) {
             self.attempts.clear();
         }
     }
@@ -90,9 +94,10 @@ impl<'a> Standbys<'a> {
     pub fn handle_failure(&mut self, error: &Error, active: &Link) {
         tracing::debug!(%error, "a standby connection failed");
         if std::mem::take(&mut self.is_moving) {
-            // Behind a load balancer, the nodes' own addresses may be unreachable.
-            (self.move_time, self.leader_hint) = (None, None);
-            self.context.routing.lock().leader_address = Some(active.address.clone());
+            // Behind a gateway, the nodes' own addresses may be unreachable.
+            let hint = self.leader_hint.take();
+            self.move_time = None;
+            self.context.update_addresses(|book| book.record_session(&active.address, hint.as_deref()));
         }
     }
 }

@@ -29,13 +29,20 @@ pub struct SyncState {
     pub position: Position,
     /// The end of the cloud's log when the session started.
     pub target_position: Position,
-    /// Why the last attempt or session failed. Cleared on catching up.
+    /// Why the last attempt or session failed, in this process or an earlier one. Cleared on catching up.
     pub last_error: Option<String>,
+    /// The same for the peers that this device connects to.
+    pub last_peer_error: Option<String>,
     /// The open sessions with other devices.
     pub peer_count: usize,
 }
 
 impl SyncState {
+    /// Returns why the connection to the cloud failed, or else the one to a peer.
+    pub fn get_last_error(&self) -> Option<&str> {
+        self.last_error.as_deref().or(self.last_peer_error.as_deref())
+    }
+
     /// Reports whether the cloud has accepted the current session.
     pub fn is_connected(&self) -> bool {
         matches!(self.phase, ConnectionPhase::Syncing | ConnectionPhase::Synced)

@@ -4,5 +4,6 @@ mod network;
 mod properties;
 mod reference;
 mod restores;
+mod resumption;
 mod scenarios;
 mod tokens;

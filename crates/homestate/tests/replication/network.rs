@@ -12,7 +12,8 @@ use homestate::{
         membership,
         memory_log::MemoryLog,
         request::Request,
-        wire::Message,
+        sync::resumption::{MIN_PREVIEWED_BYTES, build_preview},
+        wire::{Fragment, FragmentKind, Message},
     },
     exchange::Event,
 };
@@ -29,6 +30,8 @@ pub struct Connection {
     session: u64,
     endpoints: [Endpoint; 2],
     pub is_synchronized: bool,
+    /// What each side may still send. The receiver gets a preview of the frame that is cut off.
+    pub remaining_bytes: [usize; 2],
 }
 
 /// How often the rare paths ran.
@@ -44,6 +47,9 @@ pub struct Coverage {
     pub rewind_count: u64,
     pub interrupted_recovery_count: u64,
     pub delivered_bytes: u64,
+    /// Every byte that has crossed a connection.
+    pub frame_bytes: usize,
+    pub remainder_count: u64,
     pub max_append_bytes: usize,
 }
 
@@ -122,7 +128,12 @@ impl Network {
             }
         };
         let endpoints = replicas.map(|replica| Endpoint { replica, inbox: VecDeque::new() });
-        self.connections.push(Connection { session, endpoints, is_synchronized: false });
+        self.connections.push(Connection {
+            session,
+            endpoints,
+            is_synchronized: false,
+            remaining_bytes: [usize::MAX; 2],
+        });
         self.connections.len() - 1
     }
 
@@ -144,7 +155,7 @@ impl Network {
 
     /// Returns whether any round ran. It stops after each round of a recovery, so that the test can
     /// interleave other operations.
-    fn run_rounds(&mut self) -> bool {
+    pub fn run_rounds(&mut self) -> bool {
         let mut round_count = 0;
         while let Some(round) = self.authority.prepare_round(&mut self.log, NOW_MS).unwrap() {
             round_count += 1;
@@ -186,7 +197,22 @@ impl Network {
         let is_peer = self.get_replicas(connection_index)[1].is_some();
         outgoing.iter().for_each(|message| self.coverage.record_message(message, is_peer));
         let has_moved = has_progress || !outgoing.is_empty();
-        self.connections[connection_index].endpoints[1 - side].inbox.extend(outgoing);
+        let Connection { endpoints, remaining_bytes, .. } = &mut self.connections[connection_index];
+        for message in outgoing {
+            let frame = postcard::to_stdvec(&message).unwrap();
+            let byte_count = frame.len().min(remaining_bytes[side]);
+            remaining_bytes[side] -= byte_count;
+            self.coverage.frame_bytes += byte_count;
+            let inbox = &mut endpoints[1 - side].inbox;
+            // A large frame is slow, so a preview precedes it.
+            let previewed_bytes = if frame.len() >= 8 * MIN_PREVIEWED_BYTES { byte_count / 2 } else { 0 };
+            inbox.extend(build_preview(&frame[..previewed_bytes], 0));
+            if byte_count == frame.len() {
+                inbox.push_back(message);
+            } else if frame.len() >= MIN_PREVIEWED_BYTES {
+                inbox.extend(build_preview(&frame[..byte_count], previewed_bytes));
+            }
+        }
         Ok(has_moved)
     }
 
@@ -232,7 +258,8 @@ impl Coverage {
                 let entries = writes.batch.iter_entries();
                 self.elided_value_count += entries.filter(|entry| entry.header.operation == Operation::Retire).count();
             }
-            Message::Fragment { .. } => self.fragment_count += 1,
+            Message::Fragment(Fragment { kind: FragmentKind::Windowed { .. }, .. }) => self.fragment_count += 1,
+            Message::Fragment(Fragment { kind: FragmentKind::Remainder { .. }, .. }) => self.remainder_count += 1,
             Message::CatchUpEnd(_) => self.peer_catch_up_count += u64::from(is_peer),
             Message::Hello(hello) => self.resumed_catch_up_count += u64::from(hello.staged.is_some()),
             _ => {}

@@ -12,12 +12,12 @@ use homestate_net::Priority;
 use super::Context;
 
 #[derive(Default)]
-pub(super) struct Urgency {
+pub(super) struct PriorityTracker {
     /// Present while the device is in the background. Resolves when the store has something to send.
     pending_work: Option<BoxFuture<'static, ()>>,
 }
 
-impl Urgency {
+impl PriorityTracker {
     pub fn get_priority(&self) -> Priority {
         if self.pending_work.is_some() { Priority::Background } else { Priority::Foreground }
     }

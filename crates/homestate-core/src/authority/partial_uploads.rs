@@ -1,0 +1,158 @@
+//! Keeps each device's partial message, so that its next session resumes it on any leader.
+//!
+//! New bytes wait in memory, and become a private item when their session ends or they have waited
+//! for [`STORE_DELAY_MS`]. A frame that completes sooner costs no write. Two sessions of one device
+//! may overwrite each other's bytes, which the hash of a remainder detects.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{overlay::Overlay, session::Session};
+use crate::{
+    DeviceId, Result,
+    sync::resumption::{PARTIAL_LIFETIME_MS, Part, PartialMessage},
+    system::{self, SystemValue},
+    view::ItemView,
+    wire::{Fragment, FragmentKind, Message},
+};
+
+const INDEX_KEY: &str = "\0partial";
+const STORE_DELAY_MS: i64 = 2_000;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct StoredUpload {
+    part_count: u32,
+    byte_count: usize,
+    stored_at_ms: i64,
+}
+
+impl SystemValue for BTreeMap<DeviceId, StoredUpload> {}
+impl SystemValue for Part {}
+
+#[derive(Debug)]
+struct UnstoredPart {
+    part: Part,
+    /// `None` once the session has ended: the part is then due at once.
+    due_at_ms: Option<i64>,
+}
+
+#[derive(Debug)]
+pub(super) struct PartialUploads {
+    /// Equal to the item at [`INDEX_KEY`].
+    stored: BTreeMap<DeviceId, StoredUpload>,
+    unstored: BTreeMap<DeviceId, UnstoredPart>,
+}
+
+fn build_part_key(device: DeviceId, index: u32) -> String {
+    format!("{INDEX_KEY}/{device}/{index}")
+}
+
+impl PartialUploads {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let stored = system::read_value(view, INDEX_KEY, |first, _| first)?.unwrap_or_default();
+        Ok(Self { stored, unstored: BTreeMap::new() })
+    }
+
+    pub fn describe_partial(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Option<PartialMessage>> {
+        Ok(PartialMessage::describe(&self.read_prefix(view, device)?))
+    }
+
+    /// Returns `message` if it is whole, or the message that it completes.
+    pub fn receive(
+        &mut self,
+        overlay: &mut Overlay<'_>,
+        session: &mut Session,
+        message: Message,
+    ) -> Result<Option<Message>> {
+        let (device, was_previewed) = (session.principal.device, std::mem::take(&mut session.is_previewed));
+        let Message::Fragment(fragment) = message else {
+            if was_previewed {
+                self.discard_upload(overlay, device)?;
+            }
+            return Ok(Some(message));
+        };
+        fragment.validate()?;
+        if fragment.kind != FragmentKind::Preview {
+            let prefix = self.read_prefix(overlay, device)?;
+            self.discard_upload(overlay, device)?;
+            return fragment.complete_message(prefix).map(Some);
+        }
+        if fragment.offset == 0 {
+            self.discard_upload(overlay, device)?;
+        }
+        if !fragment.bytes.is_empty() {
+            self.add_preview(device, &fragment, overlay.now_ms);
+            session.is_previewed = true;
+            // It states nothing about the log, so it needs no quorum.
+            session.outbox.push_back(Message::FrameProgress);
+        }
+        Ok(None)
+    }
+
+    fn add_preview(&mut self, device: DeviceId, &Fragment { offset, ref bytes, .. }: &Fragment, now_ms: i64) {
+        let stored_bytes = self.stored.get(&device).map_or(0, |stored| stored.byte_count);
+        match self.unstored.get_mut(&device) {
+            Some(UnstoredPart { part, .. }) if (part.offset as usize..=part.get_end()).contains(&(offset as usize)) => {
+                part.bytes.truncate((offset - part.offset) as usize);
+                part.bytes.extend_from_slice(bytes);
+            }
+            _ if offset as usize <= stored_bytes => {
+                let part = Part { offset, bytes: bytes.to_vec() };
+                self.unstored.insert(device, UnstoredPart { part, due_at_ms: Some(now_ms + STORE_DELAY_MS) });
+            }
+            // Another session has replaced the bytes before it.
+            _ => {}
+        }
+    }
+
+    pub fn record_session_end(&mut self, device: DeviceId) {
+        self.unstored.entry(device).and_modify(|unstored| unstored.due_at_ms = None);
+    }
+
+    /// Reports whether an ended session has left bytes in memory.
+    pub fn needs_round(&self) -> bool {
+        self.unstored.values().any(|unstored| unstored.due_at_ms.is_none())
+    }
+
+    /// Stores the parts that are due, and discards the uploads of `removed_devices` and the expired ones.
+    pub fn update_items(&mut self, overlay: &mut Overlay<'_>, removed_devices: &[DeviceId]) -> Result<()> {
+        let now_ms = overlay.now_ms;
+        let due: Vec<_> = self.unstored.extract_if(.., |_, unstored| unstored.due_at_ms <= Some(now_ms)).collect();
+        for (device, UnstoredPart { part, .. }) in due {
+            let index = self.stored.get(&device).map_or(0, |stored| stored.part_count);
+            overlay.replace_private_item(&build_part_key(device, index), Some(system::encode_value(&part)?))?;
+            let stored = StoredUpload { part_count: index + 1, byte_count: part.get_end(), stored_at_ms: now_ms };
+            self.stored.insert(device, stored);
+            self.write_index(overlay)?;
+        }
+        while let Some((&device, _)) = self.stored.iter().find(|(device, stored)| {
+            removed_devices.contains(device) || now_ms - stored.stored_at_ms > PARTIAL_LIFETIME_MS
+        }) {
+            self.discard_upload(overlay, device)?;
+        }
+        Ok(())
+    }
+
+    fn read_prefix(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<u8>> {
+        let mut parts = Vec::new();
+        for index in 0..self.stored.get(&device).map_or(0, |stored| stored.part_count) {
+            parts.extend(system::read_value::<Part>(view, &build_part_key(device, index), |first, _| first)?);
+        }
+        parts.extend(self.unstored.get(&device).map(|unstored| unstored.part.clone()));
+        Ok(Part::assemble(parts))
+    }
+
+    fn discard_upload(&mut self, overlay: &mut Overlay<'_>, device: DeviceId) -> Result<()> {
+        self.unstored.remove(&device);
+        let Some(stored) = self.stored.remove(&device) else { return Ok(()) };
+        (0..stored.part_count)
+            .try_for_each(|index| overlay.replace_private_item(&build_part_key(device, index), None))?;
+        self.write_index(overlay)
+    }
+
+    fn write_index(&self, overlay: &mut Overlay<'_>) -> Result<()> {
+        let value = (!self.stored.is_empty()).then(|| system::encode_value(&self.stored)).transpose()?;
+        overlay.replace_private_item(INDEX_KEY, value)
+    }
+}

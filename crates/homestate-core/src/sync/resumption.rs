@@ -1,0 +1,170 @@
+//! Resumes an interrupted message at the byte where it stopped.
+//!
+//! 1. A frame that is still incomplete after [`PREVIEW_DELAY_MS`] yields previews: its receiver
+//!    copies the new bytes into [`Fragment`]s, and stores them. A fast link never gets this far.
+//! 2. The next session's `Hello` or `Welcome` describes the stored prefix as a [`PartialMessage`].
+//! 3. The sender builds the message with the same [`Extent`]. If its prefix has the same hash, it
+//!    sends only the remainder. Otherwise it starts again, so a wrong prefix costs only time.
+//!
+//! The fields that change from one session to the next are last in their messages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{
+    fragments::{Fragment, FragmentKind},
+    packing::pack_message,
+};
+use crate::{Cursor, Result, wire::Message};
+
+/// How long a frame may be incomplete before its first preview.
+pub const PREVIEW_DELAY_MS: u64 = 500;
+/// The least time between two previews, and so the most progress that a silent disconnect loses.
+pub const PREVIEW_INTERVAL_MS: u64 = 250;
+/// A smaller frame is not previewed. It takes half a second at 32 kbit/s.
+pub const MIN_PREVIEWED_BYTES: usize = 2 << 10;
+/// A partial message that no session continues for this long is discarded.
+pub const PARTIAL_LIFETIME_MS: i64 = 7 * 86_400_000;
+
+pub type PrefixHash = [u8; 16];
+
+pub(super) fn compute_hash(bytes: &[u8]) -> PrefixHash {
+    *Sha256::digest(bytes).first_chunk().expect("SHA-256 is 32 bytes")
+}
+
+/// Where a message ended, which its sender needs to build it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    Log {
+        through: Cursor,
+    },
+    Writes {
+        write_count: u32,
+    },
+    /// The sender has no choice to repeat.
+    Fixed,
+}
+
+/// The first fields of the first variants of [`Message`], which are those that can be resumed.
+#[derive(Deserialize)]
+enum Header {
+    Fragment { _kind: FragmentKind, offset: u32, _byte_count: u32 },
+    Log { through: Cursor },
+    Writes { write_count: u32 },
+    Packed { extent: Extent },
+    CatchUpEnd,
+    Request,
+}
+
+/// Returns the preview of `frame_prefix[previewed_bytes..]`, or `None` if the frame cannot be
+/// resumed or has no new byte of its message.
+pub fn build_preview(frame_prefix: &[u8], previewed_bytes: usize) -> Option<Message> {
+    let (offset, content) = match postcard::take_from_bytes(frame_prefix).ok()? {
+        (Header::Fragment { offset, .. }, content) => (offset, content),
+        _ => (0, frame_prefix),
+    };
+    let skipped_bytes = previewed_bytes.saturating_sub(frame_prefix.len() - content.len());
+    let bytes = Bytes::copy_from_slice(content.get(skipped_bytes..).filter(|bytes| !bytes.is_empty())?);
+    let offset = offset.checked_add(skipped_bytes.try_into().ok()?)?;
+    Some(Message::Fragment(Fragment { kind: FragmentKind::Preview, offset, bytes }))
+}
+
+/// A stored range of a partial message. It replaces every byte from `offset` on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub offset: u32,
+    pub bytes: Vec<u8>,
+}
+
+impl Part {
+    pub fn get_end(&self) -> usize {
+        self.offset as usize + self.bytes.len()
+    }
+
+    /// Applies `parts` in order, and skips those that would leave a gap.
+    pub(crate) fn assemble(parts: impl IntoIterator<Item = Self>) -> Vec<u8> {
+        let mut assembled = Vec::new();
+        for Self { offset, bytes } in parts {
+            if offset as usize <= assembled.len() {
+                assembled.truncate(offset as usize);
+                assembled.extend(bytes);
+            }
+        }
+        assembled
+    }
+}
+
+/// The prefix of an encoded message that a receiver holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartialMessage {
+    pub byte_count: u32,
+    pub hash: PrefixHash,
+    pub extent: Extent,
+    pub is_packed: bool,
+}
+
+impl PartialMessage {
+    pub(crate) fn describe(prefix: &[u8]) -> Option<Self> {
+        let (extent, is_packed) = match postcard::from_bytes(prefix).ok()? {
+            Header::Fragment { .. } => return None,
+            Header::Log { through } => (Extent::Log { through }, false),
+            Header::Writes { write_count } => (Extent::Writes { write_count }, false),
+            Header::Packed { extent } => (extent, true),
+            Header::CatchUpEnd | Header::Request => (Extent::Fixed, false),
+        };
+        Some(Self { byte_count: prefix.len() as u32, hash: compute_hash(prefix), extent, is_packed })
+    }
+
+    /// Returns the rest of `message` if this is a prefix of it.
+    pub(super) fn build_remainder(&self, message: &Message) -> Result<Option<Fragment>> {
+        let message = if self.is_packed { pack_message(message.clone()) } else { message.clone() };
+        let mut bytes = Bytes::from(postcard::to_stdvec(&message)?);
+        let is_prefix = bytes.get(..self.byte_count as usize).is_some_and(|prefix| compute_hash(prefix) == self.hash);
+        Ok(is_prefix.then(|| Fragment {
+            kind: FragmentKind::Remainder { prefix_hash: self.hash },
+            offset: self.byte_count,
+            bytes: bytes.split_off(self.byte_count as usize),
+        }))
+    }
+}
+
+/// What a sender knows of its receiver's partial message.
+#[derive(Debug, Default)]
+pub(crate) enum RemotePartial {
+    #[default]
+    None,
+    Resumable(Box<PartialMessage>),
+    /// Another message may have replaced it. If not, the receiver still stores it.
+    Stale,
+}
+
+impl RemotePartial {
+    pub fn new(partial: Option<PartialMessage>) -> Self {
+        partial.map_or(Self::None, |partial| Self::Resumable(Box::new(partial)))
+    }
+
+    pub fn get_resumable(&self) -> Option<&PartialMessage> {
+        if let Self::Resumable(partial) = self { Some(partial) } else { None }
+    }
+
+    /// Returns what to send for `message`: its remainder, or all of it, packed if `is_packing_useful`.
+    pub fn prepare_message(&mut self, message: Message, is_packing_useful: bool) -> Result<Message> {
+        if let Self::Resumable(partial) = self
+            && postcard::experimental::serialized_size(&message)? >= MIN_PREVIEWED_BYTES
+        {
+            if let Some(remainder) = partial.build_remainder(&message)? {
+                *self = Self::None;
+                return Ok(Message::Fragment(remainder));
+            }
+            *self = Self::Stale;
+        }
+        Ok(if is_packing_useful { pack_message(message) } else { message })
+    }
+
+    /// Call it when everything has been sent. Tells the receiver to discard a partial message that was not resumed.
+    pub fn poll_discard(&mut self) -> Option<Message> {
+        let discard = Fragment { kind: FragmentKind::Preview, offset: 0, bytes: Bytes::new() };
+        (!matches!(std::mem::take(self), Self::None)).then_some(Message::Fragment(discard))
+    }
+}

@@ -1,0 +1,99 @@
+//! A sync that ends at a deadline, for an application that the system wakes for a few seconds.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{SyncReport, demand, peer};
+use crate::{Device, Error, Result};
+
+/// How a sync with a deadline ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncOutcome {
+    pub report: SyncReport,
+    /// Why the exchange was not complete at the deadline, or `None` if it was.
+    pub incomplete_cause: Option<String>,
+    pub remaining: RemainingWork,
+}
+
+/// What a later sync has to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemainingWork {
+    /// The writes that the cloud has not confirmed.
+    pub unsynced_writes: u64,
+    pub held_actions: u64,
+    /// At most this many writes of the other side's log are missing. `None` if it did not answer.
+    pub unreceived_writes: Option<u64>,
+}
+
+impl fmt::Display for RemainingWork {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} unsynced writes, {} held actions", self.unsynced_writes, self.held_actions)?;
+        self.unreceived_writes.map_or(Ok(()), |count| write!(formatter, ", up to {count} writes to receive"))
+    }
+}
+
+impl SyncOutcome {
+    pub fn is_complete(&self) -> bool {
+        self.incomplete_cause.is_none()
+    }
+
+    /// Makes an incomplete sync [`Error::Timeout`]. `timeout` is the duration that it was given.
+    pub fn require_complete(self, timeout: Duration) -> Result<SyncReport> {
+        let Some(cause) = self.incomplete_cause else { return Ok(self.report) };
+        Err(Error::from_timeout("sync", timeout, format!("{cause} (remaining: {})", self.remaining)))
+    }
+}
+
+/// What one call has done, whether or not it finished.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CallProgress {
+    pub report: SyncReport,
+    /// The end of the other side's log at its last `Welcome`.
+    pub target_position: Option<u64>,
+    pub incomplete_cause: Option<String>,
+}
+
+impl Device {
+    /// Syncs with the cloud until the exchange is complete or `duration` has passed, and reports
+    /// what remains. The upload and the decisions of held actions come before the download. The
+    /// next sync continues at the byte where this one stopped.
+    ///
+    /// It fails only if a retry would fail too.
+    pub async fn sync_for(&self, duration: Duration) -> Result<SyncOutcome> {
+        self.build_outcome(demand::sync_cloud(&self.context, duration).await?).await
+    }
+
+    /// As [`Self::sync_for`], with the device that listens on `address`. It makes one attempt.
+    pub async fn sync_peer_for(&self, address: &str, duration: Duration) -> Result<SyncOutcome> {
+        self.build_outcome(peer::sync_once(&self.context, address, None, duration).await?).await
+    }
+
+    pub(super) async fn build_outcome(&self, progress: CallProgress) -> Result<SyncOutcome> {
+        let CallProgress { report, target_position, incomplete_cause } = progress;
+        let status = self.context.spawn_blocking(|context| context.store.get_status()).await?;
+        let position = status.staged_position.unwrap_or(status.position);
+        let remaining = RemainingWork {
+            unsynced_writes: status.unsynced_writes,
+            held_actions: status.held_actions,
+            unreceived_writes: match incomplete_cause {
+                Some(_) => target_position.map(|target| target.saturating_sub(position)),
+                None => Some(0),
+            },
+        };
+        Ok(SyncOutcome { report, incomplete_cause, remaining })
+    }
+
+    /// Returns the report of a complete sync without reading the store's status.
+    pub(super) async fn require_complete(&self, progress: CallProgress, timeout: Duration) -> Result<SyncReport> {
+        match progress.incomplete_cause {
+            Some(_) => self.build_outcome(progress).await?.require_complete(timeout),
+            None => Ok(progress.report),
+        }
+    }
+
+    /// As [`Self::sync`]. Progress made before the timeout is kept.
+    pub async fn sync_with_timeout(&self, timeout: Duration) -> Result<SyncReport> {
+        self.require_complete(demand::sync_cloud(&self.context, timeout).await?, timeout).await
+    }
+}

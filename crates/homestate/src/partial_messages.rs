@@ -1,0 +1,85 @@
+//! Stores what a session needs to resume an interrupted transfer, for the cloud and for each peer.
+//!
+//! The bytes are only a cache: a sender checks their hash before it relies on them.
+
+use std::collections::BTreeMap;
+
+use homestate_core::{
+    DeviceId,
+    sync::{
+        Session,
+        resumption::{PARTIAL_LIFETIME_MS, Part},
+    },
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, StoreTransaction};
+
+const INDEX_DOCUMENT: &str = "partial";
+
+/// Exists while the last session with a counterpart was interrupted during a slow transfer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Entry {
+    part_count: u32,
+    stored_at_ms: i64,
+}
+
+type Index = BTreeMap<DeviceId, Entry>;
+
+fn build_part_name(counterpart: DeviceId, index: u32) -> String {
+    format!("{INDEX_DOCUMENT}/{counterpart}/{index}")
+}
+
+fn read_index(transaction: &StoreTransaction<'_>) -> Result<Index> {
+    Ok(transaction.read_document(INDEX_DOCUMENT)?.unwrap_or_default())
+}
+
+fn delete_parts(transaction: &StoreTransaction<'_>, counterpart: DeviceId, part_count: u32) -> Result<()> {
+    (0..part_count).try_for_each(|index| transaction.delete_document(&build_part_name(counterpart, index)))
+}
+
+/// Gives a new `session` what the last one with `counterpart` left, and discards expired entries.
+pub(crate) fn restore_session(
+    transaction: &StoreTransaction<'_>,
+    counterpart: DeviceId,
+    session: &mut Session,
+    now_ms: i64,
+) -> Result<()> {
+    let mut index = read_index(transaction)?;
+    if let Some(entry) = index.get(&counterpart) {
+        let read_part = |index| transaction.read_document(&build_part_name(counterpart, index)).transpose();
+        session.resume_interrupted((0..entry.part_count).filter_map(read_part).collect::<Result<Vec<Part>>>()?);
+    }
+    let is_expired = |other: &DeviceId, entry: &mut Entry| {
+        *other != counterpart && now_ms.abs_diff(entry.stored_at_ms) > PARTIAL_LIFETIME_MS as u64
+    };
+    let expired: Index = index.extract_if(.., is_expired).collect();
+    for (other, entry) in &expired {
+        delete_parts(transaction, *other, entry.part_count)?;
+        transaction.write_document(INDEX_DOCUMENT, &index)?;
+    }
+    Ok(())
+}
+
+/// Stores what has changed in `session` since the last call.
+pub(crate) fn store_progress(
+    transaction: &StoreTransaction<'_>,
+    counterpart: DeviceId,
+    session: &mut Session,
+    now_ms: i64,
+) -> Result<()> {
+    let Some(progress) = session.take_progress() else { return Ok(()) };
+    let mut index = read_index(transaction)?;
+    let mut part_count = index.remove(&counterpart).map_or(0, |entry| entry.part_count);
+    if !progress.is_interrupted || progress.part.as_ref().is_some_and(|part| part.offset == 0) {
+        delete_parts(transaction, counterpart, std::mem::take(&mut part_count))?;
+    }
+    if progress.is_interrupted {
+        if let Some(part) = progress.part.filter(|part| !part.bytes.is_empty()) {
+            transaction.write_document(&build_part_name(counterpart, part_count), &part)?;
+            part_count += 1;
+        }
+        index.insert(counterpart, Entry { part_count, stored_at_ms: now_ms });
+    }
+    transaction.write_document(INDEX_DOCUMENT, &index)
+}

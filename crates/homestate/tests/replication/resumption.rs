@@ -1,0 +1,158 @@
+//! Sessions that end after a few kilobytes still deliver everything, and send little twice.
+
+use homestate::{RandomSource, SeededRandom, Store, Write, core::view::ItemView};
+
+use crate::network::Network;
+
+const SESSION_BYTES: usize = 20_000;
+
+fn generate_value(seed: u64, byte_count: usize) -> Vec<u8> {
+    let random = SeededRandom::new(seed);
+    std::iter::repeat_with(|| random.generate_u64().to_le_bytes()).flatten().take(byte_count).collect()
+}
+
+/// Each saves about 1 MiB that does not compress, in one indivisible message or several.
+const BACKLOGS: [fn(&Store); 4] = [
+    |store| _ = store.put("value", generate_value(1, 1 << 20)).unwrap(),
+    |store| {
+        let writes = (0..4000).map(|index| Write::put(format!("transaction/{index}"), generate_value(index, 256)));
+        store.save_transaction(&writes.collect::<Vec<_>>()).unwrap();
+    },
+    |store| (0..2000).for_each(|index| _ = store.put(&format!("small/{index}"), generate_value(index, 512)).unwrap()),
+    |store| {
+        (0..1500).for_each(|index| _ = store.put(&format!("hot/{}", index % 500), generate_value(index, 2048)).unwrap())
+    },
+];
+
+fn list_values(store: &Store) -> Vec<(String, Vec<bytes::Bytes>)> {
+    let items = store.list("").unwrap().items.into_iter().filter(|item| !item.key.starts_with("noise"));
+    items.map(|item| (item.key.clone(), item.iter_values().cloned().collect())).collect()
+}
+
+/// Returns the bytes that one unlimited session delivers.
+fn measure_session(network: &mut Network, index: usize, peer: Option<usize>) -> usize {
+    let initial_bytes = network.coverage.frame_bytes;
+    network.try_sync(index, peer).unwrap();
+    network.coverage.frame_bytes - initial_bytes
+}
+
+/// Runs short sessions until one synchronizes, and returns the bytes that they delivered.
+fn run_short_sessions(
+    network: &mut Network,
+    index: usize,
+    peer: Option<usize>,
+    mut between_sessions: impl FnMut(&mut Network, u64),
+) -> usize {
+    let mut delivered_bytes = 0;
+    for session_index in 0..500 {
+        let (initial_bytes, connection) = (network.coverage.frame_bytes, network.connect(index, peer));
+        network.connections[connection].remaining_bytes = [SESSION_BYTES; 2];
+        while network.run_step(connection, 0, usize::MAX).unwrap()
+            | network.run_step(connection, 1, usize::MAX).unwrap()
+        {}
+        let is_synchronized = network.connections[connection].is_synchronized;
+        network.disconnect(connection);
+        network.run_rounds();
+        delivered_bytes += network.coverage.frame_bytes - initial_bytes;
+        if is_synchronized {
+            return delivered_bytes;
+        }
+        between_sessions(network, session_index);
+    }
+    panic!("500 sessions of {SESSION_BYTES} bytes did not synchronize replica {index} with {peer:?}");
+}
+
+#[track_caller]
+fn assert_no_repetition(delivered_bytes: usize, expected_bytes: usize) {
+    assert!(delivered_bytes * 10 < expected_bytes * 11, "delivered {delivered_bytes} bytes for {expected_bytes}");
+}
+
+#[test]
+fn upload_resumes_on_each_new_leader_while_the_device_keeps_writing() {
+    // Replica 1 has a short round trip, so that its messages are not packed.
+    for (save_backlog, index) in BACKLOGS.into_iter().flat_map(|backlog| [(backlog, 0), (backlog, 1)]) {
+        let [mut reference, mut network] = [0; 2].map(|_| Network::new(3));
+        [&reference, &network].iter().for_each(|network| save_backlog(&network.stores[index]));
+        let delivered_bytes = run_short_sessions(&mut network, index, None, |network, session_index| {
+            network.stores[index].put("noise", session_index.to_string()).unwrap();
+            network.restart_cloud(None);
+        });
+        assert_no_repetition(delivered_bytes, measure_session(&mut reference, index, None));
+        network.sync_all();
+        assert_eq!(list_values(&network.stores[2]), list_values(&reference.stores[index]));
+        assert_eq!(network.log.list_items("\0partial", None, 1).unwrap(), []);
+    }
+}
+
+#[test]
+fn download_resumes_while_the_household_keeps_writing() {
+    for (save_backlog, index) in BACKLOGS.into_iter().flat_map(|backlog| [(backlog, 0), (backlog, 1)]) {
+        let mut network = Network::new(4);
+        save_backlog(&network.stores[2]);
+        network.sync_cloud(2);
+        let expected_bytes = measure_session(&mut network, 3, None);
+        let delivered_bytes = run_short_sessions(&mut network, index, None, |network, session_index| {
+            network.stores[2].put("noise", session_index.to_string()).unwrap();
+            network.sync_cloud(2);
+        });
+        assert_no_repetition(delivered_bytes, expected_bytes);
+        assert_eq!(list_values(&network.stores[index]), list_values(&network.stores[2]));
+        assert_eq!(network.stores[index].read(|transaction| transaction.count_documents("partial/")).unwrap(), 0);
+    }
+}
+
+#[test]
+fn peers_resume_pending_writes_and_the_log_in_both_directions() {
+    for (save_backlog, has_positions) in BACKLOGS.into_iter().flat_map(|backlog| [(backlog, false), (backlog, true)]) {
+        let mut network = Network::new(4);
+        save_backlog(&network.stores[0]);
+        if has_positions {
+            network.sync_cloud(0);
+        }
+        let expected_bytes = measure_session(&mut network, 3, Some(0));
+        for (index, peer) in [(1, 0), (0, 2)] {
+            let delivered_bytes = run_short_sessions(&mut network, index, Some(peer), |_, _| {});
+            assert_no_repetition(delivered_bytes, expected_bytes);
+            assert_eq!(list_values(&network.stores[index]), list_values(&network.stores[peer]));
+        }
+    }
+}
+
+#[test]
+fn catch_up_of_live_writes_ends_while_they_are_being_superseded() {
+    let mut network = Network::new(2);
+    network.log.omits_superseded = true;
+    let build_write = |index, seed| Write::put(format!("note/{index}"), generate_value(seed + index, 300));
+    for seed in [0, 10_000, 20_000, 30_000] {
+        network.stores[1]
+            .save_transaction(&(0..2000).map(|index| build_write(index, seed)).collect::<Vec<_>>())
+            .unwrap();
+        network.sync_cloud(1);
+    }
+    let delivered_bytes = run_short_sessions(&mut network, 0, None, |network, session_index| {
+        network.stores[1].save_write(build_write(session_index * 331 % 2000, 40_000)).unwrap();
+        network.sync_cloud(1);
+    });
+    assert!(network.coverage.staged_chunk_count > 0);
+    assert!(delivered_bytes < 2000 * 300 * 3 / 2, "{delivered_bytes}");
+    network.sync_cloud(0);
+    assert_eq!(list_values(&network.stores[0]), list_values(&network.stores[1]));
+}
+
+#[test]
+fn prefix_of_another_message_is_discarded() {
+    let mut network = Network::new(2);
+    let original = network.copy_store(0);
+    network.stores[0].put("lost", generate_value(1, 100_000)).unwrap();
+    let connection = network.connect(0, None);
+    network.connections[connection].remaining_bytes = [SESSION_BYTES; 2];
+    while network.run_step(connection, 0, usize::MAX).unwrap() | network.run_step(connection, 1, usize::MAX).unwrap() {}
+    network.replace_store(0, original);
+    network.run_rounds();
+    assert_ne!(network.log.list_items("\0partial", None, 1).unwrap(), []);
+
+    network.stores[0].put("kept", generate_value(2, 100_000)).unwrap();
+    network.sync_all();
+    assert_eq!(list_values(&network.stores[1]), [("kept".to_owned(), vec![generate_value(2, 100_000).into()])]);
+    assert_eq!(network.log.list_items("\0partial", None, 1).unwrap(), []);
+}

@@ -21,7 +21,7 @@ pub fn check_actions(registers: &Registers, report: &mut Report) {
         let same_key = record.action.idempotency_key.map_or(&[][..], |key| &actions_by_key[&key]);
         check_effects(household, record, report);
         let Some((decided_ns, decision)) = record.find_decision() else {
-            if !household.is_retired(Replica::Device(record.action.device)) {
+            if !household.is_retired(record.action.get_client()) {
                 report.add_finding(Category::UndecidedAction, format!("action {id} has no final decision"));
             }
             continue;
@@ -81,8 +81,15 @@ fn check_commit(registers: &Registers, record: &ActionRecord, report: &mut Repor
         report.add_finding(Category::P5, format!("action {} committed without a link to the gate", action.id));
     }
     let removal = household.removals.get(&action.device);
-    if transaction.author == GATE && removal.is_some_and(|removal| removal.end_ns < transaction.start_ns) {
+    let is_removed = removal.is_some_and(|removal| removal.end_ns < transaction.start_ns);
+    if transaction.author == GATE && is_removed && !household.may_use_old_cloud(transaction) {
         report.add_finding(Category::P5, format!("action {} committed after its device was removed", action.id));
+    }
+    for &device in record.fresh_from.iter().flatten().filter(|device| !household.removals.contains_key(device)) {
+        if household.connectivity.find_any_link(device, transaction.start_ns) > transaction.end_ns {
+            let message = format!("action {} committed while its fresh_from device {device} had no link", action.id);
+            report.add_finding(Category::P5, message);
+        }
     }
     let category = if transaction.author == GATE { Category::P3 } else { Category::P5 };
     let held = &registers.knowledge.pasts[record.transaction];
@@ -118,7 +125,7 @@ fn is_refusal_justified(
     let may_have_invalid_read = || {
         record.reads.iter().any(|&read| {
             (household.reads[read].is_flagged() && !action.accepts_conflicts)
-                || may_be_stale(registers, read, Replica::Device(action.device), decided_ns)
+                || may_be_stale(registers, read, action.get_client(), decided_ns)
         })
     };
     match reason {
@@ -130,8 +137,10 @@ fn is_refusal_justified(
                 && (transaction.status != Status::Rejected || may_follow_lost_commit(household, record, other))
         }),
         RefusalReason::Other(_) => {
-            let is_removed =
-                household.removals.get(&action.device).is_some_and(|removal| removal.start_ns <= decided_ns);
+            let is_removed = household.removals.iter().any(|(device, removal)| {
+                let is_named = record.fresh_from.iter().any(|named| named.is_none_or(|named| named == *device));
+                (*device == action.device || is_named) && removal.start_ns <= decided_ns
+            });
             action.expects_refusal || is_removed || may_have_invalid_read()
         }
     }
@@ -144,7 +153,7 @@ fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &
     let [refused_ns, redecided_ns] = [record, other].map(|record| record.find_decision().map(|(time_ns, _)| time_ns));
     record.action.id != other.action.id
         && household.lost_intervals_ns.iter().any(|&[backup_ns, restore_ns]| {
-            refusal.start_ns.max(commit.start_ns) <= restore_ns
+            refusal.start_ns.max(commit.start_ns) <= household.find_cluster_end(restore_ns)
                 && Some(backup_ns) <= refused_ns
                 && Some(restore_ns) <= redecided_ns
         })

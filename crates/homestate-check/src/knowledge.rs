@@ -38,6 +38,7 @@ enum Step {
     StartSubmission(usize),
     StartTransaction(usize),
     DeviceBackup(usize),
+    DeviceCopy(usize),
     CloudBackup(usize),
     CloudRestore(usize),
     EndRead(usize),
@@ -56,6 +57,8 @@ struct Derivation<'a> {
     syncs: FxHashMap<usize, [Clock; 2]>,
     /// Per device: the time and the clock of its restored backup.
     device_backups: FxHashMap<Replica, (u64, Clock)>,
+    /// By action: what its `fresh_from` devices held at its submission.
+    fresh_clocks: FxHashMap<usize, Clock>,
     /// By lost interval: the cloud's clock at the backup.
     cloud_backups: FxHashMap<usize, Clock>,
     /// What the remaining devices held at the last cloud restore. The gate waits for all of it.
@@ -84,6 +87,7 @@ impl Knowledge {
             is_read_resolved: vec![false; read_count],
             syncs: FxHashMap::default(),
             device_backups: FxHashMap::default(),
+            fresh_clocks: FxHashMap::default(),
             cloud_backups: FxHashMap::default(),
             recovered: Clock::default(),
             versions,
@@ -125,6 +129,7 @@ fn list_steps(household: &Household) -> Vec<(u64, Step)> {
             }
             Operation::Progress { .. } => steps.push((event.end_ns, Step::Progress(index))),
             Operation::DeviceBackup { .. } => steps.push((event.start_ns, Step::DeviceBackup(index))),
+            Operation::DeviceCopied { .. } => steps.push((event.start_ns, Step::DeviceCopy(index))),
             _ => {}
         }
     }
@@ -150,8 +155,13 @@ impl Derivation<'_> {
                 clock.merge(&self.knowledge.read_clocks[read]);
             }
             Step::StartSubmission(action) => {
-                let device = Replica::Device(household.actions[action].action.device);
-                self.knowledge.submission_clocks[action] = self.get_clock(device);
+                let record = &household.actions[action];
+                self.knowledge.submission_clocks[action] = self.get_clock(record.action.get_client());
+                let fresh_replicas = record.fresh_from.iter().flatten().map(|&device| Replica::Device(device));
+                for replica in fresh_replicas.filter(|replica| !household.is_retired(*replica)) {
+                    let clock = self.get_clock(replica);
+                    self.fresh_clocks.entry(action).or_default().merge(&clock);
+                }
             }
             Step::StartTransaction(transaction) => self.start_transaction(transaction),
             Step::EndTransaction(transaction) => self.end_transaction(transaction),
@@ -161,6 +171,11 @@ impl Derivation<'_> {
                     let clock = self.get_clock(Replica::Device(device));
                     self.replicas.entry(Replica::Device(restored_as)).or_default().merge(&clock);
                     self.device_backups.insert(Replica::Device(device), (event.start_ns, clock));
+                }
+            }
+            Step::DeviceCopy(event) => {
+                if let Operation::DeviceCopied { device, copy } = household.events[event].operation {
+                    self.replicas.insert(Replica::Device(copy), self.get_clock(Replica::Device(device)));
                 }
             }
             Step::CloudBackup(interval) => drop(self.cloud_backups.insert(interval, self.get_clock(Replica::Cloud))),
@@ -233,6 +248,7 @@ impl Derivation<'_> {
             (Some(action), Some((backup_ns, clock))) if household.actions[action].submitted_ns <= *backup_ns => {
                 clock.clone()
             }
+            _ if transaction.client == Replica::Cloud => Clock::default(),
             _ => self.get_clock(transaction.client),
         };
         if transaction.author == GATE {
@@ -240,7 +256,13 @@ impl Derivation<'_> {
             let backup =
                 household.find_lost_interval(transaction).and_then(|interval| self.cloud_backups.get(&interval));
             past.merge(&backup.cloned().unwrap_or_else(|| self.get_clock(Replica::Cloud)));
-            past.merge(&self.recovered);
+            // The gate decides nothing before it has recovered, but it may accept the cloud service's writes.
+            if transaction.action.is_some() && !household.may_use_old_cloud(transaction) {
+                past.merge(&self.recovered);
+            }
+        }
+        if let Some(clock) = transaction.action.and_then(|action| self.fresh_clocks.get(&action)) {
+            past.merge(clock);
         }
         let replaced_reads = household.writes[transaction.writes.clone()].iter().filter_map(|write| write.read);
         let declared_reads = transaction.action.iter().flat_map(|&action| &household.actions[action].reads);
@@ -261,7 +283,9 @@ impl Derivation<'_> {
         // A peer may deliver a decision that the restored cloud does not have yet.
         let spans_restore =
             |&[_, restore_ns]: &[u64; 2]| (transaction.start_ns..transaction.end_ns).contains(&restore_ns);
-        if replica != Replica::Cloud || !self.household.lost_intervals_ns.iter().any(spans_restore) {
+        let may_be_elsewhere =
+            self.household.lost_intervals_ns.iter().any(spans_restore) || self.household.may_use_old_cloud(transaction);
+        if replica != Replica::Cloud || !may_be_elsewhere {
             let clock = self.replicas.entry(replica).or_default();
             clock.merge(&self.knowledge.pasts[index]);
             self.knowledge.add_transaction(clock, index);

@@ -20,6 +20,7 @@ mod knowledge;
 mod linearizability;
 mod reads;
 mod registers;
+mod removals;
 mod report;
 
 pub use report::{Category, Coverage, Finding, Report};
@@ -36,6 +37,7 @@ pub fn check_events(name: &str, events: &[Event]) -> Report {
     let household = household::Household::build(events, &mut report);
     let knowledge = knowledge::Knowledge::derive(&household);
     let registers = registers::Registers::build(&household, &knowledge);
+    removals::check_removals(&household, &mut report);
     reads::check_reads(&registers, &mut report);
     reads::check_final_states(&registers, &mut report);
     actions::check_actions(&registers, &mut report);

@@ -211,6 +211,7 @@ impl<'a> Registers<'a> {
         let own = select_past(&|run| is_device(author) && get_author(run) == author);
 
         let is_state_known = !self.household.may_have_marker(key)
+            && !self.household.copied_keys.contains(&key)
             && self.list_between(key, past, &reachable).all(|other| other == write);
         if is_state_known {
             let is_conflict = |superseded: &Clock| {

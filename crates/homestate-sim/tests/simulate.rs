@@ -2,14 +2,14 @@
 
 use std::process::Command;
 
-use homestate_sim::simulate::run_seeds;
+use homestate_sim::simulate::{Options, run_seeds};
 use serde_json::Value;
 
 const FAILED_SEEDS: &str = include_str!("fixtures/failed-seeds.txt");
 
 #[test]
 fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
-    let summary = run_seeds(0, 200, 2, false);
+    let summary = run_seeds(0, 200, 2, &Options::default());
     assert_eq!((summary.seed_count, summary.violation_count), (200, 0), "{:#?}", summary.failures);
     let expected_events = [
         "checked.final_conflict_count",
@@ -45,14 +45,14 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
     for name in expected_events {
         assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
     }
-    assert!(summary.counts["cloud.authority_started"] > 2 * summary.seed_count);
+    assert!(summary.counts["cloud.host_started"] > 2 * summary.seed_count);
 }
 
 /// A change to the scenario changes what a seed does, so each bug also needs a test of its own.
 #[test]
 fn seeds_that_once_failed_pass() {
     for seed in FAILED_SEEDS.lines().filter(|line| !line.starts_with('#')).flat_map(str::split_whitespace) {
-        assert_eq!(run_seeds(seed.parse().unwrap(), 1, 1, false).failures, [].into());
+        assert_eq!(run_seeds(seed.parse().unwrap(), 1, 1, &Options::default()).failures, [].into());
     }
 }
 

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 /// Identifies a device store within its household. A restored or replaced store takes a new index.
 pub type DeviceIndex = u32;
+/// The [`Action::device`] of the cloud service, which has no store.
+pub const CLOUD_SERVICE: DeviceIndex = DeviceIndex::MAX;
 /// Identifies a read within its household. See [`HistoryWriter::record_read`].
 pub type ReadId = u64;
 /// Identifies an action within its household. A resubmission repeats the identifier.
@@ -115,6 +117,13 @@ pub enum Operation {
     /// At `end_ns` the cloud returned to its state at `start_ns`, with the gate held until every device
     /// has synchronized. No synchronization with the cloud may span `end_ns`.
     CloudRestored,
+    /// Between the two times a cluster that a restore had replaced kept serving devices. Record no
+    /// synchronization with it.
+    OldCloudRunning,
+    /// `copy` was made from `device` at this time, and both keep working. Record a link of `device` at this time.
+    DeviceCopied { device: DeviceIndex, copy: DeviceIndex },
+    /// `action` waits until `device` has synchronized. That is `None` if the device may have several stores.
+    FreshFrom { action: ActionId, device: Option<DeviceIndex> },
 }
 
 /// A put or a delete.
@@ -202,6 +211,13 @@ pub struct Action {
     /// The client broke the policy, cancelled the action or let it expire, so a refusal with
     /// [`RefusalReason::Other`] is justified.
     pub expects_refusal: bool,
+}
+
+impl Action {
+    /// Returns the replica to which the action was submitted.
+    pub fn get_client(&self) -> Replica {
+        if self.device == CLOUD_SERVICE { Replica::Cloud } else { Replica::Device(self.device) }
+    }
 }
 
 /// An action's state as its submitter saw it.

@@ -43,6 +43,8 @@ impl<'a> Household<'a> {
                 retirement_times_ns: FxHashMap::default(),
                 removals: FxHashMap::default(),
                 lost_intervals_ns: Vec::new(),
+                old_cloud_intervals_ns: Vec::new(),
+                copied_keys: Default::default(),
                 may_purge: false,
                 retired_keys: Default::default(),
                 removal_times_ns: Default::default(),
@@ -82,7 +84,7 @@ fn find_device(event: &Event) -> Option<u32> {
         | Operation::Progress { replica: Replica::Device(device), .. }
         | Operation::Sync { device, .. }
         | Operation::Connectivity { device, .. } => Some(*device),
-        Operation::Submit(action) => Some(action.device),
+        Operation::Submit(action) if action.get_client() != Replica::Cloud => Some(action.device),
         _ => None,
     }
 }
@@ -222,6 +224,7 @@ impl<'a> Builder<'a, '_> {
                     effect_times_ns: Vec::new(),
                     refunded_amount: 0,
                     reads: action.reads.iter().filter_map(|&id| self.resolve_read(id, submitted_ns)).collect(),
+                    fresh_from: Vec::new(),
                     transaction: 0,
                 });
                 actions.len() - 1
@@ -246,6 +249,14 @@ impl<'a> Builder<'a, '_> {
                 _ => record.effect_times_ns.push(event.end_ns),
             }
         }
+        for event in events {
+            if let Operation::FreshFrom { action, device } = event.operation {
+                match indexes.get(&action) {
+                    Some(&index) => actions[index].fresh_from.push(device),
+                    None => self.report_invalid(format!("{:?} has no submission", event.operation)),
+                }
+            }
+        }
         for (index, record) in actions.iter_mut().enumerate() {
             record.replies.sort_by_key(|(time_ns, _)| *time_ns);
             record.transaction = self.household.transactions.len();
@@ -260,7 +271,7 @@ impl<'a> Builder<'a, '_> {
             Some((time_ns, _)) => (time_ns, Status::Rejected),
             None => (NEVER, Status::Indeterminate),
         };
-        let client = Replica::Device(record.action.device);
+        let client = record.action.get_client();
         let sent_ns = self.household.connectivity.find_cloud_link(record.action.device, record.submitted_ns);
         let was_offline = sent_ns > end_ns;
         let (author, start_ns) = match record.action.consistency {
@@ -276,7 +287,7 @@ impl<'a> Builder<'a, '_> {
     /// Adds retirements, removals and restores, and finds the keys that the authority may flag.
     fn add_faults(&mut self) {
         let household = &mut self.household;
-        let mut retention = DEFAULT_TOMBSTONE_RETENTION;
+        let (mut retention, mut copied_devices) = (DEFAULT_TOMBSTONE_RETENTION, Vec::new());
         for event in household.events {
             match event.operation {
                 Operation::TombstoneRetention { count } => retention = count,
@@ -288,6 +299,8 @@ impl<'a> Builder<'a, '_> {
                     household.removals.insert(device, event);
                 }
                 Operation::CloudRestored => household.lost_intervals_ns.push([event.start_ns, event.end_ns]),
+                Operation::OldCloudRunning => household.old_cloud_intervals_ns.push([event.start_ns, event.end_ns]),
+                Operation::DeviceCopied { device, copy } => copied_devices.extend([device, copy]),
                 _ => {}
             }
         }
@@ -297,6 +310,7 @@ impl<'a> Builder<'a, '_> {
         for write in &household.writes {
             let Replica::Device(device) = household.transactions[write.transaction].client else { continue };
             household.retired_keys.extend(household.retirement_times_ns.get(&device).map(|_| write.key));
+            household.copied_keys.extend(copied_devices.contains(&device).then_some(write.key));
             if let Some(removal) = household.removals.get(&device) {
                 let removal_ns = household.removal_times_ns.entry(write.key).or_insert(NEVER);
                 *removal_ns = removal.start_ns.min(*removal_ns);

@@ -96,6 +96,8 @@ pub struct ActionRecord<'a> {
     pub effect_times_ns: Vec<u64>,
     pub refunded_amount: u64,
     pub reads: Vec<usize>,
+    /// The devices that must synchronize first. `None` is one that may have several stores.
+    pub fresh_from: Vec<Option<DeviceIndex>>,
     pub transaction: usize,
 }
 
@@ -129,6 +131,10 @@ pub struct Household<'a> {
     pub removals: FxHashMap<DeviceIndex, &'a Event>,
     /// For each cloud restore, the times of the backup and of the restore.
     pub lost_intervals_ns: Vec<[u64; 2]>,
+    /// The times during which a replaced cluster kept running.
+    pub old_cloud_intervals_ns: Vec<[u64; 2]>,
+    /// Keys that were written by a store that was copied, or by its copy. They count as one device's.
+    pub copied_keys: FxHashSet<usize>,
     /// There are more deletes than the household must keep tombstones for.
     pub may_purge: bool,
     /// Keys that a retired device wrote.
@@ -160,11 +166,31 @@ impl Household<'_> {
         matches!(replica, Replica::Device(device) if self.retirement_times_ns.contains_key(&device))
     }
 
-    /// Returns the first lost interval in which the gate may have decided `transaction`.
+    /// Returns the first lost interval in which the gate may have decided `transaction`. An interval lasts for as long
+    /// as the replaced cluster runs.
     pub fn find_lost_interval(&self, transaction: &Transaction) -> Option<usize> {
-        let overlaps =
-            |&[backup_ns, restore_ns]: &[u64; 2]| transaction.start_ns <= restore_ns && backup_ns <= transaction.end_ns;
+        let overlaps = |&[backup_ns, restore_ns]: &[u64; 2]| {
+            transaction.start_ns <= self.find_cluster_end(restore_ns) && backup_ns <= transaction.end_ns
+        };
         self.lost_intervals_ns.iter().position(overlaps).filter(|_| transaction.author == GATE)
+    }
+
+    /// Returns the time until which the cluster that was replaced at `restore_ns` may have run.
+    pub fn find_cluster_end(&self, restore_ns: u64) -> u64 {
+        // An interval is recorded just after the restore that begins it.
+        let next_restore_ns =
+            self.lost_intervals_ns.iter().map(|[_, time_ns]| *time_ns).find(|time_ns| *time_ns > restore_ns);
+        let running = self.old_cloud_intervals_ns.iter().find(|[start_ns, end_ns]| {
+            restore_ns <= *end_ns && next_restore_ns.is_none_or(|next_ns| *start_ns < next_ns)
+        });
+        running.map_or(restore_ns, |[_, end_ns]| *end_ns)
+    }
+
+    /// Returns true if a replaced cluster may have decided `transaction`.
+    pub fn may_use_old_cloud(&self, transaction: &Transaction) -> bool {
+        let overlaps =
+            |&[start_ns, end_ns]: &[u64; 2]| transaction.start_ns <= end_ns && start_ns <= transaction.end_ns;
+        transaction.client != Replica::Cloud && self.old_cloud_intervals_ns.iter().any(overlaps)
     }
 
     pub fn get_transaction(&self, write: usize) -> &Transaction {

@@ -1,215 +1,173 @@
-//! The servers: an authority on each node that believes it leads the household's shard.
-//!
-//! This follows the server's household driver. A round is proposed or confirmed in the authority's term, and any
-//! failure drops the authority with its sessions. A paused node keeps its authority, and resumes with it.
-//!
-//! A restore from backup starts a new *generation*: every node's log becomes the backup, and the Raft entries of
-//! earlier generations are ignored, as if the cluster had been created again.
+//! The cloud: the current cluster, its archive, and the clusters that restores have replaced and that still run.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, hash::Hasher as _};
 
 use anyhow::{Context as _, Result};
-use homestate_consensus::{
-    NodeId, Priority, ShardId,
-    node::{Request as RaftRequest, RequestId},
-    simulation::World,
-};
+use homestate_consensus::{NodeId, simulation};
 use homestate_core::{
-    EpochId, Principal,
-    authority::{Authority, Round, SessionId, prepare_restore_hold},
-    contract::{Outbox, get_outbox},
-    memory_log::MemoryLog,
-    record::Append,
-    wire::Message,
+    HouseholdId, Principal, authority::prepare_restore_hold, escrow::Directive, memory_log::MemoryLog, request::Request,
 };
-use rand::Rng as _;
+use rand::{Rng as _, SeedableRng, rngs::SmallRng, seq::IndexedMutRandom};
 
-use super::history::History;
+use super::{
+    archive::Archive,
+    choose,
+    cluster::{Cluster, Logs, draw_epoch},
+    host::{Caller, HostSettings},
+    kinds::{Kind, Kinds},
+    socket::Socket,
+};
 
-pub const SHARD: ShardId = 0;
 /// Monday, 2027-01-04, 12:00 UTC. Simulated wall clocks count from here.
 pub const ORIGIN_MS: i64 = 1_799_064_000_000;
-
-struct Driver {
-    term: u64,
-    /// Also identifies this driver.
-    epoch: EpochId,
-    authority: Authority,
-    round: Option<RequestId>,
-}
-
-struct Server {
-    /// The household's log after `applied_count` Raft entries.
-    log: MemoryLog,
-    applied_count: usize,
-    driver: Option<Driver>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct CloudSession {
-    node: NodeId,
-    epoch: EpochId,
-    id: SessionId,
-}
+pub const WEEK_MS: u64 = 7 * 86_400_000;
 
 pub struct Cloud {
-    pub world: World,
-    /// The log at the start of the generation. It carries the seed's log settings.
-    initial_log: MemoryLog,
-    generation: u32,
-    servers: BTreeMap<NodeId, Server>,
-    last_session_id: SessionId,
+    /// Monotonic time.
+    pub now_ms: u64,
+    random: SmallRng,
+    pub has_faults: bool,
+    /// How far the true wall clock was stepped.
+    clock_step_ms: u64,
+    pub settings: HostSettings,
+    pub cluster: Cluster,
+    old_clusters: Vec<Cluster>,
+    /// Present in the seeds that restore the cloud.
+    pub archive: Option<Archive>,
+    /// Of the clusters that have stopped.
+    trace_hash: u64,
 }
 
 impl Cloud {
-    pub fn new(world: World, initial_log: MemoryLog) -> Self {
-        Self { world, initial_log, generation: 0, servers: BTreeMap::new(), last_session_id: 0 }
-    }
-
-    /// Brings the node's log to its state machine's applied index, which a crash may have lowered.
-    pub fn get_log(&mut self, node: NodeId) -> Result<&mut MemoryLog> {
-        let create_server = || Server { log: self.initial_log.clone(), applied_count: 0, driver: None };
-        let server = self.servers.entry(node).or_insert_with(create_server);
-        let state_machine = &self.world.machines[&node].disk.state_machine;
-        let applied_count = state_machine.get_applied_index(SHARD) as usize;
-        if applied_count < server.applied_count {
-            *server = create_server();
+    pub fn new(seed: u64, kinds: &Kinds) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut world = simulation::generate_world(random.random());
+        world.wait_until_settled();
+        let household_count = if kinds.contains(Kind::Households) { random.random_range(2..=3) } else { 1 };
+        let logs = (1..=household_count).map(|suffix| {
+            let mut log = MemoryLog::default();
+            log.retained_tombstone_count = choose(&mut random, &[None, None, None, Some(1)]);
+            log.max_read_bytes = choose(&mut random, &[None, Some(1), Some(500)]);
+            log.omits_superseded = random.random();
+            (HouseholdId { shard: random.random_range(0..world.map.shard_count), suffix }, log)
+        });
+        let (logs, now_ms) = (Logs::new(logs.collect::<BTreeMap<_, _>>()), world.now_ms);
+        let max_upload_duration_ms = choose(&mut random, &[0, 200, 1_500]);
+        Self {
+            now_ms,
+            has_faults: false,
+            clock_step_ms: 0,
+            settings: HostSettings::draw(&mut random),
+            archive: kinds
+                .contains(Kind::CloudRestore)
+                .then(|| Archive::new(logs.clone(), now_ms, max_upload_duration_ms)),
+            cluster: Cluster::new(world, 0, ORIGIN_MS, logs),
+            old_clusters: Vec::new(),
+            trace_hash: 0,
+            random,
         }
-        if applied_count > server.applied_count {
-            for payload in
-                state_machine.get_payloads(SHARD)[server.applied_count..].iter().filter(|data| !data.is_empty())
-            {
-                let (generation, append): (u32, Append) = postcard::from_bytes(payload)?;
-                if generation == self.generation {
-                    server.log.apply(&append)?;
-                }
-            }
-            server.applied_count = applied_count;
-        }
-        Ok(&mut server.log)
     }
 
-    /// Returns `None` unless a leader has applied every committed entry.
-    pub fn take_backup(&mut self) -> Result<Option<MemoryLog>> {
-        let committed_count = self.world.checker.logs[&SHARD].len() as u64;
-        let is_current =
-            |node: &NodeId| self.world.machines[node].disk.state_machine.get_applied_index(SHARD) == committed_count;
-        let node = self.world.list_leaders(SHARD).iter().map(|leader| leader.node).find(is_current);
-        node.map(|node| self.get_log(node).cloned()).transpose()
+    pub fn list_households(&self) -> Vec<HouseholdId> {
+        self.cluster.initial_logs.households.keys().copied().collect()
     }
 
-    /// Ends every session. `now_ms` is the wall time.
-    pub fn restore_backup(&mut self, mut backup: MemoryLog, now_ms: i64) -> Result<()> {
-        let epoch = EpochId(self.world.random.random::<u64>() | 1);
-        let hold = prepare_restore_hold(&mut backup, epoch, now_ms)?;
-        backup.apply(&hold.context("the restore hold wrote nothing")?)?;
-        (self.initial_log, self.generation) = (backup, self.generation + 1);
-        self.servers.clear();
-        Ok(())
+    /// Returns the true wall time.
+    pub fn get_wall_time_ms(&self) -> i64 {
+        ORIGIN_MS + (self.now_ms + self.clock_step_ms) as i64
     }
 
-    pub fn get_retained_tombstone_count(&self) -> Option<usize> {
-        self.initial_log.retained_tombstone_count
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace_hash ^ self.cluster.world.trace.finish()
     }
 
     pub fn was_restored(&self) -> bool {
-        self.generation > 0
+        self.cluster.generation > 0
     }
 
-    /// Returns the effects that any authority shows as pending.
-    pub fn list_pending_effects(&mut self) -> Result<Outbox> {
-        let mut pending = Outbox::new();
-        for server in self.servers.values_mut().filter(|server| server.driver.is_some()) {
-            pending.extend(get_outbox(&mut server.log)?);
-        }
-        Ok(pending)
+    pub fn has_old_cluster(&self) -> bool {
+        !self.old_clusters.is_empty()
     }
 
-    /// Starts and drops authorities, and advances their rounds.
-    pub fn run_step(&mut self, history: &mut History) -> Result<()> {
-        for node in self.world.list_nodes() {
-            if self.world.is_paused(node) {
-                continue;
-            }
-            let term = self.world.get_hint(node, SHARD).filter(|leader| leader.node == node).map(|leader| leader.term);
-            if let Some(server) = self.servers.get_mut(&node) {
-                server.driver.take_if(|driver| Some(driver.term) != term);
-            }
-            if let Some(term) = term {
-                self.run_driver(node, term, history).with_context(|| format!("the authority on node {node}"))?;
-            }
+    /// Reports whether no restore can lose what the current cluster had committed at `time_ms`.
+    pub fn is_durable_through(&self, time_ms: u64) -> bool {
+        self.archive.as_ref().is_none_or(|archive| archive.time_ms >= time_ms)
+    }
+
+    fn iter_clusters(&mut self) -> impl Iterator<Item = &mut Cluster> {
+        self.old_clusters.iter_mut().chain([&mut self.cluster])
+    }
+
+    pub fn run_step(&mut self, duration_ms: u64) -> Result<()> {
+        self.now_ms += duration_ms;
+        self.iter_clusters().for_each(|cluster| cluster.world.run_for(duration_ms));
+        if let Some(archive) = &mut self.archive {
+            archive.run_step(&mut self.cluster.world, self.now_ms)?;
         }
+        self.old_clusters.iter_mut().chain([&mut self.cluster]).try_for_each(|cluster| cluster.run_step(&self.settings))
+    }
+
+    /// Connects to any node that serves the household, which may be a deposed leader or in an old cluster.
+    pub fn open_session(&mut self, household: HouseholdId, principal: Principal) -> Result<Option<Socket>> {
+        let old_cluster = self.old_clusters.choose_mut(&mut self.random).filter(|_| self.random.random_bool(0.4));
+        old_cluster.unwrap_or(&mut self.cluster).open_session(&self.settings, household, principal)
+    }
+
+    /// Submits to any node of the current cluster that serves the household.
+    pub fn submit_call(
+        &mut self,
+        household: HouseholdId,
+        principal: Principal,
+        request: Request,
+    ) -> Result<Option<(NodeId, Caller)>> {
+        self.cluster.submit_call(&self.settings, household, principal, request)
+    }
+
+    /// Returns the log of the running leader with the highest term.
+    pub fn get_leader_log(&mut self, household: HouseholdId) -> Result<Option<&mut MemoryLog>> {
+        let leader = self.cluster.world.list_leaders(household.shard).into_iter().max_by_key(|leader| leader.term);
+        leader.map(|leader| self.cluster.get_log(leader.node, household)).transpose()
+    }
+
+    /// Steps the clocks of the existing machines into the next budget period.
+    pub fn step_clocks(&mut self) {
+        self.clock_step_ms += WEEK_MS;
+        for cluster in self.iter_clusters() {
+            cluster.world.machines.values_mut().for_each(|machine| machine.clock_offset_ms += WEEK_MS);
+            cluster.request_reevaluation();
+        }
+    }
+
+    pub fn set_escrow_revoked(&mut self, is_escrow_revoked: bool) {
+        self.settings.directive = Some(Directive { generation: self.get_wall_time_ms() as u64, is_escrow_revoked });
+        self.cluster.request_reevaluation();
+    }
+
+    /// Replaces the cluster with a new one that starts from the archive. The previous one keeps running.
+    pub fn restore_cluster(&mut self) -> Result<()> {
+        let wall_ms = self.get_wall_time_ms();
+        let archive = self.archive.as_mut().context("the seed has no archive")?;
+        let mut households = archive.logs.households.clone();
+        let has_shards = |world: &simulation::World| households.keys().all(|id| id.shard < world.map.shard_count);
+        let mut worlds = std::iter::repeat_with(|| simulation::generate_world(self.random.random()));
+        let mut world = worlds.find(has_shards).expect("the iterator is endless");
+        for log in households.values_mut() {
+            let hold = prepare_restore_hold(log, draw_epoch(&mut world), wall_ms)?;
+            log.apply(&hold.context("the restore hold wrote nothing")?)?;
+        }
+        let logs = Logs::new(households);
+        archive.begin_generation(logs.clone(), self.now_ms);
+        let mut cluster = Cluster::new(world, self.cluster.generation + 1, wall_ms, logs);
+        cluster.started_host_count = self.cluster.started_host_count;
+        self.old_clusters.push(std::mem::replace(&mut self.cluster, cluster));
         Ok(())
     }
 
-    fn run_driver(&mut self, node: NodeId, term: u64, history: &mut History) -> Result<()> {
-        self.get_log(node)?;
-        let (world, Server { log, driver: slot, .. }) =
-            (&mut self.world, self.servers.get_mut(&node).expect("created above"));
-        let driver = slot.get_or_insert_with(|| {
-            history.count_event("cloud.authority_started");
-            let epoch = EpochId(world.random.random::<u64>() | 1);
-            Driver { term, epoch, authority: Authority::new(epoch), round: None }
-        });
-        if let Some(result) = driver.round.and_then(|request_id| world.replies.remove(&request_id)) {
-            if result.is_err() {
-                *slot = None;
-                return Ok(());
-            }
-            driver.round = None;
-            driver.authority.finish_round(log)?;
-            // The replies leave before the next round starts.
-            return Ok(());
+    pub fn stop_old_clusters(&mut self) -> Result<()> {
+        for cluster in std::mem::take(&mut self.old_clusters) {
+            self.trace_hash ^= cluster.world.trace.finish();
+            cluster.stop(&self.settings)?;
         }
-        let Some(time_ms) = world.get_median_time_ms(node, SHARD) else { return Ok(()) };
-        let request = match driver.authority.prepare_round(log, ORIGIN_MS + time_ms as i64)? {
-            None => return Ok(()),
-            Some(Round::Barrier) => RaftRequest::ReadBarrier { shard: SHARD, term },
-            Some(Round::Append(append)) => {
-                let priority = if world.random.random_bool(0.3) { Priority::Bulk } else { Priority::Interactive };
-                let data = postcard::to_stdvec(&(self.generation, append))?.into();
-                RaftRequest::Propose { shard: SHARD, term, data, priority }
-            }
-        };
-        driver.round = Some(world.submit_request(node, request));
         Ok(())
-    }
-
-    /// Connects to any node that has an authority, which may be a deposed leader.
-    pub fn open_session(&mut self, principal: Principal) -> Option<CloudSession> {
-        let mut drivers: Vec<_> =
-            self.servers.iter_mut().filter_map(|(node, server)| Some((*node, server.driver.as_mut()?))).collect();
-        let index = (!drivers.is_empty()).then(|| self.world.random.random_range(0..drivers.len()))?;
-        let (node, driver) = drivers.swap_remove(index);
-        self.last_session_id += 1;
-        driver.authority.open_session(self.last_session_id, principal);
-        Some(CloudSession { node, epoch: driver.epoch, id: self.last_session_id })
-    }
-
-    fn find_session(&mut self, session: CloudSession) -> Option<(&mut Authority, &mut MemoryLog)> {
-        let Server { log, driver, .. } = self.servers.get_mut(&session.node)?;
-        Some((&mut driver.as_mut().filter(|driver| driver.epoch == session.epoch)?.authority, log))
-    }
-
-    pub fn is_session_open(&mut self, session: CloudSession) -> bool {
-        self.find_session(session).is_some()
-    }
-
-    pub fn close_session(&mut self, session: CloudSession) {
-        if let Some((authority, _)) = self.find_session(session) {
-            authority.close_session(session.id);
-        }
-    }
-
-    pub fn send_message(&mut self, session: CloudSession, message: Message) {
-        if let Some((authority, _)) = self.find_session(session) {
-            authority.receive(session.id, message);
-        }
-    }
-
-    pub fn poll_message(&mut self, session: CloudSession) -> Result<Option<Message>> {
-        let is_paused = self.world.is_paused(session.node);
-        let Some((authority, log)) = self.find_session(session).filter(|_| !is_paused) else { return Ok(None) };
-        Ok(authority.poll_message(log, session.id)?)
     }
 }

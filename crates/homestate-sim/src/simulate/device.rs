@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
 use homestate::{
-    BootTime, Clock, Options, Principal, ReadToken, SeededRandom, Store,
+    BootTime, Clock, DeviceId, Options, Principal, ReadToken, SeededRandom, Store,
     action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard, UnavailableGuard},
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
@@ -50,6 +50,7 @@ pub struct RecordedRead {
 struct Backup {
     store: Store,
     held: BTreeMap<ActionId, String>,
+    has_synchronized: bool,
     time_ns: u64,
 }
 
@@ -60,6 +61,10 @@ pub struct SimulatedDevice {
     backup: Option<Backup>,
     /// Changes when the store is restored.
     pub history_index: DeviceIndex,
+    pub retired_indexes: Vec<DeviceIndex>,
+    /// It has completed a sync with the cloud, so it has the policy and the budget.
+    pub has_synchronized: bool,
+    pub has_copy: bool,
     pub has_cloud_link: bool,
     pub has_peer_link: bool,
     pub last_peer_step_ms: u64,
@@ -86,10 +91,23 @@ impl SimulatedDevice {
     pub fn create(principal: Principal, history_index: DeviceIndex, wall_ms: i64, seed: u64) -> Result<Self> {
         let (clock, guard) =
             (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::new(MemoryGuard::default()));
-        Ok(Self {
-            store: register_handler(Store::create_in_memory(principal, &build_options(&clock, guard.clone(), seed))?),
+        let store = Store::create_in_memory(principal, &build_options(&clock, guard.clone(), seed))?;
+        Ok(Self::from_store(store, clock, guard, history_index))
+    }
+
+    fn from_store(
+        store: Store,
+        clock: Arc<SimulatedClock>,
+        guard: Arc<MemoryGuard>,
+        history_index: DeviceIndex,
+    ) -> Self {
+        Self {
+            store: register_handler(store),
             clock,
             guard,
+            has_synchronized: false,
+            has_copy: false,
+            retired_indexes: Vec::new(),
             backup: None,
             history_index,
             has_cloud_link: true,
@@ -99,7 +117,30 @@ impl SimulatedDevice {
             reads: Vec::new(),
             submitted: Vec::new(),
             held: BTreeMap::new(),
+        }
+    }
+
+    /// Returns a copy of the store on another machine.
+    pub fn copy_without_guard(&mut self, history_index: DeviceIndex, seed: u64, history: &mut History) -> Result<Self> {
+        let (wall_ms, boot_time) = *self.clock.0.lock();
+        let clock = Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime { boot_id: seed.into(), ..boot_time }))));
+        let guard = Arc::new(MemoryGuard::default());
+        let store = self.store.copy_to_memory(&build_options(&clock, guard.clone(), seed))?;
+        // The copy carries the original's writes over its own links.
+        let links = (self.has_cloud_link, self.has_peer_link);
+        self.set_links(links.0, true, history);
+        history.record(Operation::DeviceCopied { device: self.history_index, copy: history_index });
+        self.set_links(links.0, links.1, history);
+        self.has_copy = true;
+        Ok(Self {
+            has_synchronized: self.has_synchronized,
+            has_copy: true,
+            ..Self::from_store(store, clock, guard, history_index)
         })
+    }
+
+    pub fn get_id(&self) -> DeviceId {
+        self.store.get_principal().device
     }
 
     pub fn get_replica(&self) -> Replica {
@@ -115,7 +156,12 @@ impl SimulatedDevice {
 
     pub fn take_backup(&mut self, seed: u64, history: &mut History) -> Result<()> {
         let store = self.store.copy_to_memory(&build_options(&self.clock, Arc::new(UnavailableGuard), seed))?;
-        self.backup = Some(Backup { store, held: self.held.clone(), time_ns: history.read_clock_ns() });
+        self.backup = Some(Backup {
+            store,
+            held: self.held.clone(),
+            has_synchronized: self.has_synchronized,
+            time_ns: history.read_clock_ns(),
+        });
         Ok(())
     }
 
@@ -128,7 +174,8 @@ impl SimulatedDevice {
         // The restored store carries the retired one's writes and actions over its own links.
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
-        let Backup { store, held, time_ns } = self.backup.take().expect("checked by the caller");
+        self.retired_indexes.push(self.history_index);
+        let Backup { store, held, has_synchronized, time_ns } = self.backup.take().expect("checked by the caller");
         history
             .record_since(time_ns, Operation::DeviceBackup { device: self.history_index, restored_as: history_index });
         if held.keys().any(|action| self.held.contains_key(action)) {
@@ -136,6 +183,7 @@ impl SimulatedDevice {
         }
         // Each action that the backup holds needs a decision again, which must equal any earlier one.
         (self.store, self.held, self.history_index) = (store, held, history_index);
+        self.has_synchronized = has_synchronized;
         (self.reads, self.submitted) = Default::default();
         self.restart(seed)
     }

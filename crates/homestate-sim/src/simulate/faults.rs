@@ -1,69 +1,65 @@
-//! The phase of a seed with load and faults.
-
-use std::collections::BTreeMap;
+//! A household's random operations and faults.
 
 use anyhow::Result;
 use homestate::{DeviceId, action::ActionState};
 use homestate_check::history::Operation;
-use homestate_consensus::simulation;
-use homestate_core::{contract, membership, memory_log::MemoryLog, request::Request};
+use homestate_core::contract;
 use rand::Rng as _;
 
 use super::{
-    cloud::SHARD,
+    cloud::{Cloud, WEEK_MS},
     device::SimulatedDevice,
+    household::Household,
+    kinds::Kind,
     network::Connection,
-    operator::OperatorRequest,
-    scenario::{DataLoss, Scenario, WEEK_MS, build_split, choose},
     workload::{BUDGET, Client},
 };
 
-const STEP_COUNT: usize = 400;
+const MAX_STORE_COUNT: usize = 6;
 
-impl Scenario {
-    pub(super) fn run_faults(&mut self) -> Result<()> {
-        self.has_faults = true;
-        simulation::degrade_network(&mut self.cloud.world);
-        let server_fault_share = choose(&mut self.random, &[0.0, 0.02, 0.05, 0.15]);
-        let device_fault_share = choose(&mut self.random, &[0.05, 0.2]);
-        // Only this node may lose its disk.
-        let (victim, mut disk_backups) = (choose(&mut self.random, &self.cloud.world.list_nodes()), BTreeMap::new());
-        for _ in 0..STEP_COUNT {
-            let index = self.random.random_range(0..self.devices.len());
-            if self.random.random_bool(0.25) {
-                let (workload, device) = (&mut self.workload, &mut self.devices[index]);
-                let (random, history) = (&mut self.random, &mut self.history);
-                Client { workload, device, random, history, was_cloud_restored: self.cloud.was_restored() }
-                    .run_operation()?;
-            }
-            if self.random.random_bool(server_fault_share) {
-                self.history.count_event("cloud.fault_or_repair");
-                simulation::inject_fault(&mut self.cloud.world, victim, &mut disk_backups);
-            }
-            if self.random.random_bool(device_fault_share) {
-                self.inject_household_event(index)?;
-            }
-            let duration_ms = self.random.random_range(1..40);
-            self.run_step(duration_ms)?;
+impl Household {
+    /// Runs at most one operation of a client, and injects at most one fault.
+    pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let index = self.random.random_range(0..self.devices.len());
+        if self.random.random_bool(0.25) {
+            let fresh_device = self.choose_fresh_device();
+            let (workload, device) = (&mut self.workload, &mut self.devices[index]);
+            let (random, history) = (&mut self.random, &mut self.history);
+            Client { workload, device, random, history, fresh_device, was_cloud_restored: cloud.was_restored() }
+                .run_operation()?;
+        }
+        if self.kinds.contains(Kind::Service) && self.random.random_bool(0.05) {
+            self.service.start_operation(self.id, cloud, &self.workload, &mut self.random, &mut self.history)?;
+        }
+        if self.random.random_bool(self.fault_share) {
+            self.inject_fault(cloud, index)?;
         }
         Ok(())
     }
 
-    fn inject_household_event(&mut self, index: usize) -> Result<()> {
+    /// Returns a device for an action's `fresh_from`, and its history index unless its store may be replaced or copied.
+    fn choose_fresh_device(&mut self) -> Option<(DeviceId, Option<u32>)> {
+        let device = &self.devices[self.random.random_range(0..self.devices.len())];
+        let has_one_store = !self.kinds.contains(Kind::DeviceCopy) && !self.kinds.contains(Kind::DeviceRestore);
+        (self.kinds.contains(Kind::FreshFrom) && device.has_synchronized && self.random.random_bool(0.3))
+            .then(|| (device.get_id(), has_one_store.then_some(device.history_index)))
+    }
+
+    fn inject_fault(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let other = (index + self.random.random_range(1..self.devices.len())) % self.devices.len();
+        let is_other_device = self.devices[index].get_id() != self.devices[other].get_id();
         self.devices[index].revision += 1;
-        match self.random.random_range(0..20) {
+        match self.random.random_range(0..24) {
             0..4 => {
                 let (cloud, peers) = (self.random.random_bool(0.55), self.random.random_bool(0.6));
-                self.close_connections(|connection| connection.involves_device(index));
-                self.devices[index].set_links(cloud, peers, &mut self.history);
+                self.change_links(index, cloud, peers);
             }
             4 | 5 => self.close_connections(|connection| connection.involves_device(index)),
-            6..9 if self.devices[index].has_peer_link && self.devices[other].has_peer_link => {
+            6..9 if is_other_device && self.devices[index].has_peer_link && self.devices[other].has_peer_link => {
                 self.close_connections(|connection| {
                     connection.involves_device(index) && connection.involves_device(other)
                 });
-                let mut connection = Connection::to_peer(index, other, &self.devices, self.cloud.world.now_ms);
+                let mut connection = Connection::to_peer(index, other, &self.devices, cloud.now_ms);
                 connection.request_sync(&mut self.history);
                 self.connections.push(connection);
             }
@@ -80,86 +76,133 @@ impl Scenario {
             }
             13 | 14 => {
                 self.history.count_event("cloud.compaction");
-                for leader in self.cloud.world.list_leaders(SHARD) {
-                    self.cloud.get_log(leader.node)?.compact()?;
+                for leader in cloud.cluster.world.list_leaders(self.id.shard) {
+                    cloud.cluster.get_log(leader.node, self.id)?.compact()?;
                 }
             }
-            15 => {
-                let request = Request::Contract(build_split(&mut self.random, self.devices.len() as u64));
-                OperatorRequest::send(request, &mut self.cloud);
-            }
-            16 => {
+            15 => self.request_split(cloud)?,
+            16 if is_other_device => {
                 // An amount above the share is refused, which is as good a test.
-                let (recipient, amount) = (DeviceId(other as u64 + 1), self.random.random_range(1..100));
+                let (recipient, amount) = (self.devices[other].get_id(), self.random.random_range(1..100));
                 if self.devices[index].store.transfer_share(BUDGET, recipient, amount).is_ok() {
                     self.history.count_event("device.share_transfer");
                 }
             }
-            17 | 18 if self.data_loss == DataLoss::DeviceRestore => self.advance_device_restore(index)?,
-            17 | 18 if self.data_loss == DataLoss::CloudRestore => self.advance_cloud_restore()?,
-            17 if self.data_loss == DataLoss::DeviceRemoval && self.history.outcomes.removed_device.is_none() => {
-                self.request_removal(index);
-            }
-            19 if self.rollover_ns.is_none() && self.random.random_bool(0.2) => {
-                self.history.count_event("cloud.next_budget_period");
-                self.rollover_ns = Some(self.history.read_clock_ns());
-                self.cloud.world.machines.values_mut().for_each(|machine| machine.clock_offset_ms += WEEK_MS);
-                self.devices.iter().for_each(|device| device.clock.advance(WEEK_MS));
-                self.history.outcomes.now_ms += WEEK_MS as i64;
-            }
+            17 | 18 if self.kinds.contains(Kind::DeviceRestore) => self.advance_device_restore(cloud, index)?,
+            19 if self.kinds.contains(Kind::DeviceCopy) && self.has_room() => self.copy_store(index)?,
+            20 if self.kinds.contains(Kind::Enrollment) && self.has_room() => self.request_enrollment(cloud)?,
+            21 if self.kinds.contains(Kind::Removal) && is_other_device => self.request_removal(cloud, index, other)?,
+            22 | 23 if self.kinds.contains(Kind::Refund) => self.request_refund(cloud, index)?,
             _ => {}
         }
         Ok(())
     }
 
     /// Takes a backup, or restores the one that exists.
-    fn advance_device_restore(&mut self, index: usize) -> Result<()> {
+    fn advance_device_restore(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         if !self.devices[index].has_backup() {
             return self.devices[index].take_backup(self.random.random(), &mut self.history);
         }
+        if self.may_hold_only_copy(cloud)?
+            || self.history.outcomes.removed_devices.contains(&self.devices[index].get_id())
+        {
+            return Ok(());
+        }
         self.history.count_event("device.restore");
+        self.device_restore_ms = Some(cloud.now_ms);
         self.close_connections(|connection| connection.involves_device(index));
-        let history_index = self.devices.iter().map(|device| device.history_index + 1).max().expect("not empty");
+        let history_index = self.take_history_index();
         self.devices[index].restore_backup(history_index, self.random.random(), &mut self.history)
     }
 
-    /// Takes a backup, or restores the one that exists.
-    fn advance_cloud_restore(&mut self) -> Result<()> {
-        let Some((mut backup, backup_ns)) = self.cloud_backup.take() else {
-            self.cloud_backup = self.cloud.take_backup()?.map(|backup| (backup, self.history.read_clock_ns()));
-            self.history.log(format_args!("the cloud has a backup: {}", self.cloud_backup.is_some()));
-            return Ok(());
-        };
-        if self.would_lose_sent_webhook(&mut backup)? {
-            self.history.count_event("cloud.restore_skipped");
-            return Ok(());
-        }
-        self.history.count_event("cloud.restore");
-        self.close_connections(|connection| connection.get_cloud_session().is_some());
-        self.dispatchers.stop_all();
-        self.history.record_since(backup_ns, Operation::CloudRestored);
-        self.cloud.restore_backup(backup, self.history.outcomes.now_ms)
+    /// Reports whether a store may hold the only copy of a decision, because a restored cloud has not received it yet.
+    fn may_hold_only_copy(&mut self, cloud: &mut Cloud) -> Result<bool> {
+        let Some(archive) = cloud.archive.as_mut().filter(|_| cloud.cluster.generation > 0) else { return Ok(false) };
+        Ok(contract::get_restore_hold(archive.logs.get_log(self.id))?.is_some() || cloud.has_old_cluster())
     }
 
-    /// A restore that leaves no trace of a commit cannot keep its webhook from being sent again.
-    fn would_lose_sent_webhook(&self, backup: &mut MemoryLog) -> Result<bool> {
+    /// An action that the original has never sent is its own to refuse, so it is copied with none held.
+    fn copy_store(&mut self, index: usize) -> Result<()> {
+        if self.devices[index].held.is_empty()
+            && !self.devices[index].has_copy
+            && !self.history.outcomes.removed_devices.contains(&self.devices[index].get_id())
+        {
+            self.history.count_event("device.copy");
+            let history_index = self.take_history_index();
+            let copy =
+                self.devices[index].copy_without_guard(history_index, self.random.random(), &mut self.history)?;
+            self.devices.push(copy);
+        }
+        Ok(())
+    }
+
+    /// Follows [`Cloud::step_clocks`].
+    pub fn step_clocks(&mut self, cloud: &Cloud) {
+        self.rollover_ns = Some(self.history.read_clock_ns());
+        self.devices.iter().for_each(|device| device.clock.advance(WEEK_MS));
+        self.history.outcomes.now_ms = cloud.get_wall_time_ms();
+    }
+
+    /// A restore is outside the fault model if the cloud and a store have both lost the same period, or if it leaves no
+    /// trace of a sent webhook.
+    pub fn can_survive_restore(&mut self, cloud: &mut Cloud) -> Result<bool> {
+        if self.device_restore_ms.is_some_and(|time_ms| !cloud.is_durable_through(time_ms)) {
+            return Ok(false);
+        }
+        let log = cloud.archive.as_mut().expect("a seed that restores has one").logs.get_log(self.id);
         for id in &self.dispatchers.delivered {
             let is_known = |device: &SimulatedDevice| {
                 device.store.get_action_status(&id.request_id).is_ok_and(|status| status.state != ActionState::Held)
             };
-            if contract::get_record(backup, id)?.is_none() && !self.devices.iter().any(is_known) {
-                return Ok(true);
+            if contract::get_record(log, id)?.is_none() && !self.devices.iter().any(is_known) {
+                return Ok(false);
             }
         }
-        Ok(false)
+        Ok(true)
     }
 
-    /// The device keeps working, and its peers relay its writes until they learn of the removal.
-    fn request_removal(&mut self, index: usize) {
-        self.history.count_event("device.removal");
-        let device = self.devices[index].store.get_principal().device;
-        self.history.outcomes.removed_device = Some(device);
-        let request = Request::Membership(membership::Request::RemoveDevice { device });
-        self.removal = Some((index, self.history.read_clock_ns(), OperatorRequest::send(request, &mut self.cloud)));
+    /// Half of the time, hides what the archive will lack from most devices, and enrolls one that will see it.
+    pub fn handle_archive_outage(&mut self, cloud: &mut Cloud) -> Result<()> {
+        if self.random.random() {
+            return Ok(());
+        }
+        for index in 0..self.devices.len() {
+            if self.random.random_bool(0.7) {
+                self.change_links(index, false, false);
+            }
+        }
+        if self.kinds.contains(Kind::Enrollment) && self.has_room() { self.request_enrollment(cloud) } else { Ok(()) }
+    }
+
+    fn has_room(&self) -> bool {
+        self.devices.len() + self.requests.len() < MAX_STORE_COUNT
+    }
+
+    fn change_links(&mut self, index: usize, cloud: bool, peers: bool) {
+        self.close_connections(|connection| connection.involves_device(index));
+        self.devices[index].set_links(cloud, peers, &mut self.history);
+    }
+
+    /// The cloud has returned to its state at `archive_ms`.
+    pub fn handle_restore(&mut self, archive_ms: u64, is_old_cluster_running: bool) {
+        self.dispatchers.stop_all();
+        self.history.record_restore(archive_ms);
+        if is_old_cluster_running {
+            self.old_cluster_start_ns.get_or_insert(self.history.read_clock_ns());
+        }
+        // The devices that know least reach the restored cloud first.
+        if self.random.random() {
+            (0..self.devices.len())
+                .for_each(|index| self.change_links(index, !self.devices[index].has_cloud_link, false));
+        }
+    }
+
+    pub fn handle_old_clusters_stop(&mut self, cloud: &Cloud) {
+        self.close_connections(|connection| {
+            connection.get_socket().is_some_and(|socket| socket.generation < cloud.cluster.generation)
+        });
+        if let Some(start_ns) = self.old_cluster_start_ns.take() {
+            self.history.record_since(start_ns, Operation::OldCloudRunning);
+        }
     }
 }

@@ -16,7 +16,9 @@ pub struct History {
     pub trace: DefaultHasher,
     pub outcomes: OutcomeChecker,
     counts: Counts,
-    is_tracing: bool,
+    /// The household's number in the trace, if that is printed.
+    trace_label: Option<u64>,
+    last_restore_ns: u64,
 }
 
 fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
@@ -24,9 +26,17 @@ fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
 }
 
 impl History {
-    pub fn new(is_tracing: bool) -> Self {
+    pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        Self { writer, outcomes, time_ns: 0, trace: DefaultHasher::new(), counts: Counts::new(), is_tracing }
+        Self {
+            writer,
+            outcomes,
+            time_ns: 0,
+            trace: DefaultHasher::new(),
+            counts: Counts::new(),
+            trace_label,
+            last_restore_ns: 0,
+        }
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {
@@ -39,8 +49,8 @@ impl History {
     }
 
     pub fn log(&self, message: std::fmt::Arguments<'_>) {
-        if self.is_tracing {
-            eprintln!("{:>15} {message}", self.time_ns);
+        if let Some(label) = self.trace_label {
+            eprintln!("{:>15} {label} {message}", self.time_ns);
         }
     }
 
@@ -51,9 +61,19 @@ impl History {
 
     /// Records an operation that ends now.
     pub fn record_since(&mut self, start_ns: u64, operation: Operation) {
-        self.log(format_args!("{operation:?}"));
         let end_ns = self.read_clock_ns();
+        self.record_between([start_ns, end_ns], operation);
+    }
+
+    pub fn record_between(&mut self, [start_ns, end_ns]: [u64; 2], operation: Operation) {
+        self.log(format_args!("{operation:?} from {start_ns} to {end_ns}"));
         self.writer.record(start_ns, end_ns, operation);
+    }
+
+    /// The cloud has returned to its state before the household's step at `archive_ms`, or to that of the last restore.
+    pub fn record_restore(&mut self, archive_ms: u64) {
+        self.record_since((archive_ms * 1_000_000).max(self.last_restore_ns), Operation::CloudRestored);
+        self.last_restore_ns = self.read_clock_ns();
     }
 
     /// Records an operation that took no simulated time.
@@ -68,9 +88,20 @@ impl History {
     }
 
     pub fn record_read(&mut self, replica: Replica, selector: Selector, items: &[Item]) -> ReadId {
-        let (start_ns, items) = (self.read_clock_ns(), convert_items(items));
-        self.log(format_args!("Read {replica:?} {selector:?} {items:?}"));
-        self.writer.record_read(start_ns, self.time_ns, replica, selector, items)
+        let time_ns = self.read_clock_ns();
+        self.record_read_between([time_ns; 2], replica, selector, items)
+    }
+
+    pub fn record_read_between(
+        &mut self,
+        [start_ns, end_ns]: [u64; 2],
+        replica: Replica,
+        selector: Selector,
+        items: &[Item],
+    ) -> ReadId {
+        let items = convert_items(items);
+        self.log(format_args!("Read {replica:?} {selector:?} {items:?} at {end_ns}"));
+        self.writer.record_read(start_ns, end_ns, replica, selector, items)
     }
 
     pub fn record_final_state(&mut self, replica: Replica, items: &[Item]) {

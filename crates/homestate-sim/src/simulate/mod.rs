@@ -1,18 +1,26 @@
-//! The deterministic simulator: one household on a Raft cluster, with its devices, under seeded faults.
+//! The deterministic simulator: households on a Raft cluster, with their devices, under seeded faults.
 //!
-//! It runs the production Raft node, authority, device store and exchange. The network, disks and clocks are
+//! It runs the production Raft node, household host, authority, device store and exchange. The network, disks and clocks are
 //! simulated, and so are the drivers that join these parts. A seed fails if the history checker has a finding, if
 //! Raft violates a safety property, if any code panics, or if progress stops after the faults have ended.
 
+mod archive;
 mod cloud;
+mod cluster;
 mod device;
 mod faults;
 mod history;
+mod host;
+mod household;
+mod kinds;
 mod network;
 mod operator;
 mod outbox;
 mod outcomes;
+mod requests;
 mod scenario;
+mod service;
+mod socket;
 mod workload;
 
 use std::{
@@ -27,7 +35,10 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
+use rand::{rngs::SmallRng, seq::IndexedRandom};
 use serde::Serialize;
+
+pub use self::kinds::Kind;
 
 /// The summary describes the violations of this many seeds, lowest first.
 const MAX_LISTED_FAILURE_COUNT: usize = 20;
@@ -43,9 +54,22 @@ pub struct Command {
     /// The number of threads, which does not affect the result. The default is one per core.
     #[arg(long)]
     thread_count: Option<NonZeroUsize>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Default, clap::Args)]
+pub struct Options {
     /// Prints each fault and history event to stderr.
     #[arg(long)]
-    trace: bool,
+    pub trace: bool,
+    /// The optional parts that every seed has, in place of those that it would draw.
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    pub kinds: Option<Vec<Kind>>,
+}
+
+fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
+    *values.choose(random).expect("not empty")
 }
 
 /// How often each kind of event occurred.
@@ -92,8 +116,8 @@ impl Summary {
     }
 }
 
-fn run_seed(seed: u64, is_tracing: bool) -> Result<(u64, Counts), String> {
-    match panic::catch_unwind(|| scenario::run_scenario(seed, is_tracing)) {
+fn run_seed(seed: u64, options: &Options) -> Result<(u64, Counts), String> {
+    match panic::catch_unwind(|| scenario::run_scenario(seed, options)) {
         Ok(result) => result.map_err(|error| format!("{error:#}")),
         Err(payload) => {
             let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
@@ -103,12 +127,12 @@ fn run_seed(seed: u64, is_tracing: bool) -> Result<(u64, Counts), String> {
 }
 
 /// Runs `count` seeds from `first_seed`.
-pub fn run_seeds(first_seed: u64, count: u64, thread_count: usize, is_tracing: bool) -> Summary {
+pub fn run_seeds(first_seed: u64, count: u64, thread_count: usize, options: &Options) -> Summary {
     let (next_offset, summary) = (AtomicU64::new(0), Mutex::new(Summary::default()));
     let run_thread = || {
         let offsets = std::iter::repeat_with(|| next_offset.fetch_add(1, Ordering::Relaxed));
         for seed in offsets.take_while(|offset| *offset < count).map(|offset| first_seed + offset) {
-            let result = run_seed(seed, is_tracing);
+            let result = run_seed(seed, options);
             summary.lock().add_seed(seed, result);
         }
     };
@@ -120,7 +144,8 @@ impl Command {
     pub fn execute(&self, is_json: bool) -> Result<ExitCode> {
         self.seed.checked_add(self.count - 1).context("--seed plus --count exceeds the range of seeds")?;
         let thread_count = self.thread_count.or(thread::available_parallelism().ok()).map_or(1, usize::from);
-        let summary = run_seeds(self.seed, self.count, if self.trace { 1 } else { thread_count }, self.trace);
+        let summary =
+            run_seeds(self.seed, self.count, if self.options.trace { 1 } else { thread_count }, &self.options);
         if is_json {
             println!("{}", serde_json::to_string(&summary)?);
         } else {

@@ -1,18 +1,21 @@
 //! Device connections, to the cloud and to peers: ordered streams of encoded messages, with random delays.
 
-use std::{collections::VecDeque, hash::Hasher as _, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::Hasher as _,
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result};
 use homestate::{DeviceId, Exchange, exchange::Event};
 use homestate_check::history::{Operation, Replica, SyncDirection};
-use homestate_core::wire::{CloseReason, Message};
+use homestate_core::{
+    request::{Request, Response},
+    wire::{CloseReason, Message},
+};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{
-    cloud::{Cloud, CloudSession},
-    device::SimulatedDevice,
-    history::History,
-};
+use super::{device::SimulatedDevice, history::History, socket::Socket};
 
 /// A device abandons a connection that owes it a reply for this long.
 const REPLY_TIMEOUT_MS: u64 = 3_000;
@@ -26,7 +29,8 @@ struct Stream {
 pub struct StepContext<'a> {
     pub now_ms: u64,
     pub max_delay_ms: u64,
-    pub was_cloud_restored: bool,
+    /// Of the current cluster.
+    pub generation: u64,
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
 }
@@ -87,6 +91,10 @@ struct Endpoint {
     sync_start_ns: Option<u64>,
     /// The last time at which a message arrived or no reply was owed.
     progress_ms: u64,
+    /// The other end is a cluster that a restore has replaced.
+    is_old_cluster: bool,
+    /// By the exchange's request id.
+    responses: BTreeMap<u64, homestate_core::Result<Response>>,
 }
 
 impl Endpoint {
@@ -101,6 +109,20 @@ impl Endpoint {
             opened_ms: now_ms,
             sync_start_ns: None,
             progress_ms: now_ms,
+            is_old_cluster: false,
+            responses: BTreeMap::new(),
+        }
+    }
+
+    /// What an old cluster holds says nothing about the cloud.
+    fn record_sync(&mut self, device: &mut SimulatedDevice, peer: Replica, history: &mut History) {
+        if let Some(start_ns) = self.sync_start_ns.take().filter(|_| !self.is_old_cluster) {
+            device.has_synchronized |= peer == Replica::Cloud;
+            history.record_since(
+                start_ns,
+                Operation::Sync { device: device.history_index, peer, direction: SyncDirection::Both },
+            );
+            history.count_event(if peer == Replica::Cloud { "sync.cloud" } else { "sync.peer" });
         }
     }
 
@@ -129,17 +151,17 @@ impl Endpoint {
         let step = self.exchange.run_step(&device.store, messages, max_output_bytes);
         self.revision = (!step.has_more).then_some(device.revision);
         step.messages.iter().try_for_each(|message| outgoing.send_message(message, context))?;
-        if let Some(start_ns) = self.sync_start_ns.take_if(|_| step.events.contains(&Event::SyncCompleted)) {
-            let operation = Operation::Sync { device: device.history_index, peer, direction: SyncDirection::Both };
-            context.history.record_since(start_ns, operation);
-            context.history.count_event(if peer == Replica::Cloud { "sync.cloud" } else { "sync.peer" });
-        }
-        if step.events.iter().any(|event| matches!(event, Event::Rewound { .. })) {
-            context.history.count_event("sync.rewound");
+        for event in step.events {
+            match event {
+                Event::SyncCompleted => self.record_sync(device, peer, context.history),
+                Event::Rewound { .. } => context.history.count_event("sync.rewound"),
+                Event::Response { id, result } => drop(self.responses.insert(id, result)),
+                _ => {}
+            }
         }
         device.record_decisions(context.history)?;
-        let involves_removed_device = (context.history.outcomes.removed_device)
-            .is_some_and(|removed| [device.store.get_principal().device, self.remote_id].contains(&removed));
+        let involves_removed_device =
+            [device.get_id(), self.remote_id].iter().any(|id| context.history.outcomes.removed_devices.contains(id));
         match step.error {
             None => Ok(true),
             // A store stages one catch-up at a time. The session that loses it ends, and the device reconnects.
@@ -151,7 +173,13 @@ impl Endpoint {
                 context.history.count_event("sync.removed_device_refused");
                 Ok(false)
             }
-            Some(error) if context.was_cloud_restored && is_divergence(&error) => {
+            Some(homestate::Error::Closed(CloseReason::Overloaded { .. })) => {
+                context.history.count_event("sync.refused_for_overload");
+                Ok(false)
+            }
+            // The sessions of a copy count against the same limit.
+            Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
+            Some(error) if context.generation > 0 && is_divergence(&error) => {
                 context.history.count_event("sync.diverged");
                 Ok(false)
             }
@@ -161,7 +189,7 @@ impl Endpoint {
 }
 
 enum Remote {
-    Cloud { session: CloudSession, incoming: Stream },
+    Cloud { socket: Socket, incoming: Stream },
     Peer(Box<Endpoint>),
 }
 
@@ -169,13 +197,20 @@ pub struct Connection {
     local: Endpoint,
     remote: Remote,
     has_requested_sync: bool,
+    /// The exchange's id of each request, by the caller's key.
+    request_ids: BTreeMap<u64, u64>,
 }
 
 impl Connection {
     /// `round_trip` is what the device believes. It selects the messages for a slow link.
-    pub fn to_cloud(device: usize, session: CloudSession, round_trip: Duration, now_ms: u64) -> Self {
-        let remote = Remote::Cloud { session, incoming: Stream::default() };
-        Self { local: Endpoint::new(device, DeviceId::CLOUD, round_trip, now_ms), remote, has_requested_sync: false }
+    pub fn to_cloud(device: usize, socket: Socket, round_trip: Duration, now_ms: u64) -> Self {
+        let remote = Remote::Cloud { socket, incoming: Stream::default() };
+        Self {
+            local: Endpoint::new(device, DeviceId::CLOUD, round_trip, now_ms),
+            remote,
+            has_requested_sync: false,
+            request_ids: BTreeMap::new(),
+        }
     }
 
     pub fn to_peer(device: usize, peer: usize, devices: &[SimulatedDevice], now_ms: u64) -> Self {
@@ -186,6 +221,7 @@ impl Connection {
             local: create_endpoint(device, peer),
             remote: Remote::Peer(Box::new(create_endpoint(peer, device))),
             has_requested_sync: false,
+            request_ids: BTreeMap::new(),
         }
     }
 
@@ -193,11 +229,21 @@ impl Connection {
         self.local.device == device || matches!(&self.remote, Remote::Peer(peer) if peer.device == device)
     }
 
-    pub fn get_cloud_session(&self) -> Option<CloudSession> {
-        match self.remote {
-            Remote::Cloud { session, .. } => Some(session),
+    /// Returns `None` for a connection between peers.
+    pub fn get_socket(&self) -> Option<&Socket> {
+        match &self.remote {
+            Remote::Cloud { socket, .. } => Some(socket),
             Remote::Peer(_) => None,
         }
+    }
+
+    /// Sends `request` unless the one with `key` is outstanding, and returns its result once that has arrived.
+    pub fn poll_request(&mut self, key: u64, request: &Request) -> Option<homestate_core::Result<Response>> {
+        let id = *self.request_ids.entry(key).or_insert_with(|| {
+            self.local.revision = None;
+            self.local.exchange.send_request(request.clone())
+        });
+        self.local.responses.remove(&id).inspect(|_| _ = self.request_ids.remove(&key))
     }
 
     pub fn request_sync(&mut self, history: &mut History) {
@@ -214,26 +260,22 @@ impl Connection {
     }
 
     /// Returns whether the connection is still open.
-    pub fn run_step(
-        &mut self,
-        devices: &mut [SimulatedDevice],
-        cloud: &mut Cloud,
-        context: &mut StepContext<'_>,
-    ) -> Result<bool> {
+    pub fn run_step(&mut self, devices: &mut [SimulatedDevice], context: &mut StepContext<'_>) -> Result<bool> {
         let local = &mut self.local;
         match &mut self.remote {
-            Remote::Cloud { session, incoming } => {
+            Remote::Cloud { socket, incoming } => {
+                local.is_old_cluster = socket.generation < context.generation;
                 incoming
                     .receive_messages(context.now_ms)?
                     .into_iter()
-                    .for_each(|message| cloud.send_message(*session, message));
+                    .for_each(|message| socket.deliver_message(message));
                 // A download that is read a little at a time can be overtaken by appends and compaction.
                 for _ in 0..context.random.random_range(1..8) {
-                    let Some(message) = cloud.poll_message(*session)? else { break };
+                    let Some(message) = socket.take_message() else { break };
                     local.incoming.send_message(&message, context)?;
                 }
                 let is_open = local.run_step(&mut devices[local.device], Replica::Cloud, incoming, context)?
-                    && (cloud.is_session_open(*session) || !local.incoming.frames.is_empty());
+                    && (socket.is_open() || !local.incoming.frames.is_empty());
                 Ok(is_open && context.now_ms - local.progress_ms < REPLY_TIMEOUT_MS)
             }
             Remote::Peer(peer) => {

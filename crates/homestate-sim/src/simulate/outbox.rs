@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use homestate_core::{
+    HouseholdId,
     contract::{self, ActionId, Dispatch, Outcome},
     request::{Request, Response},
 };
@@ -58,12 +59,16 @@ impl Dispatchers {
 
     pub fn run_step(
         &mut self,
-        has_faults: bool,
+        household: HouseholdId,
         cloud: &mut Cloud,
         random: &mut SmallRng,
         history: &mut History,
     ) -> Result<()> {
-        for (action, entry) in cloud.list_pending_effects()? {
+        let (has_faults, mut pending) = (cloud.has_faults, contract::Outbox::new());
+        for node in cloud.cluster.list_serving_nodes(household.shard) {
+            pending.extend(contract::get_outbox(cloud.cluster.get_log(node, household)?)?);
+        }
+        for (action, entry) in pending {
             self.enqueued.insert(action.clone());
             let is_running = self.running.iter().any(|dispatcher| dispatcher.action == action);
             let start_share = match (is_running, has_faults) {
@@ -79,7 +84,7 @@ impl Dispatchers {
                     KIND_WITHOUT_TARGET => contract::Request::SkipEffect { id },
                     _ => contract::Request::StartEffect { id, dispatcher: random.random(), retry_window_ms },
                 };
-                let request = OperatorRequest::send(Request::Contract(start_request.clone()), cloud);
+                let request = OperatorRequest::send(household, Request::Contract(start_request.clone()), cloud)?;
                 self.running.push(Dispatcher { action, start_request, phase: Phase::AwaitingAuthority(request) });
             }
         }
@@ -91,8 +96,8 @@ impl Dispatchers {
             let response = match &mut dispatcher.phase {
                 Phase::AwaitingAuthority(request) => request.poll_response(cloud)?,
                 Phase::AwaitingTarget { response_ms, next_request } => {
-                    if cloud.world.now_ms >= *response_ms {
-                        let request = OperatorRequest::send(Request::Contract(next_request.clone()), cloud);
+                    if cloud.now_ms >= *response_ms {
+                        let request = OperatorRequest::send(household, Request::Contract(next_request.clone()), cloud)?;
                         dispatcher.phase = Phase::AwaitingAuthority(request);
                     }
                     None
@@ -106,7 +111,7 @@ impl Dispatchers {
                         Outcome::Unknown if dispatch.effect.kind == IDEMPOTENT_KIND => dispatcher.start_request.clone(),
                         _ => contract::Request::FinishEffect { id, result: outcome.into() },
                     };
-                    let response_ms = cloud.world.now_ms + random.random_range(0..MAX_WEBHOOK_DURATION_MS);
+                    let response_ms = cloud.now_ms + random.random_range(0..MAX_WEBHOOK_DURATION_MS);
                     dispatcher.phase = Phase::AwaitingTarget { response_ms, next_request };
                 }
                 Some(Response::Contract(contract::Response::Dispatch(None) | contract::Response::Done { .. })) => {

@@ -1,6 +1,6 @@
-//! Checks of what a history does not record: expiry, cancellation, outcomes and the budget's ledger.
+//! Checks of what a history does not record: expiry, cancellation, outcomes and refunds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result, ensure};
 use homestate::{
@@ -11,8 +11,18 @@ use homestate_check::history::{self, ActionId, Version};
 
 use crate::fleet::household::{convert_version, parse_action_id};
 
+#[derive(Clone, Copy)]
+enum Refund {
+    Requested(u64),
+    Confirmed(u64),
+    /// The authority said that nothing was charged.
+    Refused,
+}
+
 struct TrackedAction {
     device: DeviceId,
+    fresh_from: Vec<DeviceId>,
+    refund: Option<Refund>,
     has_executor: bool,
     expires_at_ms: i64,
     /// Its device had a link to the cloud between the submission and the expiry.
@@ -27,8 +37,8 @@ struct TrackedAction {
 pub struct OutcomeChecker {
     /// The true wall time. No server's clock is ahead of it.
     pub now_ms: i64,
-    /// Set when its removal is requested.
-    pub removed_device: Option<DeviceId>,
+    /// The devices whose removal was requested.
+    pub removed_devices: BTreeSet<DeviceId>,
     actions: BTreeMap<ActionId, TrackedAction>,
 }
 
@@ -36,6 +46,8 @@ impl OutcomeChecker {
     pub fn add_action(&mut self, action: &Action, device: DeviceId, has_link: bool) {
         let tracked = TrackedAction {
             device,
+            fresh_from: action.fresh_from.clone(),
+            refund: None,
             has_executor: action.executor != Executor::None,
             expires_at_ms: self.now_ms + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
             had_link: has_link,
@@ -60,13 +72,32 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.has_effect = true);
     }
 
+    /// Returns false if the action has had a refund.
+    pub fn request_refund(&mut self, id: ActionId, amount: u64) -> bool {
+        let action = self.actions.get_mut(&id).filter(|action| action.refund.is_none());
+        action.map(|action| action.refund = Some(Refund::Requested(amount))).is_some()
+    }
+
+    pub fn confirm_refund(&mut self, id: ActionId) {
+        if let Some(refund @ &mut Refund::Requested(amount)) =
+            self.actions.get_mut(&id).and_then(|action| action.refund.as_mut())
+        {
+            *refund = Refund::Confirmed(amount);
+        }
+    }
+
+    pub fn refuse_refund(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.refund = Some(Refund::Refused));
+    }
+
     /// Checks the decision of an action that was held.
     pub fn check_decision(&self, status: &ActionStatus) -> Result<()> {
         let action = &self.actions[&parse_action_id(&status.request_id)];
         let is_valid = match (status.state, status.reason) {
             (ActionState::Committed, _) => action.had_link || status.decided_at_ms <= Some(action.expires_at_ms),
             (_, Some(Reason::Expired)) => self.now_ms >= action.expires_at_ms,
-            (_, Some(Reason::Cancelled)) => action.is_cancelled || self.removed_device == Some(action.device),
+            (_, Some(Reason::Cancelled)) => action.is_cancelled || self.removed_devices.contains(&action.device),
+            (_, Some(Reason::Policy)) => action.fresh_from.iter().any(|device| self.removed_devices.contains(device)),
             (_, reason) => {
                 matches!(reason, Some(Reason::StaleRead | Reason::Conflict | Reason::OverBudget | Reason::Duplicate))
             }
@@ -81,18 +112,30 @@ impl OutcomeChecker {
     }
 
     /// After the drain every effect has an outcome, and none contradicts what happened.
-    pub fn check_final_status(&mut self, status: &ActionStatus) -> Result<()> {
+    pub fn check_final_status(&mut self, status: &ActionStatus, was_cloud_restored: bool) -> Result<()> {
         let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;
         action.write_versions = status.write_versions.iter().copied().map(convert_version).collect();
         let is_valid = match status.outcome {
             // Only the removed device itself could end an effect that it committed.
-            None if self.removed_device == Some(action.device) && status.decided_at_ms.is_none() => true,
+            None if self.removed_devices.contains(&action.device) && status.decided_at_ms.is_none() => true,
             None => !action.has_effect && (!action.has_executor || status.state == ActionState::Refused),
             Some(Outcome::Unknown) => true,
             Some(Outcome::Succeeded) => action.has_effect,
             Some(Outcome::Failed | Outcome::NotRun) => !action.has_effect,
         };
         ensure!(is_valid, "the final status is wrong for an action with has_effect {}: {status:?}", action.has_effect);
+        let (Some(spend), Some(charged)) = (&status.spend, status.charged) else { return Ok(()) };
+        let is_valid = match action.refund {
+            _ if status.outcome.is_some_and(Outcome::is_void) => charged == 0,
+            None => charged == spend.amount,
+            Some(Refund::Confirmed(amount)) if !was_cloud_restored => charged == spend.amount - amount,
+            // A restore loses a refund that had reached no device.
+            Some(Refund::Requested(amount) | Refund::Confirmed(amount)) => {
+                [spend.amount, spend.amount - amount].contains(&charged)
+            }
+            Some(Refund::Refused) => false,
+        };
+        ensure!(is_valid, "the final charge contradicts the action's outcome and refund: {status:?}");
         Ok(())
     }
 

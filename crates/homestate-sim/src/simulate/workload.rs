@@ -3,14 +3,15 @@
 use anyhow::Result;
 use bytes::Bytes;
 use homestate::{
-    Write,
+    DeviceId, Write,
     action::{Action, ActionState, Executor, Spend},
 };
-use homestate_check::history::{self, Operation, Selector, WriteOutcome};
+use homestate_check::history::{self, DeviceIndex, Operation, Selector, WriteOutcome};
 use homestate_core::contract::ActionWrite;
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
+    choose,
     device::{RecordedRead, SimulatedDevice},
     history::History,
     outbox::{IDEMPOTENT_KIND, KIND_WITHOUT_TARGET},
@@ -24,11 +25,12 @@ const REMEMBERED_READ_COUNT: usize = 4;
 /// A slow link receives such a value in several fragments.
 const LARGE_VALUE_BYTES: usize = 20_000;
 /// Beyond the end of every run.
-const ACTION_EXPIRY_S: u64 = 30 * 86_400;
+pub const ACTION_EXPIRY_S: u64 = 30 * 86_400;
 
 pub struct Workload {
     key_count: u32,
     large_value_share: f64,
+    idempotency_key_share: f64,
     /// Makes values and action ids unique.
     last_id: u64,
 }
@@ -39,11 +41,39 @@ pub struct Client<'a> {
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
     pub was_cloud_restored: bool,
+    /// For the `fresh_from` of a gated action, with the history index of its only store.
+    pub fresh_device: Option<(DeviceId, Option<DeviceIndex>)>,
 }
 
 impl Workload {
-    pub fn new(key_count: u32, large_value_share: f64) -> Self {
-        Self { key_count, large_value_share, last_id: 0 }
+    pub fn draw(random: &mut SmallRng) -> Self {
+        Self {
+            key_count: choose(random, &[1, 3, 10]),
+            large_value_share: choose(random, &[0.0, 0.0, 0.0, 0.2]),
+            idempotency_key_share: choose(random, &[0.2, 0.8]),
+            last_id: 0,
+        }
+    }
+
+    /// The keys change during a run, so that some are still free after each fault.
+    pub fn choose_idempotency_key(&self, random: &mut SmallRng) -> Option<u64> {
+        random.random_bool(self.idempotency_key_share).then(|| self.last_id / 30 + random.random_range(0..2))
+    }
+
+    pub fn generate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn generate_value(&mut self, random: &mut SmallRng) -> Bytes {
+        let mut value = vec![0; if random.random_bool(self.large_value_share) { LARGE_VALUE_BYTES } else { 0 }];
+        random.fill(&mut value[..]);
+        value.extend(self.generate_id().to_string().as_bytes());
+        value.into()
+    }
+
+    pub fn choose_key(&self, random: &mut SmallRng) -> String {
+        format!("{}{}", PREFIXES.choose(random).expect("not empty"), random.random_range(0..self.key_count))
     }
 }
 
@@ -64,22 +94,8 @@ impl Client<'_> {
         }
     }
 
-    fn generate_id(&mut self) -> u64 {
-        self.workload.last_id += 1;
-        self.workload.last_id
-    }
-
-    fn generate_value(&mut self) -> Bytes {
-        let mut value =
-            vec![0; if self.random.random_bool(self.workload.large_value_share) { LARGE_VALUE_BYTES } else { 0 }];
-        self.random.fill(&mut value[..]);
-        value.extend(self.generate_id().to_string().as_bytes());
-        value.into()
-    }
-
     fn choose_key(&mut self) -> String {
-        let prefix = PREFIXES.choose(self.random).expect("not empty");
-        format!("{prefix}{}", self.random.random_range(0..self.workload.key_count))
+        self.workload.choose_key(self.random)
     }
 
     fn remember_read(&mut self, read: RecordedRead) -> RecordedRead {
@@ -121,7 +137,7 @@ impl Client<'_> {
         for _ in 0..*[1, 1, 2, 4].choose(self.random).expect("not empty") {
             let (key, read) = self.choose_target()?;
             if writes.iter().all(|write| write.key != key) {
-                let value = self.random.random_bool(0.75).then(|| self.generate_value());
+                let value = self.random.random_bool(0.75).then(|| self.workload.generate_value(self.random));
                 let (hash, replaces) = (value.as_ref().map(hash_value), read.as_ref().map(|read| read.id));
                 descriptions.push(history::Write { key: key.clone(), value: hash, version: None, replaces });
                 writes.push(Write { key, value, replaces: read.map(|read| read.token) });
@@ -137,9 +153,11 @@ impl Client<'_> {
 
     fn submit_new_action(&mut self) -> Result<()> {
         use history::Consistency::{Escrow, Gated, Local};
-        let id = self.generate_id();
+        let id = self.workload.generate_id();
         let kinds =
             [("book", Gated), ("book", Gated), ("book", Gated), ("buy", Escrow), ("buy", Escrow), ("timer", Local)];
+        // Without the policy every kind is gated.
+        let kinds = if self.device.has_synchronized { &kinds[..] } else { &kinds[..1] };
         let (kind, consistency) = *kinds.choose(self.random).expect("not empty");
         // Such an action expires soon, or may be cancelled.
         let expects_refusal = self.random.random_bool(0.25);
@@ -169,16 +187,20 @@ impl Client<'_> {
             action.spend = Some(Spend { budget: BUDGET.into(), amount });
             description.spend = Some(history::Spend { budget: 0, amount });
         }
-        if consistency == Gated && self.random.random_bool(0.2) {
-            let key = self.random.random_range(0..2u64);
+        if let Some(key) = self.workload.choose_idempotency_key(self.random).filter(|_| consistency == Gated) {
             (action.idempotency_key, description.idempotency_key) = (Some(key.to_string()), Some(key));
         }
         if consistency == Gated && self.random.random_bool(0.6) {
             let key = read_key.filter(|_| self.random.random_bool(0.7)).unwrap_or_else(|| self.choose_key());
-            let value = self.generate_value();
+            let value = self.workload.generate_value(self.random);
             let hash = Some(hash_value(&value));
             description.writes.push(history::Write { key: key.clone(), value: hash, version: None, replaces: None });
             action.writes.push(ActionWrite { key, value: Some(value) });
+        }
+        if let Some((fresh_device, history_index)) = self.fresh_device.filter(|_| consistency == Gated) {
+            self.history.count_event("gate.fresh_from");
+            action.fresh_from.push(fresh_device);
+            self.history.record(Operation::FreshFrom { action: id, device: history_index });
         }
         if consistency == Escrow {
             // A restored store reports a share of 0 until it may spend again.

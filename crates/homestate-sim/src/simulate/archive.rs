@@ -1,0 +1,53 @@
+//! The archive of a cluster's committed entries. An upload takes time, and the object store may be unavailable.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use homestate_consensus::{ShardId, simulation::World};
+use rand::Rng as _;
+
+use super::cluster::Logs;
+
+struct Upload {
+    start_ms: u64,
+    end_ms: u64,
+    entry_counts: BTreeMap<ShardId, usize>,
+}
+
+pub struct Archive {
+    pub logs: Logs,
+    /// The archive holds exactly the entries that were committed at this time.
+    pub time_ms: u64,
+    upload: Option<Upload>,
+    max_upload_duration_ms: u64,
+    pub is_available: bool,
+}
+
+impl Archive {
+    pub fn new(logs: Logs, time_ms: u64, max_upload_duration_ms: u64) -> Self {
+        Self { logs, time_ms, upload: None, max_upload_duration_ms, is_available: true }
+    }
+
+    /// Starts the archive of a cluster that was restored to `logs`. The previous cluster's upload fails.
+    pub fn begin_generation(&mut self, logs: Logs, time_ms: u64) {
+        (self.logs, self.time_ms, self.upload) = (logs, time_ms, None);
+    }
+
+    /// Returns whether an upload has ended.
+    pub fn run_step(&mut self, world: &mut World, now_ms: u64) -> Result<bool> {
+        let finished = self.upload.take_if(|upload| upload.end_ms <= now_ms && self.is_available);
+        if let Some(upload) = &finished {
+            for (shard, count) in upload.entry_counts.iter().filter(|(_, count)| **count > 0) {
+                self.logs.apply_entries(*shard, &world.checker.logs[shard][..*count])?;
+            }
+            self.time_ms = upload.start_ms;
+        }
+        if self.upload.is_none() {
+            let count_entries = |shard: &ShardId| (*shard, world.checker.logs.get(shard).map_or(0, Vec::len));
+            let entry_counts = self.logs.applied_counts.keys().map(count_entries).collect();
+            let end_ms = now_ms + world.random.random_range(0..=self.max_upload_duration_ms);
+            self.upload = Some(Upload { start_ms: now_ms, end_ms, entry_counts });
+        }
+        Ok(finished.is_some())
+    }
+}

@@ -1,0 +1,244 @@
+//! The driver of the server's household [`Host`]: its I/O, and a step whenever the production driver would run one.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use anyhow::{Result, bail};
+use homestate_consensus::{
+    NodeId,
+    node::{Request as RaftRequest, RequestId},
+    simulation::World,
+};
+use homestate_core::{
+    DeviceId, EpochId, HouseholdId, Principal,
+    escrow::Directive,
+    log::{HouseholdLog, LogSource},
+    memory_log::MemoryLog,
+    record::Append,
+    request::{Request, Response},
+    wire::{CloseReason, Message},
+};
+use homestate_server::{
+    NodeError, NodeResult,
+    household::host::{Ending, Host, HostError, HostIo, Input, Limits, Proposal},
+};
+use rand::{Rng as _, rngs::SmallRng};
+
+use super::{
+    choose,
+    socket::{Socket, Waker},
+};
+
+/// A host that still has work after this many steps continues in the simulator's next step.
+const MAX_STEP_COUNT: usize = 8;
+
+/// Receives the result of a call.
+pub type Caller = Rc<RefCell<Option<NodeResult<Response>>>>;
+
+pub struct Charge {
+    total_bytes: Rc<Cell<usize>>,
+    byte_count: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.total_bytes.set(self.total_bytes.get() - self.byte_count);
+    }
+}
+
+/// What every host of a seed shares.
+pub struct HostSettings {
+    limits: Limits,
+    pub directive: Option<Directive>,
+    /// New bulk sessions are refused, and permits are slow.
+    pub is_overloaded: bool,
+    pub charged_bytes: Rc<Cell<usize>>,
+}
+
+impl HostSettings {
+    /// Shrinks some limits, so that a small household reaches them.
+    pub fn draw(random: &mut SmallRng) -> Self {
+        let production = Limits::PRODUCTION;
+        let limits = Limits {
+            idle_timeout_ms: choose(random, &[50, production.idle_timeout_ms]),
+            max_session_output_bytes: choose(random, &[100, production.max_session_output_bytes]),
+            max_live_bytes: choose(random, &[100, 400, production.max_live_bytes]),
+            max_live_backlog_bytes: choose(random, &[200, production.max_live_backlog_bytes]),
+            max_inbox_bytes: choose(random, &[1, 1_000, production.max_inbox_bytes]),
+            max_live_write_count: choose(random, &[4, production.max_live_write_count]),
+            ..production
+        };
+        Self { limits, directive: None, is_overloaded: false, charged_bytes: Rc::default() }
+    }
+}
+
+pub struct SimulatedIo<'a> {
+    pub settings: &'a HostSettings,
+    pub log: RefCell<&'a mut MemoryLog>,
+    pub shard_time_ms: Option<i64>,
+}
+
+impl HostIo for SimulatedIo<'_> {
+    type Connection = Socket;
+    type Caller = Caller;
+    type Charge = Charge;
+
+    fn get_limits(&self) -> &Limits {
+        &self.settings.limits
+    }
+
+    fn get_shard_time_ms(&self) -> NodeResult<i64> {
+        self.shard_time_ms.ok_or_else(|| NodeError::from_unavailable("the shard has no time"))
+    }
+
+    fn get_directive(&self) -> Option<Directive> {
+        self.settings.directive
+    }
+
+    fn has_log(&self) -> bool {
+        self.log.borrow_mut().get_head().is_ok_and(|head| head.position > 0)
+    }
+
+    fn with_log<T>(&self, operation: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>) -> NodeResult<T> {
+        Ok(operation(*self.log.borrow_mut())?)
+    }
+
+    fn observe_append(&self, _: &Append) {}
+
+    fn receive_message(&self, socket: &mut Socket) -> Result<Option<(Message, usize)>, Ending> {
+        socket.receive_message()
+    }
+
+    fn queue_message(&self, socket: &mut Socket, message: Message) -> Result<(), Ending> {
+        socket.queue_message(message);
+        Ok(())
+    }
+
+    fn flush_output(&self, socket: &mut Socket) -> Result<(), Ending> {
+        socket.flush_output()
+    }
+
+    fn end_session(&self, _: DeviceId, socket: Socket, ending: Ending) {
+        socket.end_session(ending);
+    }
+
+    fn answer_call(&self, caller: Caller, result: NodeResult<Response>) {
+        assert!(caller.replace(Some(result)).is_none(), "a call was answered twice");
+    }
+
+    fn charge_bytes(&self, byte_count: usize) -> Charge {
+        let total_bytes = self.settings.charged_bytes.clone();
+        total_bytes.set(total_bytes.get() + byte_count);
+        Charge { total_bytes, byte_count }
+    }
+
+    fn check_overload(&self) -> Option<CloseReason> {
+        self.settings.is_overloaded.then_some(CloseReason::Overloaded { retry_after_ms: 0 })
+    }
+
+    fn has_permit_waiters(&self) -> bool {
+        self.settings.is_overloaded
+    }
+}
+
+#[derive(PartialEq)]
+pub enum HostState {
+    Active,
+    Idle,
+    /// A round has failed, so the host's epoch must not be used again.
+    Failed,
+}
+
+pub struct HostDriver {
+    household: HouseholdId,
+    node: NodeId,
+    term: u64,
+    host: Host<Socket, Caller, Charge>,
+    waker: Waker,
+    round: Option<RequestId>,
+    /// When the requested permit is granted.
+    permit_ms: Option<u64>,
+    wake_ms: Option<u64>,
+}
+
+impl HostDriver {
+    pub fn new(household: HouseholdId, node: NodeId, term: u64, epoch: EpochId) -> Self {
+        let (host, waker) = (Host::new(household, epoch), Waker::default());
+        Self { household, node, term, host, waker, round: None, permit_ms: None, wake_ms: None }
+    }
+
+    pub fn open_session(
+        &mut self,
+        io: &SimulatedIo<'_>,
+        world: &mut World,
+        generation: u64,
+        principal: Principal,
+    ) -> Socket {
+        let socket = Socket::new(self.waker.clone(), generation, choose(&mut world.random, &[1, 4, 64]));
+        self.host.open_session(io, world.now_ms, principal, socket.clone());
+        self.waker.set(true);
+        socket
+    }
+
+    pub fn submit_call(&mut self, io: &SimulatedIo<'_>, now_ms: u64, principal: Principal, request: Request) -> Caller {
+        let caller = Caller::default();
+        self.host.submit_call(io, now_ms, principal, request, caller.clone());
+        self.waker.set(true);
+        caller
+    }
+
+    pub fn request_reevaluation(&mut self) {
+        self.host.request_reevaluation();
+        self.waker.set(true);
+    }
+
+    pub fn stop(self, io: &SimulatedIo<'_>) {
+        self.host.stop(io, &NodeError::from_unavailable("the host has stopped").into());
+    }
+
+    /// Reports whether anything has happened that would wake the production driver.
+    pub fn is_due(&self, world: &World) -> bool {
+        self.waker.get()
+            || self.round.is_some_and(|request_id| world.replies.contains_key(&request_id))
+            || [self.permit_ms, self.wake_ms].into_iter().flatten().any(|time_ms| time_ms <= world.now_ms)
+    }
+
+    /// Returns after a proposal, which may change the log.
+    pub fn run_steps(&mut self, io: &SimulatedIo<'_>, world: &mut World) -> Result<HostState> {
+        let (shard, term, now_ms) = (self.household.shard, self.term, world.now_ms);
+        for _ in 0..MAX_STEP_COUNT {
+            if !self.is_due(world) {
+                break;
+            }
+            let reply = self.round.and_then(|request_id| world.replies.remove(&request_id));
+            self.round.take_if(|_| reply.is_some());
+            let has_permit = self.permit_ms.take_if(|time_ms| *time_ms <= now_ms).is_some();
+            let input = Input { now_ms, round_result: reply.map(|reply| reply.map(drop)), has_permit };
+            let step = match self.host.run_step(io, input) {
+                Ok(step) if step.is_idle => return Ok(HostState::Idle),
+                Ok(step) => step,
+                Err(HostError::Node(NodeError::Unavailable(_))) => return Ok(HostState::Failed),
+                Err(error) => bail!("the host of household {} on node {}: {error}", self.household, self.node),
+            };
+            self.waker.set(step.has_more);
+            self.wake_ms = step.wake_ms;
+            if let Some(request) = step.permit_request {
+                let max_delay_ms = if io.settings.is_overloaded { 300 } else { choose(&mut world.random, &[0, 0, 20]) };
+                self.permit_ms = Some(now_ms + world.random.random_range(0..=max_delay_ms));
+                self.wake_ms =
+                    self.wake_ms.into_iter().chain(io.has_permit_waiters().then_some(request.keepalive_ms)).min();
+            }
+            if let Some(proposal) = step.proposal {
+                let request = match proposal {
+                    Proposal::ReadBarrier => RaftRequest::ReadBarrier { shard, term },
+                    Proposal::Entry { data, priority } => RaftRequest::Propose { shard, term, data, priority },
+                };
+                self.round = Some(world.submit_request(self.node, request));
+                break;
+            }
+        }
+        Ok(HostState::Active)
+    }
+}

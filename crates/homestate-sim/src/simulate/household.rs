@@ -1,0 +1,257 @@
+//! One household's devices, connections and clients, and their history.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use homestate::{DeviceId, action::Outcome};
+use homestate_check::history::{DeviceIndex, Operation, Replica};
+use homestate_core::{Cursor, HouseholdId, log::LogSource, view::ItemView};
+use rand::{Rng as _, SeedableRng, rngs::SmallRng};
+
+use super::{
+    Counts, choose,
+    cloud::Cloud,
+    device::SimulatedDevice,
+    history::History,
+    kinds::Kinds,
+    network::{Connection, StepContext},
+    outbox::Dispatchers,
+    requests::PendingRequest,
+    service::Service,
+    workload::{BUDGET, Workload},
+};
+use crate::fleet::household::parse_action_id;
+
+pub struct Household {
+    pub id: HouseholdId,
+    pub kinds: Kinds,
+    pub random: SmallRng,
+    pub history: History,
+    pub dispatchers: Dispatchers,
+    pub service: Service,
+    /// One per store, so a copied device has several.
+    pub devices: Vec<SimulatedDevice>,
+    pub connections: Vec<Connection>,
+    pub requests: Vec<PendingRequest>,
+    pub workload: Workload,
+    pub max_delay_ms: u64,
+    pub fault_share: f64,
+    /// The highest id that a device has taken or an enrollment has proposed.
+    pub last_device: DeviceId,
+    pub next_history_index: DeviceIndex,
+    pub setup_end_ms: u64,
+    /// When the clocks were stepped into the next budget period.
+    pub rollover_ns: Option<u64>,
+    /// When a restore first left a cluster running that is still running.
+    pub old_cluster_start_ns: Option<u64>,
+    /// When a store was last replaced by its backup.
+    pub device_restore_ms: Option<u64>,
+    /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
+    synchronized_head: Option<(Cursor, bool)>,
+}
+
+impl Household {
+    pub fn new(id: HouseholdId, seed: u64, kinds: Kinds, is_tracing: bool) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        Self {
+            id,
+            kinds,
+            history: History::new(is_tracing.then_some(id.suffix)),
+            dispatchers: Dispatchers::default(),
+            service: Service::default(),
+            devices: Vec::new(),
+            connections: Vec::new(),
+            requests: Vec::new(),
+            workload: Workload::draw(&mut random),
+            max_delay_ms: choose(&mut random, &[0, 20, 150]),
+            fault_share: choose(&mut random, &[0.05, 0.2]),
+            last_device: DeviceId(0),
+            next_history_index: 0,
+            setup_end_ms: 0,
+            rollover_ns: None,
+            old_cluster_start_ns: None,
+            device_restore_ms: None,
+            synchronized_head: None,
+            random,
+        }
+    }
+
+    pub fn take_history_index(&mut self) -> DeviceIndex {
+        self.next_history_index += 1;
+        self.next_history_index - 1
+    }
+
+    /// Follows a step of the cloud.
+    pub fn run_step(&mut self, cloud: &mut Cloud, duration_ms: u64) -> Result<()> {
+        self.history.advance_to(cloud.now_ms);
+        self.devices.iter().for_each(|device| device.clock.advance(duration_ms));
+        self.history.outcomes.now_ms = cloud.get_wall_time_ms();
+        self.dispatchers.run_step(self.id, cloud, &mut self.random, &mut self.history)?;
+        self.service.run_step(self.id, cloud, &mut self.workload, &mut self.random, &mut self.history)?;
+        self.advance_requests(cloud)?;
+        for index in 0..self.devices.len() {
+            self.run_effects(index)?;
+            let is_own =
+                |connection: &Connection| connection.involves_device(index) && connection.get_socket().is_some();
+            let needs_connection = self.devices[index].has_cloud_link && !self.connections.iter().any(is_own);
+            if needs_connection && (!cloud.has_faults || self.random.random_bool(0.3)) {
+                let socket = cloud.open_session(self.id, self.devices[index].store.get_principal().clone())?;
+                let round_trip = Duration::from_millis(choose(&mut self.random, &[0, 120]));
+                self.connections
+                    .extend(socket.map(|socket| Connection::to_cloud(index, socket, round_trip, cloud.now_ms)));
+            }
+        }
+        let (max_delay_ms, random, history) = (self.max_delay_ms, &mut self.random, &mut self.history);
+        let mut context =
+            StepContext { now_ms: cloud.now_ms, max_delay_ms, generation: cloud.cluster.generation, random, history };
+        for mut connection in std::mem::take(&mut self.connections) {
+            if connection.run_step(&mut self.devices, &mut context)? {
+                self.connections.push(connection);
+            } else if let Some(socket) = connection.get_socket() {
+                socket.close();
+            }
+        }
+        Ok(())
+    }
+
+    /// An effect succeeds, fails without happening, or is interrupted by a crash before or after it happens.
+    fn run_effects(&mut self, index: usize) -> Result<()> {
+        for started in self.devices[index].store.take_started_effects() {
+            let outcomes = [Some(Outcome::Succeeded); 7].into_iter().chain([Some(Outcome::Failed), None]);
+            let outcome = choose(&mut self.random, &outcomes.collect::<Vec<_>>());
+            if outcome == Some(Outcome::Succeeded) || outcome.is_none() && self.random.random() {
+                self.history.record_effect(parse_action_id(&started.effect.request_id));
+            }
+            self.devices[index].revision += 1;
+            match outcome {
+                Some(outcome) => self.devices[index].store.finish_effect(&started.effect.request_id, outcome.into())?,
+                None => return self.restart_device(index, "device.crash_during_effect"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Messages in flight are lost. The cloud notices only some closures.
+    pub fn close_connections(&mut self, is_closed: impl Fn(&Connection) -> bool) {
+        for connection in self.connections.extract_if(.., |connection| is_closed(connection)) {
+            if let Some(socket) = connection.get_socket().filter(|_| self.random.random_bool(0.8)) {
+                socket.close();
+            }
+        }
+    }
+
+    pub fn restart_device(&mut self, index: usize, event_name: &str) -> Result<()> {
+        self.history.count_event(event_name);
+        self.close_connections(|connection| connection.involves_device(index));
+        self.devices[index].restart(self.random.random())
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Returns true once every action is decided, every webhook has ended, and a sync of all devices has left the
+    /// authority's log unchanged.
+    pub fn poll_full_sync(&mut self, cloud: &mut Cloud) -> Result<bool> {
+        let head = cloud.get_leader_log(self.id)?.map(|log| log.get_head()).transpose()?;
+        let is_idle = self.dispatchers.is_idle()
+            && self.service.is_idle()
+            && !self.has_requests()
+            && self.devices.iter().all(|device| device.held.is_empty());
+        if is_idle && self.synchronized_head.is_some_and(|(known, is_stable)| is_stable && Some(known) == head) {
+            return Ok(true);
+        }
+        let is_pass_complete =
+            self.connections.len() == self.devices.len() && self.connections.iter().all(Connection::has_completed_sync);
+        if is_pass_complete {
+            let is_stable = is_idle && self.synchronized_head.map(|(known, _)| known) == head;
+            self.synchronized_head = head.map(|head| (head, is_stable));
+            if is_stable && head.is_some() {
+                return Ok(true);
+            }
+        }
+        for connection in
+            self.connections.iter_mut().filter(|connection| is_pass_complete || !connection.has_completed_sync())
+        {
+            connection.request_sync(&mut self.history);
+        }
+        Ok(false)
+    }
+
+    /// Also logs each device's state.
+    pub fn describe_pending_work(&self) -> Result<String> {
+        let mut held = Vec::new();
+        for device in &self.devices {
+            let (hold, knowledge) =
+                (device.store.get_restore_hold()?, device.store.read(|view| Ok(view.get_knowledge()?))?);
+            self.history.log(format_args!("{:?}: restore hold {hold:?}, {knowledge:?}", device.get_replica()));
+            for request_id in device.held.values() {
+                held.push((request_id, device.store.get_action_status(request_id)?.reason));
+            }
+        }
+        let (requests, service) = (&self.requests, &self.service);
+        Ok(format!(
+            "held actions: {held:?}; requests: {requests:?}; {service:?}; outbox idle: {}",
+            self.dispatchers.is_idle()
+        ))
+    }
+
+    pub fn end_faults(&mut self) {
+        (self.max_delay_ms, self.synchronized_head) = (0, None);
+        self.close_connections(|connection| connection.get_socket().is_none());
+        self.devices.iter_mut().for_each(|device| device.set_links(true, false, &mut self.history));
+    }
+
+    pub fn discard_removed_devices(&mut self) {
+        let removed_devices = self.history.outcomes.removed_devices.clone();
+        if !removed_devices.is_empty() {
+            // Connections name devices by index.
+            self.close_connections(|_| true);
+            self.devices.retain(|device| !removed_devices.contains(&device.get_id()));
+        }
+    }
+
+    /// Records the final states, and returns the trace hash and the counts, or the first violation.
+    pub fn check(mut self, cloud: &mut Cloud) -> Result<(u64, Counts)> {
+        if let Some(start_ns) = self.rollover_ns {
+            self.history.record_since(start_ns, Operation::PeriodBoundary);
+        }
+        for device in &self.devices {
+            self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);
+        }
+        for node in cloud.cluster.world.list_nodes() {
+            if cloud.cluster.world.get_replica(node, self.id.shard).is_some() {
+                let items = cloud.cluster.get_log(node, self.id)?.list_items("", None, usize::MAX)?;
+                self.history.record_final_state(Replica::Server(node as u32), &items);
+            }
+        }
+        if let Some(count) = cloud.cluster.initial_logs.get_log(self.id).retained_tombstone_count {
+            // Each outbox entry leaves a tombstone, which counts against the retention as a user's does.
+            let count = count.saturating_sub(self.dispatchers.enqueued.len()) as u64;
+            self.history.record(Operation::TombstoneRetention { count });
+        }
+        let outcomes = self.check_outcomes(cloud.was_restored());
+        let result = self.history.check()?;
+        outcomes.map(|()| result)
+    }
+
+    fn check_outcomes(&mut self, was_cloud_restored: bool) -> Result<()> {
+        let store = &self.devices[0].store;
+        let statuses = store.list_actions()?;
+        for status in &statuses {
+            self.history.outcomes.check_final_status(status, was_cloud_restored)?;
+            if let Some(outcome) = status.outcome {
+                let reason = status.reason.map(|reason| format!(".{reason}")).unwrap_or_default();
+                self.history.count_event(&format!("outcome.{outcome}{reason}"));
+            }
+        }
+        // Each period has its own total, and a restored store has lost the records of some spends.
+        if self.rollover_ns.is_none() && self.device_restore_ms.is_none() {
+            let (spent, charged) =
+                (store.get_budget(BUDGET)?.spent, statuses.iter().filter_map(|status| status.charged).sum::<u64>());
+            ensure!(spent == charged, "the ledger shows {spent} spent, but the actions were charged {charged}");
+            self.history.count_event("checked.ledger_count");
+        }
+        Ok(())
+    }
+}

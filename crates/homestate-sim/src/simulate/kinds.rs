@@ -1,0 +1,62 @@
+//! The optional parts of a seed. Each seed draws a subset, because a fault that is always present hides others.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng as _, rngs::SmallRng};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Kind {
+    /// Two or three households share the cluster.
+    Households,
+    /// Devices enroll during the faults.
+    Enrollment,
+    /// Devices are removed, and keep working.
+    Removal,
+    /// Stores are replaced by their backups.
+    DeviceRestore,
+    /// A store is copied without its guard, and both keep working.
+    DeviceCopy,
+    /// The cloud is restored from an archive that lags or is unavailable.
+    CloudRestore,
+    /// After a cloud restore the previous cluster keeps serving devices.
+    OldCluster,
+    /// The cloud service reads, writes and submits actions.
+    Service,
+    /// Actions wait for other devices.
+    FreshFrom,
+    Refund,
+    /// The operator revokes all escrowed shares, and allows them again.
+    Directive,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Kinds(pub BTreeSet<Kind>);
+
+impl Kinds {
+    pub fn draw(random: &mut SmallRng) -> Self {
+        use Kind::*;
+        let shares = [
+            (Households, 0.2),
+            (Enrollment, 0.4),
+            (Removal, 0.35),
+            (DeviceRestore, 0.3),
+            (DeviceCopy, 0.2),
+            (CloudRestore, 0.3),
+            (Service, 0.4),
+            (FreshFrom, 0.3),
+            (Refund, 0.3),
+            (Directive, 0.2),
+        ];
+        let mut kinds =
+            Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect());
+        // A restore keeps its promises only beside these.
+        if kinds.contains(CloudRestore) {
+            kinds.0.retain(|kind| [Households, CloudRestore].contains(kind));
+        }
+        kinds
+    }
+
+    pub fn contains(&self, kind: Kind) -> bool {
+        self.0.contains(&kind)
+    }
+}

@@ -1,0 +1,249 @@
+//! The requests that change a household's membership and budget. Each is repeated until it is answered.
+
+use std::fmt;
+
+use anyhow::{Result, bail};
+use homestate::{
+    DeviceId, Principal, Role,
+    action::{ActionState, BudgetDefinition, PeriodLength},
+};
+use homestate_check::history::{ActionId, Operation};
+use homestate_core::{
+    Error, contract, membership,
+    request::{Request, Response},
+};
+use rand::{Rng as _, seq::IndexedRandom};
+
+use super::{
+    choose,
+    cloud::Cloud,
+    device::SimulatedDevice,
+    household::Household,
+    kinds::Kind,
+    operator::OperatorRequest,
+    workload::{BUDGET, POLICY},
+};
+use crate::fleet::household::parse_action_id;
+
+const BUDGET_LIMIT: u64 = 1_000;
+const ESCROW_CAP: u64 = 600;
+const YEAR_MS: i64 = 365 * 86_400_000;
+const INVITE_LIFETIME_MS: i64 = 30 * 86_400_000;
+const MEMBER: &str = "member";
+
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Creation,
+    Split,
+    Invite(DeviceId),
+    Enrollment(DeviceId),
+    Removal(DeviceId),
+    Refund { action: ActionId, amount: u64 },
+}
+
+enum Sender {
+    Operator(OperatorRequest),
+    /// The index of a device, which sends the request on each of its connections.
+    Device(usize, Request),
+}
+
+pub struct PendingRequest {
+    /// Unique within the household.
+    start_ns: u64,
+    purpose: Purpose,
+    sender: Sender,
+}
+
+impl fmt::Debug for PendingRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.purpose.fmt(formatter)
+    }
+}
+
+impl Household {
+    /// The operator sends it unless `device` names the index of a store.
+    fn send_request(
+        &mut self,
+        cloud: &mut Cloud,
+        purpose: Purpose,
+        device: Option<usize>,
+        request: Request,
+    ) -> Result<()> {
+        self.history.log(format_args!("{purpose:?} is requested by store {device:?}"));
+        let sender = match device {
+            Some(index) => Sender::Device(index, request),
+            None => Sender::Operator(OperatorRequest::send(self.id, request, cloud)?),
+        };
+        self.requests.push(PendingRequest { start_ns: self.history.read_clock_ns(), purpose, sender });
+        Ok(())
+    }
+
+    pub fn request_creation(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let definition = BudgetDefinition {
+            limit: BUDGET_LIMIT,
+            currency: "EUR".into(),
+            period: PeriodLength::Week,
+            escrow: ESCROW_CAP,
+        };
+        let setup = vec![
+            contract::Request::SetPolicy(serde_json::from_str(POLICY)?),
+            contract::Request::SetBudget { name: BUDGET.into(), definition },
+        ];
+        let request = membership::Request::CreateHousehold {
+            name: "home".into(),
+            external_id: None,
+            time_zone: "UTC".into(),
+            setup,
+        };
+        self.history.record(Operation::SetBudget { budget: 0, limit: BUDGET_LIMIT, escrow_cap: ESCROW_CAP });
+        self.send_request(cloud, Purpose::Creation, None, Request::Membership(request))
+    }
+
+    /// Enrolls the first devices.
+    pub fn request_devices(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let is_small = self.kinds.contains(Kind::Households) || self.kinds.contains(Kind::Enrollment);
+        (0..self.random.random_range(2..=if is_small { 2 } else { 4 })).try_for_each(|_| self.request_enrollment(cloud))
+    }
+
+    pub fn request_enrollment(&mut self, cloud: &mut Cloud) -> Result<()> {
+        self.last_device.0 += 1;
+        let (secret_hash, member) = ([self.last_device.0 as u8; 32], MEMBER.to_owned());
+        let request = membership::Request::CreateInvite {
+            secret_hash,
+            member,
+            role: Role::Owner,
+            lifetime_ms: INVITE_LIFETIME_MS,
+        };
+        self.send_request(cloud, Purpose::Invite(self.last_device), None, Request::Membership(request))
+    }
+
+    pub fn request_split(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let devices: std::collections::BTreeSet<_> = self.devices.iter().map(SimulatedDevice::get_id).collect();
+        let max_share = ESCROW_CAP / devices.len() as u64;
+        let remaining = devices.into_iter().filter(|device| !self.history.outcomes.removed_devices.contains(device));
+        let targets = remaining.map(|device| (device, self.random.random_range(0..=max_share))).collect();
+        self.send_request(
+            cloud,
+            Purpose::Split,
+            None,
+            Request::Contract(contract::Request::SplitBudget { name: BUDGET.into(), targets }),
+        )
+    }
+
+    /// The device keeps working, and its peers relay its writes until they learn of the removal. An operator's removal
+    /// would end a restore hold without the device's report, so in a seed that restores the device `owner` requests it.
+    pub fn request_removal(&mut self, cloud: &mut Cloud, index: usize, owner: usize) -> Result<()> {
+        let (device, removed_devices) = (self.devices[index].get_id(), &mut self.history.outcomes.removed_devices);
+        let is_pending = self.requests.iter().any(|request| matches!(request.purpose, Purpose::Removal(_)));
+        let is_known = self.devices[index].has_synchronized && self.devices[owner].has_synchronized;
+        if is_pending
+            || !is_known
+            || removed_devices.contains(&self.devices[owner].get_id())
+            || !removed_devices.insert(device)
+        {
+            return Ok(());
+        }
+        self.history.count_event("device.removal");
+        let sender = (self.kinds.contains(Kind::CloudRestore) || self.random.random()).then_some(owner);
+        self.send_request(
+            cloud,
+            Purpose::Removal(device),
+            sender,
+            Request::Membership(membership::Request::RemoveDevice { device }),
+        )
+    }
+
+    /// Refunds a part of a spend that the device knows, at most once per action.
+    pub fn request_refund(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        let mut statuses = self.devices[index].store.list_actions()?;
+        statuses.retain(|status| status.state == ActionState::Committed && status.charged > Some(0));
+        let Some(status) = statuses.choose(&mut self.random) else { return Ok(()) };
+        let (action, amount) =
+            (parse_action_id(&status.request_id), self.random.random_range(1..=status.charged.unwrap_or(1)));
+        if !self.history.outcomes.request_refund(action, amount) {
+            return Ok(());
+        }
+        self.history.record(Operation::Refund { action, amount });
+        let request =
+            contract::Request::Refund { request_id: status.request_id.clone(), refund_id: "refund".into(), amount };
+        self.send_request(cloud, Purpose::Refund { action, amount }, Some(index), Request::Contract(request))
+    }
+
+    pub fn advance_requests(&mut self, cloud: &mut Cloud) -> Result<()> {
+        for mut request in std::mem::take(&mut self.requests) {
+            let result = match &mut request.sender {
+                Sender::Operator(operator) => operator.poll_result(cloud)?,
+                Sender::Device(index, message) => {
+                    let is_removed = self.history.outcomes.removed_devices.contains(&self.devices[*index].get_id());
+                    if is_removed {
+                        continue;
+                    }
+                    let mut connections = self.connections.iter_mut();
+                    let connection = connections
+                        .find(|connection| connection.involves_device(*index) && connection.get_socket().is_some());
+                    connection.and_then(|connection| connection.poll_request(request.start_ns, message))
+                }
+            };
+            match result {
+                Some(result) => self.handle_result(cloud, request, result)?,
+                None => self.requests.push(request),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_result(
+        &mut self,
+        cloud: &mut Cloud,
+        request: PendingRequest,
+        result: homestate_core::Result<Response>,
+    ) -> Result<()> {
+        self.history.log(format_args!("{request:?} is answered: {:?}", result.as_ref().map(drop)));
+        let has_lost_data = cloud.was_restored() || self.device_restore_ms.is_some();
+        match (request.purpose, result) {
+            (Purpose::Creation | Purpose::Split, Ok(_)) => {}
+            (Purpose::Invite(device), Ok(_)) => {
+                let hash = [device.0 as u8; 32];
+                let request =
+                    membership::Request::Enroll { secret_hash: hash, device, name: "device".into(), key_hash: hash };
+                self.send_request(cloud, Purpose::Enrollment(device), None, Request::Membership(request))?;
+            }
+            (Purpose::Enrollment(device), Ok(_)) => self.add_device(cloud, device)?,
+            (Purpose::Removal(removed), Ok(_)) => {
+                let stores = self.devices.iter().filter(|device| device.get_id() == removed);
+                for &device in stores.flat_map(|store| store.retired_indexes.iter().chain([&store.history_index])) {
+                    self.history.record_since(request.start_ns, Operation::DeviceRemoved { device });
+                }
+            }
+            (Purpose::Refund { action, .. }, Ok(_)) => {
+                self.history.count_event("gate.refund");
+                self.history.outcomes.confirm_refund(action);
+            }
+            // The final status must show that the charge was void.
+            (Purpose::Refund { action, amount }, Err(Error::InvalidInput(text))) if text.contains("not in 1..=0") => {
+                self.history.log(format_args!("the refund of {amount} is refused"));
+                self.history.outcomes.refuse_refund(action);
+            }
+            (Purpose::Refund { .. }, Err(Error::NotFound(_))) if has_lost_data => {}
+            // A restore holds budgets, and can lose an invite.
+            (Purpose::Split | Purpose::Enrollment(_), Err(Error::PermissionDenied(_))) if cloud.was_restored() => {}
+            // The split may name a device that was removed meanwhile, or whose enrollment a restore has lost.
+            (Purpose::Split, Err(Error::InvalidInput(_) | Error::NotFound(_)))
+                if cloud.was_restored() || !self.history.outcomes.removed_devices.is_empty() => {}
+            (purpose, Err(error)) => bail!("{purpose:?} failed: {error}"),
+        }
+        Ok(())
+    }
+
+    fn add_device(&mut self, cloud: &Cloud, device: DeviceId) -> Result<()> {
+        if cloud.has_faults {
+            self.history.count_event("device.late_enrollment");
+        }
+        let wall_ms = cloud.get_wall_time_ms() + choose(&mut self.random, &[0, 0, 30_000, -YEAR_MS, YEAR_MS]);
+        let (principal, history_index) =
+            (Principal { device, member: MEMBER.to_owned(), role: Role::Owner }, self.take_history_index());
+        self.history.log(format_args!("device {device} has the history index {history_index}"));
+        self.devices.push(SimulatedDevice::create(principal, history_index, wall_ms, self.random.random())?);
+        Ok(())
+    }
+}

@@ -32,6 +32,11 @@ impl Clock {
         self.0[dot.chain] = self.0[dot.chain].max(dot.index);
     }
 
+    /// Keeps only the transactions that `other` contains too.
+    pub fn intersect(&mut self, other: &Self) {
+        self.0.iter_mut().enumerate().for_each(|(chain, length)| *length = other.get(chain).min(*length));
+    }
+
     pub fn merge(&mut self, other: &Self) {
         if self.0.len() < other.0.len() {
             self.0.resize(other.0.len(), 0);

@@ -61,7 +61,7 @@ struct Derivation<'a> {
     fresh_clocks: FxHashMap<usize, Clock>,
     /// By lost interval: the cloud's clock at the backup.
     cloud_backups: FxHashMap<usize, Clock>,
-    /// What the remaining devices held at the last cloud restore. The gate waits for all of it.
+    /// What the awaited devices held at the cloud restores so far. The gate waits for all of it.
     recovered: Clock,
     /// Every known version with its transaction, sorted.
     versions: Vec<(Version, usize)>,
@@ -180,8 +180,12 @@ impl Derivation<'_> {
             }
             Step::CloudBackup(interval) => drop(self.cloud_backups.insert(interval, self.get_clock(Replica::Cloud))),
             Step::CloudRestore(interval) => {
+                let mut recovered = self.find_surviving(household.lost_intervals_ns[interval][1]);
+                if household.events.iter().any(|event| event.operation == Operation::InactiveStores) {
+                    recovered.intersect(&self.get_clock(Replica::Cloud));
+                }
+                self.recovered.merge(&recovered);
                 self.replicas.insert(Replica::Cloud, self.cloud_backups[&interval].clone());
-                self.recovered = self.find_surviving(household.lost_intervals_ns[interval][1]);
             }
             Step::StartSync(event) => {
                 if let Operation::Sync { device, peer, .. } = household.events[event].operation {

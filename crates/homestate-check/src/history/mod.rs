@@ -124,6 +124,8 @@ pub enum Operation {
     DeviceCopied { device: DeviceIndex, copy: DeviceIndex },
     /// `action` waits until `device` has synchronized. That is `None` if the device may have several stores.
     FreshFrom { action: ActionId, device: Option<DeviceIndex> },
+    /// A restore may not await every store, because some are new or idle. It still recovers what the cloud held.
+    InactiveStores,
 }
 
 /// A put or a delete.

@@ -11,6 +11,7 @@ use homestate_core::{
     log::HouseholdLog,
     record::Append,
     request::Response,
+    restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     wire::{CloseReason, Message},
 };
 use tokio::sync::oneshot;
@@ -62,6 +63,14 @@ impl HostIo for NodeIo<'_> {
 
     fn get_directive(&self) -> Option<Directive> {
         self.node.get_directive()
+    }
+
+    fn get_archive_progress(&self) -> ArchiveProgress {
+        self.node.storage.get_archive_progress(self.household)
+    }
+
+    fn get_store_idle_timeout_ms(&self) -> u64 {
+        DEFAULT_STORE_IDLE_TIMEOUT_MS
     }
 
     fn has_log(&self) -> bool {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use homestate_consensus::{ShardId, simulation::World};
+use homestate_consensus::ShardId;
+use homestate_core::log::LogSource;
 use rand::Rng as _;
 
-use super::cluster::Logs;
+use super::cluster::{Cluster, Logs};
 
 struct Upload {
     start_ms: u64,
@@ -18,6 +19,8 @@ pub struct Archive {
     pub logs: Logs,
     /// The archive holds exactly the entries that were committed at this time.
     pub time_ms: u64,
+    /// The initial logs of a restored cluster, until its first upload has ended.
+    pub restored_logs: Option<Logs>,
     upload: Option<Upload>,
     max_upload_duration_ms: u64,
     pub is_available: bool,
@@ -25,22 +28,27 @@ pub struct Archive {
 
 impl Archive {
     pub fn new(logs: Logs, time_ms: u64, max_upload_duration_ms: u64) -> Self {
-        Self { logs, time_ms, upload: None, max_upload_duration_ms, is_available: true }
+        Self { logs, time_ms, restored_logs: None, upload: None, max_upload_duration_ms, is_available: true }
     }
 
     /// Starts the archive of a cluster that was restored to `logs`. The previous cluster's upload fails.
-    pub fn begin_generation(&mut self, logs: Logs, time_ms: u64) {
-        (self.logs, self.time_ms, self.upload) = (logs, time_ms, None);
+    pub fn begin_generation(&mut self, logs: Logs) {
+        (self.restored_logs, self.upload) = (Some(logs), None);
     }
 
-    /// Returns whether an upload has ended.
-    pub fn run_step(&mut self, world: &mut World, now_ms: u64) -> Result<bool> {
-        let finished = self.upload.take_if(|upload| upload.end_ms <= now_ms && self.is_available);
-        if let Some(upload) = &finished {
+    pub fn run_step(&mut self, cluster: &mut Cluster, now_ms: u64) -> Result<()> {
+        let world = &mut cluster.world;
+        if let Some(upload) = self.upload.take_if(|upload| upload.end_ms <= now_ms && self.is_available) {
+            if let Some(logs) = self.restored_logs.take() {
+                self.logs = logs;
+            }
             for (shard, count) in upload.entry_counts.iter().filter(|(_, count)| **count > 0) {
                 self.logs.apply_entries(*shard, &world.checker.logs[shard][..*count])?;
             }
             self.time_ms = upload.start_ms;
+            for (household, log) in &mut self.logs.households {
+                cluster.archived_positions.get_or_insert_default().insert(*household, log.get_head()?.position);
+            }
         }
         if self.upload.is_none() {
             let count_entries = |shard: &ShardId| (*shard, world.checker.logs.get(shard).map_or(0, Vec::len));
@@ -48,6 +56,6 @@ impl Archive {
             let end_ms = now_ms + world.random.random_range(0..=self.max_upload_duration_ms);
             self.upload = Some(Upload { start_ms: now_ms, end_ms, entry_counts });
         }
-        Ok(finished.is_some())
+        Ok(())
     }
 }

@@ -5,7 +5,12 @@ use std::{collections::BTreeMap, hash::Hasher as _};
 use anyhow::{Context as _, Result};
 use homestate_consensus::{NodeId, simulation};
 use homestate_core::{
-    HouseholdId, Principal, authority::prepare_restore_hold, escrow::Directive, memory_log::MemoryLog, request::Request,
+    HouseholdId, Principal,
+    authority::begin_generation,
+    escrow::Directive,
+    memory_log::MemoryLog,
+    request::Request,
+    restore::{Generation, RestoreSource},
 };
 use rand::{Rng as _, SeedableRng, rngs::SmallRng, seq::IndexedMutRandom};
 
@@ -53,15 +58,15 @@ impl Cloud {
         });
         let (logs, now_ms) = (Logs::new(logs.collect::<BTreeMap<_, _>>()), world.now_ms);
         let max_upload_duration_ms = choose(&mut random, &[0, 200, 1_500]);
+        let mut cluster = Cluster::new(world, 0, ORIGIN_MS, logs.clone());
+        cluster.archived_positions = kinds.contains(Kind::CloudRestore).then(BTreeMap::new);
         Self {
             now_ms,
             has_faults: false,
             clock_step_ms: 0,
             settings: HostSettings::draw(&mut random),
-            archive: kinds
-                .contains(Kind::CloudRestore)
-                .then(|| Archive::new(logs.clone(), now_ms, max_upload_duration_ms)),
-            cluster: Cluster::new(world, 0, ORIGIN_MS, logs),
+            archive: kinds.contains(Kind::CloudRestore).then(|| Archive::new(logs, now_ms, max_upload_duration_ms)),
+            cluster,
             old_clusters: Vec::new(),
             trace_hash: 0,
             random,
@@ -102,7 +107,7 @@ impl Cloud {
         self.now_ms += duration_ms;
         self.iter_clusters().for_each(|cluster| cluster.world.run_for(duration_ms));
         if let Some(archive) = &mut self.archive {
-            archive.run_step(&mut self.cluster.world, self.now_ms)?;
+            archive.run_step(&mut self.cluster, self.now_ms)?;
         }
         self.old_clusters.iter_mut().chain([&mut self.cluster]).try_for_each(|cluster| cluster.run_step(&self.settings))
     }
@@ -133,7 +138,7 @@ impl Cloud {
     pub fn step_clocks(&mut self) {
         self.clock_step_ms += WEEK_MS;
         for cluster in self.iter_clusters() {
-            cluster.world.machines.values_mut().for_each(|machine| machine.clock_offset_ms += WEEK_MS);
+            cluster.world.advance_clocks(WEEK_MS);
             cluster.request_reevaluation();
         }
     }
@@ -145,19 +150,26 @@ impl Cloud {
 
     /// Replaces the cluster with a new one that starts from the archive. The previous one keeps running.
     pub fn restore_cluster(&mut self) -> Result<()> {
-        let wall_ms = self.get_wall_time_ms();
+        let (wall_ms, generation) = (self.get_wall_time_ms(), self.cluster.generation + 1);
         let archive = self.archive.as_mut().context("the seed has no archive")?;
         let mut households = archive.logs.households.clone();
         let has_shards = |world: &simulation::World| households.keys().all(|id| id.shard < world.map.shard_count);
         let mut worlds = std::iter::repeat_with(|| simulation::generate_world(self.random.random()));
         let mut world = worlds.find(has_shards).expect("the iterator is endless");
         for log in households.values_mut() {
-            let hold = prepare_restore_hold(log, draw_epoch(&mut world), wall_ms)?;
+            let hold = begin_generation(
+                log,
+                Generation(generation),
+                RestoreSource::ArchiveEnd,
+                draw_epoch(&mut world),
+                wall_ms,
+            )?;
             log.apply(&hold.context("the restore hold wrote nothing")?)?;
         }
         let logs = Logs::new(households);
-        archive.begin_generation(logs.clone(), self.now_ms);
-        let mut cluster = Cluster::new(world, self.cluster.generation + 1, wall_ms, logs);
+        archive.begin_generation(logs.clone());
+        let mut cluster = Cluster::new(world, generation, wall_ms, logs);
+        cluster.archived_positions = Some(BTreeMap::new());
         cluster.started_host_count = self.cluster.started_host_count;
         self.old_clusters.push(std::mem::replace(&mut self.cluster, cluster));
         Ok(())

@@ -8,7 +8,9 @@ use std::{cell::RefCell, collections::BTreeMap};
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
 use homestate_consensus::{NodeId, ShardId, simulation::World};
-use homestate_core::{EpochId, HouseholdId, Principal, memory_log::MemoryLog, request::Request};
+use homestate_core::{
+    EpochId, HouseholdId, Position, Principal, memory_log::MemoryLog, request::Request, restore::ArchiveProgress,
+};
 use homestate_server::state_machine::Entry;
 use rand::{Rng as _, seq::IndexedRandom};
 
@@ -61,6 +63,8 @@ pub struct Cluster {
     origin_ms: i64,
     /// What every disk holds before the first entry.
     pub initial_logs: Logs,
+    /// What the archive has acknowledged, if there is one.
+    pub archived_positions: Option<BTreeMap<HouseholdId, Position>>,
     servers: BTreeMap<NodeId, Server>,
     pub started_host_count: u64,
 }
@@ -71,7 +75,15 @@ pub fn draw_epoch(world: &mut World) -> EpochId {
 
 impl Cluster {
     pub fn new(world: World, generation: u64, origin_ms: i64, initial_logs: Logs) -> Self {
-        Self { world, generation, origin_ms, initial_logs, servers: BTreeMap::new(), started_host_count: 0 }
+        Self {
+            world,
+            generation,
+            origin_ms,
+            initial_logs,
+            archived_positions: None,
+            servers: BTreeMap::new(),
+            started_host_count: 0,
+        }
     }
 
     /// Brings the node's log to its state machine's applied index, which a crash may have lowered.
@@ -91,6 +103,12 @@ impl Cluster {
         Ok(logs.get_log(household))
     }
 
+    fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
+        let position =
+            self.archived_positions.as_ref().map(|positions| positions.get(&household).copied().unwrap_or(0));
+        position.map_or(ArchiveProgress::Disabled, ArchiveProgress::Through)
+    }
+
     /// Lists the nodes that serve `shard`, paused and deposed ones included.
     pub fn list_serving_nodes(&self, shard: ShardId) -> Vec<NodeId> {
         self.servers
@@ -108,10 +126,10 @@ impl Cluster {
         operation: impl FnOnce(&mut Option<HostDriver>, &SimulatedIo<'_>, &mut World) -> T,
     ) -> Result<T> {
         self.get_log(node, household)?;
-        let shard_time_ms =
-            self.world.get_median_time_ms(node, household.shard).map(|time_ms| self.origin_ms + time_ms as i64);
+        let shard_time_ms = self.world.get_cluster_time_ms(node).map(|time_ms| self.origin_ms + time_ms as i64);
+        let archive_progress = self.get_archive_progress(household);
         let Server { logs, hosts, .. } = self.servers.get_mut(&node).expect("created above");
-        let io = SimulatedIo { settings, log: RefCell::new(logs.get_log(household)), shard_time_ms };
+        let io = SimulatedIo { settings, log: RefCell::new(logs.get_log(household)), shard_time_ms, archive_progress };
         let mut slot = hosts.remove(&household);
         let result = operation(&mut slot, &io, &mut self.world);
         hosts.extend(slot.map(|host| (household, host)));
@@ -221,7 +239,10 @@ impl Cluster {
 
     fn run_hosts(&mut self, settings: &HostSettings, node: NodeId) -> Result<()> {
         let hosts = self.servers.get(&node).into_iter().flat_map(|server| &server.hosts);
-        let due: Vec<_> = hosts.filter(|(_, host)| host.is_due(&self.world)).map(|(household, _)| *household).collect();
+        let due: Vec<_> = hosts
+            .filter(|(id, host)| host.is_due(&self.world, self.get_archive_progress(**id)))
+            .map(|(household, _)| *household)
+            .collect();
         for household in due {
             let run_steps = |slot: &mut Option<HostDriver>, io: &SimulatedIo<'_>, world: &mut World| {
                 slot.as_mut().expect("listed above").run_steps(io, world)

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use homestate::{DeviceId, action::ActionState};
 use homestate_check::history::Operation;
-use homestate_core::contract;
+use homestate_core::{contract, restore};
 use rand::Rng as _;
 
 use super::{
@@ -118,7 +118,9 @@ impl Household {
     /// Reports whether a store may hold the only copy of a decision, because a restored cloud has not received it yet.
     fn may_hold_only_copy(&mut self, cloud: &mut Cloud) -> Result<bool> {
         let Some(archive) = cloud.archive.as_mut().filter(|_| cloud.cluster.generation > 0) else { return Ok(false) };
-        Ok(contract::get_restore_hold(archive.logs.get_log(self.id))?.is_some() || cloud.has_old_cluster())
+        let is_held =
+            archive.restored_logs.is_some() || restore::get_awaited_devices(archive.logs.get_log(self.id))?.is_some();
+        Ok(is_held || cloud.has_old_cluster())
     }
 
     /// An action that the original has never sent is its own to refuse, so it is copied with none held.

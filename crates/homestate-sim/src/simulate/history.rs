@@ -18,7 +18,6 @@ pub struct History {
     counts: Counts,
     /// The household's number in the trace, if that is printed.
     trace_label: Option<u64>,
-    last_restore_ns: u64,
 }
 
 fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
@@ -35,7 +34,6 @@ impl History {
             trace: DefaultHasher::new(),
             counts: Counts::new(),
             trace_label,
-            last_restore_ns: 0,
         }
     }
 
@@ -70,10 +68,9 @@ impl History {
         self.writer.record(start_ns, end_ns, operation);
     }
 
-    /// The cloud has returned to its state before the household's step at `archive_ms`, or to that of the last restore.
+    /// The cloud has returned to its state before the household's step at `archive_ms`.
     pub fn record_restore(&mut self, archive_ms: u64) {
-        self.record_since((archive_ms * 1_000_000).max(self.last_restore_ns), Operation::CloudRestored);
-        self.last_restore_ns = self.read_clock_ns();
+        self.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
     }
 
     /// Records an operation that took no simulated time.

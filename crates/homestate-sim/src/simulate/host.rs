@@ -12,12 +12,13 @@ use homestate_consensus::{
     simulation::World,
 };
 use homestate_core::{
-    DeviceId, EpochId, HouseholdId, Principal,
+    DeviceId, EpochId, HouseholdId, Position, Principal,
     escrow::Directive,
     log::{HouseholdLog, LogSource},
     memory_log::MemoryLog,
     record::Append,
     request::{Request, Response},
+    restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     wire::{CloseReason, Message},
 };
 use homestate_server::{
@@ -51,6 +52,7 @@ impl Drop for Charge {
 /// What every host of a seed shares.
 pub struct HostSettings {
     limits: Limits,
+    pub store_idle_timeout_ms: u64,
     pub directive: Option<Directive>,
     /// New bulk sessions are refused, and permits are slow.
     pub is_overloaded: bool,
@@ -70,7 +72,8 @@ impl HostSettings {
             max_live_write_count: choose(random, &[4, production.max_live_write_count]),
             ..production
         };
-        Self { limits, directive: None, is_overloaded: false, charged_bytes: Rc::default() }
+        let store_idle_timeout_ms = choose(random, &[200, 2_000, DEFAULT_STORE_IDLE_TIMEOUT_MS]);
+        Self { limits, store_idle_timeout_ms, directive: None, is_overloaded: false, charged_bytes: Rc::default() }
     }
 }
 
@@ -78,6 +81,7 @@ pub struct SimulatedIo<'a> {
     pub settings: &'a HostSettings,
     pub log: RefCell<&'a mut MemoryLog>,
     pub shard_time_ms: Option<i64>,
+    pub archive_progress: ArchiveProgress,
 }
 
 impl HostIo for SimulatedIo<'_> {
@@ -95,6 +99,14 @@ impl HostIo for SimulatedIo<'_> {
 
     fn get_directive(&self) -> Option<Directive> {
         self.settings.directive
+    }
+
+    fn get_archive_progress(&self) -> ArchiveProgress {
+        self.archive_progress
+    }
+
+    fn get_store_idle_timeout_ms(&self) -> u64 {
+        self.settings.store_idle_timeout_ms
     }
 
     fn has_log(&self) -> bool {
@@ -161,12 +173,23 @@ pub struct HostDriver {
     /// When the requested permit is granted.
     permit_ms: Option<u64>,
     wake_ms: Option<u64>,
+    awaited_archive_position: Option<Position>,
 }
 
 impl HostDriver {
     pub fn new(household: HouseholdId, node: NodeId, term: u64, epoch: EpochId) -> Self {
         let (host, waker) = (Host::new(household, epoch), Waker::default());
-        Self { household, node, term, host, waker, round: None, permit_ms: None, wake_ms: None }
+        Self {
+            household,
+            node,
+            term,
+            host,
+            waker,
+            round: None,
+            permit_ms: None,
+            wake_ms: None,
+            awaited_archive_position: None,
+        }
     }
 
     pub fn open_session(
@@ -199,8 +222,9 @@ impl HostDriver {
     }
 
     /// Reports whether anything has happened that would wake the production driver.
-    pub fn is_due(&self, world: &World) -> bool {
+    pub fn is_due(&self, world: &World, archive_progress: ArchiveProgress) -> bool {
         self.waker.get()
+            || self.awaited_archive_position.is_some_and(|position| position <= archive_progress.get_position())
             || self.round.is_some_and(|request_id| world.replies.contains_key(&request_id))
             || [self.permit_ms, self.wake_ms].into_iter().flatten().any(|time_ms| time_ms <= world.now_ms)
     }
@@ -209,7 +233,7 @@ impl HostDriver {
     pub fn run_steps(&mut self, io: &SimulatedIo<'_>, world: &mut World) -> Result<HostState> {
         let (shard, term, now_ms) = (self.household.shard, self.term, world.now_ms);
         for _ in 0..MAX_STEP_COUNT {
-            if !self.is_due(world) {
+            if !self.is_due(world, io.archive_progress) {
                 break;
             }
             let reply = self.round.and_then(|request_id| world.replies.remove(&request_id));
@@ -223,7 +247,7 @@ impl HostDriver {
                 Err(error) => bail!("the host of household {} on node {}: {error}", self.household, self.node),
             };
             self.waker.set(step.has_more);
-            self.wake_ms = step.wake_ms;
+            (self.wake_ms, self.awaited_archive_position) = (step.wake_ms, step.awaited_archive_position);
             if let Some(request) = step.permit_request {
                 let max_delay_ms = if io.settings.is_overloaded { 300 } else { choose(&mut world.random, &[0, 0, 20]) };
                 self.permit_ms = Some(now_ms + world.random.random_range(0..=max_delay_ms));

@@ -13,7 +13,7 @@ use super::{
     cloud::Cloud,
     device::SimulatedDevice,
     history::History,
-    kinds::Kinds,
+    kinds::{Kind, Kinds},
     network::{Connection, StepContext},
     outbox::Dispatchers,
     requests::PendingRequest,
@@ -215,6 +215,10 @@ impl Household {
     pub fn check(mut self, cloud: &mut Cloud) -> Result<(u64, Counts)> {
         if let Some(start_ns) = self.rollover_ns {
             self.history.record_since(start_ns, Operation::PeriodBoundary);
+        }
+        let has_new_stores = self.kinds.contains(Kind::Enrollment) || self.kinds.contains(Kind::DeviceCopy);
+        if has_new_stores || self.rollover_ns.is_some() || cloud.settings.store_idle_timeout_ms < cloud.now_ms {
+            self.history.record(Operation::InactiveStores);
         }
         for device in &self.devices {
             self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);

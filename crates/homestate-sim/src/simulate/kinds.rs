@@ -42,6 +42,7 @@ impl Kinds {
             (DeviceRestore, 0.3),
             (DeviceCopy, 0.2),
             (CloudRestore, 0.3),
+            (OldCluster, 0.5),
             (Service, 0.4),
             (FreshFrom, 0.3),
             (Refund, 0.3),

@@ -48,7 +48,7 @@ impl OutcomeChecker {
             device,
             fresh_from: action.fresh_from.clone(),
             refund: None,
-            has_executor: action.executor != Executor::None,
+            has_executor: matches!(action.executor, Executor::Device | Executor::Cloud),
             expires_at_ms: self.now_ms + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
             had_link: has_link,
             is_cancelled: false,

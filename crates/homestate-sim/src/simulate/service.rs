@@ -174,7 +174,7 @@ impl ServiceOperation {
                 }
                 let log = cloud.cluster.get_log(node, household)?;
                 let item = log.get_item(key)?;
-                let token = ReadToken::for_item(&item, log.get_knowledge()?);
+                let token = ReadToken::for_item(&item, log.get_read_point()?);
                 let basis = token.get_basis(log, &item)?;
                 read = Some((item, token, basis));
             }

@@ -19,7 +19,7 @@ use super::{
 use crate::fleet::household::{convert_state, convert_version, hash_value};
 
 pub const BUDGET: &str = "weekly";
-pub const POLICY: &str = r#"{"kinds": {"buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#;
+pub const POLICY: &str = r#"{"kinds": {"*": {}, "buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#;
 const PREFIXES: [&str; 2] = ["rule/", "note/"];
 const REMEMBERED_READ_COUNT: usize = 4;
 /// A slow link receives such a value in several fragments.

@@ -6,6 +6,7 @@ use homestate_core::{
     log::HouseholdLog,
     record::Append,
     request::Response,
+    restore::ArchiveProgress,
     wire::{CloseReason, Message},
 };
 
@@ -45,6 +46,11 @@ pub trait HostIo {
 
     /// Returns the fleet-wide directive.
     fn get_directive(&self) -> Option<Directive>;
+
+    fn get_archive_progress(&self) -> ArchiveProgress;
+
+    /// Returns how long a store stays active without a session.
+    fn get_store_idle_timeout_ms(&self) -> u64;
 
     /// Reports whether the household has a log on this node.
     fn has_log(&self) -> bool;

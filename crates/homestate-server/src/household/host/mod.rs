@@ -5,6 +5,7 @@
 //!
 //! - a connection has input, or has room for output;
 //! - the [`Proposal`] has committed or failed, or the requested permit is granted;
+//! - the archive has reached [`Step::awaited_archive_position`];
 //! - the time of [`Step::wake_ms`] has come, or the last step returned [`Step::has_more`].
 //!
 //! After an error, or when the node no longer leads the shard in the same term, the driver calls [`Host::stop`].
@@ -57,6 +58,8 @@ pub struct Step {
     pub permit_request: Option<PermitRequest>,
     /// The monotonic time of the next step, unless something else causes one.
     pub wake_ms: Option<u64>,
+    /// The lowest position of the log for whose archiving something waits.
+    pub awaited_archive_position: Option<Position>,
     /// Another step may find work.
     pub has_more: bool,
     /// The household has been unused for [`Limits::idle_timeout_ms`], so the driver may drop the host.
@@ -229,6 +232,9 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         self.start_round(io, now_ms, &mut step)?;
         step.has_more |= self.remove_ended_sessions(io);
         step.is_idle = self.check_idleness(io.get_limits(), now_ms);
+        if !self.is_round_in_flight() {
+            step.awaited_archive_position = self.authority.get_awaited_archive_position();
+        }
         // A round's end causes a step anyway.
         let deadline_ms = self.deadline.map(|(_, wake_ms)| wake_ms).filter(|wake_ms| *wake_ms > now_ms);
         step.wake_ms =

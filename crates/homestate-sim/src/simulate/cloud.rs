@@ -31,7 +31,6 @@ pub struct Cloud {
     /// Monotonic time.
     pub now_ms: u64,
     random: SmallRng,
-    pub has_faults: bool,
     /// How far the true wall clock was stepped.
     clock_step_ms: u64,
     pub settings: HostSettings,
@@ -62,7 +61,6 @@ impl Cloud {
         cluster.archived_positions = kinds.contains(Kind::CloudRestore).then(BTreeMap::new);
         Self {
             now_ms,
-            has_faults: false,
             clock_step_ms: 0,
             settings: HostSettings::draw(&mut random),
             archive: kinds.contains(Kind::CloudRestore).then(|| Archive::new(logs, now_ms, max_upload_duration_ms)),
@@ -134,11 +132,11 @@ impl Cloud {
         leader.map(|leader| self.cluster.get_log(leader.node, household)).transpose()
     }
 
-    /// Steps the clocks of the existing machines into the next budget period.
-    pub fn step_clocks(&mut self) {
-        self.clock_step_ms += WEEK_MS;
+    /// Steps the clocks of the existing machines.
+    pub fn step_clocks(&mut self, step_ms: u64) {
+        self.clock_step_ms += step_ms;
         for cluster in self.iter_clusters() {
-            cluster.world.advance_clocks(WEEK_MS);
+            cluster.world.advance_clocks(step_ms);
             cluster.request_reevaluation();
         }
     }

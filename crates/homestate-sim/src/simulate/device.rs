@@ -75,6 +75,8 @@ pub struct SimulatedDevice {
     pub submitted: Vec<(Action, history::Action)>,
     /// The request ids of the actions with no recorded decision.
     pub held: BTreeMap<ActionId, String>,
+    /// The actions that followed a backup that was restored.
+    pub forgotten_actions: Vec<ActionId>,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
@@ -117,6 +119,7 @@ impl SimulatedDevice {
             reads: Vec::new(),
             submitted: Vec::new(),
             held: BTreeMap::new(),
+            forgotten_actions: Vec::new(),
         }
     }
 
@@ -181,6 +184,8 @@ impl SimulatedDevice {
         if held.keys().any(|action| self.held.contains_key(action)) {
             history.count_event("device.restore_with_undecided_action");
         }
+        let submitted = self.submitted.iter().map(|(_, description)| description.id);
+        self.forgotten_actions.extend(submitted.chain(self.held.keys().copied()).filter(|id| !held.contains_key(id)));
         // Each action that the backup holds needs a decision again, which must equal any earlier one.
         (self.store, self.held, self.history_index) = (store, held, history_index);
         self.has_synchronized = has_synchronized;

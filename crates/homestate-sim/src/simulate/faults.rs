@@ -7,7 +7,7 @@ use homestate_core::{contract, restore};
 use rand::Rng as _;
 
 use super::{
-    cloud::{Cloud, WEEK_MS},
+    cloud::Cloud,
     device::SimulatedDevice,
     household::Household,
     kinds::Kind,
@@ -139,9 +139,9 @@ impl Household {
     }
 
     /// Follows [`Cloud::step_clocks`].
-    pub fn step_clocks(&mut self, cloud: &Cloud) {
-        self.rollover_ns = Some(self.history.read_clock_ns());
-        self.devices.iter().for_each(|device| device.clock.advance(WEEK_MS));
+    pub fn step_clocks(&mut self, cloud: &Cloud, step_ms: u64) {
+        self.rollover_ns.get_or_insert(self.history.read_clock_ns());
+        self.devices.iter().for_each(|device| device.clock.advance(step_ms));
         self.history.outcomes.now_ms = cloud.get_wall_time_ms();
     }
 

@@ -27,14 +27,7 @@ fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
 impl History {
     pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        Self {
-            writer,
-            outcomes,
-            time_ns: 0,
-            trace: DefaultHasher::new(),
-            counts: Counts::new(),
-            trace_label,
-        }
+        Self { writer, outcomes, time_ns: 0, trace: DefaultHasher::new(), counts: Counts::new(), trace_label }
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {

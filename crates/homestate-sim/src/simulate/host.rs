@@ -52,7 +52,9 @@ impl Drop for Charge {
 /// What every host of a seed shares.
 pub struct HostSettings {
     limits: Limits,
+    /// Applies during the faults. A short one makes every round write.
     pub store_idle_timeout_ms: u64,
+    pub has_faults: bool,
     pub directive: Option<Directive>,
     /// New bulk sessions are refused, and permits are slow.
     pub is_overloaded: bool,
@@ -73,7 +75,14 @@ impl HostSettings {
             ..production
         };
         let store_idle_timeout_ms = choose(random, &[200, 2_000, DEFAULT_STORE_IDLE_TIMEOUT_MS]);
-        Self { limits, store_idle_timeout_ms, directive: None, is_overloaded: false, charged_bytes: Rc::default() }
+        Self {
+            limits,
+            store_idle_timeout_ms,
+            has_faults: false,
+            directive: None,
+            is_overloaded: false,
+            charged_bytes: Rc::default(),
+        }
     }
 }
 
@@ -106,7 +115,7 @@ impl HostIo for SimulatedIo<'_> {
     }
 
     fn get_store_idle_timeout_ms(&self) -> u64 {
-        self.settings.store_idle_timeout_ms
+        if self.settings.has_faults { self.settings.store_idle_timeout_ms } else { DEFAULT_STORE_IDLE_TIMEOUT_MS }
     }
 
     fn has_log(&self) -> bool {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use homestate::{DeviceId, action::Outcome};
+use homestate::{
+    DeviceId,
+    action::{ActionStatus, Outcome},
+};
 use homestate_check::history::{DeviceIndex, Operation, Replica};
 use homestate_core::{Cursor, HouseholdId, log::LogSource, view::ItemView};
 use rand::{Rng as _, SeedableRng, rngs::SmallRng};
@@ -94,7 +97,7 @@ impl Household {
             let is_own =
                 |connection: &Connection| connection.involves_device(index) && connection.get_socket().is_some();
             let needs_connection = self.devices[index].has_cloud_link && !self.connections.iter().any(is_own);
-            if needs_connection && (!cloud.has_faults || self.random.random_bool(0.3)) {
+            if needs_connection && (!cloud.settings.has_faults || self.random.random_bool(0.3)) {
                 let socket = cloud.open_session(self.id, self.devices[index].store.get_principal().clone())?;
                 let round_trip = Duration::from_millis(choose(&mut self.random, &[0, 120]));
                 self.connections
@@ -209,6 +212,16 @@ impl Household {
             self.close_connections(|_| true);
             self.devices.retain(|device| !removed_devices.contains(&device.get_id()));
         }
+    }
+
+    /// Reports whether an effect has no outcome because a restore made its store forget the action. It must end at expiry.
+    pub fn has_orphaned_effect(&self) -> Result<bool> {
+        let is_forgotten = |status: &ActionStatus| {
+            let id = parse_action_id(&status.request_id);
+            self.devices.iter().any(|device| device.forgotten_actions.contains(&id))
+                && self.history.outcomes.lacks_outcome(status)
+        };
+        Ok(self.devices[0].store.list_actions()?.iter().any(is_forgotten))
     }
 
     /// Records the final states, and returns the trace hash and the counts, or the first violation.

@@ -64,7 +64,7 @@ impl Dispatchers {
         random: &mut SmallRng,
         history: &mut History,
     ) -> Result<()> {
-        let (has_faults, mut pending) = (cloud.has_faults, contract::Outbox::new());
+        let (has_faults, mut pending) = (cloud.settings.has_faults, contract::Outbox::new());
         for node in cloud.cluster.list_serving_nodes(household.shard) {
             pending.extend(contract::get_outbox(cloud.cluster.get_log(node, household)?)?);
         }

@@ -111,6 +111,13 @@ impl OutcomeChecker {
         Ok(())
     }
 
+    pub fn lacks_outcome(&self, status: &ActionStatus) -> bool {
+        let action = self.actions.get(&parse_action_id(&status.request_id));
+        action.is_some_and(|action| action.has_executor)
+            && status.state != ActionState::Refused
+            && status.outcome.is_none()
+    }
+
     /// After the drain every effect has an outcome, and none contradicts what happened.
     pub fn check_final_status(&mut self, status: &ActionStatus, was_cloud_restored: bool) -> Result<()> {
         let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;

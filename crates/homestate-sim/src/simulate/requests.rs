@@ -236,7 +236,7 @@ impl Household {
     }
 
     fn add_device(&mut self, cloud: &Cloud, device: DeviceId) -> Result<()> {
-        if cloud.has_faults {
+        if cloud.settings.has_faults {
             self.history.count_event("device.late_enrollment");
         }
         let wall_ms = cloud.get_wall_time_ms() + choose(&mut self.random, &[0, 0, 30_000, -YEAR_MS, YEAR_MS]);

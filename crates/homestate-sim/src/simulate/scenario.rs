@@ -14,9 +14,10 @@ use rand::{Rng as _, SeedableRng, rngs::SmallRng};
 
 use super::{
     Counts, Options, choose,
-    cloud::Cloud,
+    cloud::{Cloud, WEEK_MS},
     household::Household,
     kinds::{Kind, Kinds},
+    workload::ACTION_EXPIRY_S,
 };
 
 const STEP_COUNT: usize = 400;
@@ -101,7 +102,7 @@ impl Scenario {
     }
 
     fn run_faults(&mut self) -> Result<()> {
-        self.cloud.has_faults = true;
+        self.cloud.settings.has_faults = true;
         self.start_cluster_faults();
         let server_fault_share = choose(&mut self.random, &[0.0, 0.02, 0.05, 0.15]);
         let cloud_event_share = choose(&mut self.random, &[0.02, 0.05]);
@@ -125,8 +126,7 @@ impl Scenario {
             0 if !self.has_stepped_clocks && self.random.random_bool(0.4) => {
                 self.count_event("cloud.next_budget_period");
                 self.has_stepped_clocks = true;
-                self.cloud.step_clocks();
-                self.households.iter_mut().for_each(|household| household.step_clocks(&self.cloud));
+                self.step_clocks(WEEK_MS);
             }
             1 | 2 => self.cloud.settings.is_overloaded = self.random.random_bool(0.3),
             3 if self.kinds.contains(Kind::Directive) => {
@@ -139,6 +139,11 @@ impl Scenario {
             _ => {}
         }
         Ok(())
+    }
+
+    fn step_clocks(&mut self, step_ms: u64) {
+        self.cloud.step_clocks(step_ms);
+        self.households.iter_mut().for_each(|household| household.step_clocks(&self.cloud, step_ms));
     }
 
     fn toggle_archive(&mut self) -> Result<()> {
@@ -180,7 +185,7 @@ impl Scenario {
 
     fn drain(&mut self) -> Result<()> {
         self.count_event("cloud.faults_end");
-        (self.cloud.has_faults, self.cloud.settings.is_overloaded) = (false, false);
+        (self.cloud.settings.has_faults, self.cloud.settings.is_overloaded) = (false, false);
         self.cloud.archive.iter_mut().for_each(|archive| archive.is_available = true);
         self.stop_old_clusters()?;
         simulation::end_faults(&mut self.cloud.cluster.world);
@@ -188,6 +193,17 @@ impl Scenario {
         self.run_until("the answers to all requests", |household, _| Ok(!household.has_requests()))?;
         self.households.iter_mut().for_each(Household::discard_removed_devices);
         self.run_until("a sync of all devices", Household::poll_full_sync)?;
+        if self
+            .households
+            .iter()
+            .try_fold(false, |is_found, household| anyhow::Ok(is_found | household.has_orphaned_effect()?))?
+        {
+            self.count_event("cloud.expiry_of_orphaned_effects");
+            self.step_clocks(ACTION_EXPIRY_S * 1_000);
+            self.run_step(1_000)?;
+            self.households.iter_mut().for_each(Household::end_faults);
+            self.run_until("the expiry of orphaned effects", Household::poll_full_sync)?;
+        }
         self.cloud.cluster.world.wait_until_settled();
         self.cloud.cluster.world.check_convergence();
         Ok(())

@@ -64,6 +64,12 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
         _ = terminate.recv() => {}
         () = node.consensus.wait_until_stopped() => bail!("consensus stopped after a fatal error; see the log"),
     }
+    tracing::info!("waiting for running webhooks; a second signal skips that");
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        () = node.outbox.drain_attempts() => {}
+    }
     tracing::info!("handing over leadership");
     node.consensus.shut_down().await;
     drop(listeners);

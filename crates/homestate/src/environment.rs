@@ -20,6 +20,12 @@ impl BootTime {
     pub fn get_elapsed_ms(self, earlier: Self) -> Option<u64> {
         self.uptime_ms.checked_sub(earlier.uptime_ms).filter(|_| self.boot_id == earlier.boot_id)
     }
+
+    /// Returns a lower bound of the time since `earlier`. It does not trust a different `boot_id` to
+    /// prove a reboot, because a platform without one gives each process its own.
+    pub fn get_minimum_elapsed_ms(self, earlier: Self) -> u64 {
+        self.uptime_ms.checked_sub(earlier.uptime_ms).unwrap_or(self.uptime_ms)
+    }
 }
 
 pub trait Clock: Debug + Send + Sync {
@@ -56,13 +62,22 @@ impl Clock for SystemClock {
     }
 }
 
-/// Without a kernel boot id, each process counts as a new boot, which only holds more actions.
+/// Without a kernel boot id each process has its own, so a copy's age is unknown until that process synchronizes.
 fn get_boot_id() -> u128 {
     static BOOT_ID: OnceLock<u128> = OnceLock::new();
-    *BOOT_ID.get_or_init(|| {
-        let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or_else(|_| rand::random())
-    })
+    let parse_uuid = |text: String| u128::from_str_radix(&text.trim().replace('-', ""), 16).ok();
+    *BOOT_ID.get_or_init(|| read_boot_uuid().and_then(parse_uuid).unwrap_or_else(rand::random))
+}
+
+#[cfg(target_vendor = "apple")]
+fn read_boot_uuid() -> Option<String> {
+    use sysctl::Sysctl;
+    sysctl::Ctl::new("kern.bootsessionuuid").and_then(|control| control.value_string()).ok()
+}
+
+#[cfg(not(target_vendor = "apple"))]
+fn read_boot_uuid() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
 #[derive(Clone, Copy, Debug, Default)]

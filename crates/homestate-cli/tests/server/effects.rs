@@ -87,6 +87,16 @@ async fn set_outbox_paused(cluster: &Cluster, is_paused: bool) {
     }
 }
 
+async fn count_connection_failures(cluster: &Cluster) -> u64 {
+    let mut total = 0;
+    for node in 1..=3 {
+        let metrics = cluster.send_http_get(node, "/metrics", None).await.1;
+        let sample = metrics.lines().find_map(|line| line.strip_prefix("homestate_outbox_connection_failures_total "));
+        total += sample.unwrap().parse::<u64>().unwrap();
+    }
+    total
+}
+
 /// Yields the connections whose TLS handshake succeeds.
 struct TlsListener(TcpListener, TlsAcceptor);
 
@@ -146,12 +156,20 @@ async fn https_webhook_is_signed_and_reaches_only_a_receiver_with_a_trusted_cert
     let device = join_device(&cluster.admin, cluster.create_household().await, directory.path()).await;
     device.start_background_sync();
     for (kind, _, _) in targets {
-        device.submit_action(Action { executor: Executor::Cloud, ..Action::new(kind, kind) }).unwrap();
+        device.put("rule", kind).unwrap();
+        let action = Action { reads: vec![device.get("rule").unwrap().token], ..Action::new(kind, kind) };
+        let failure_count = count_connection_failures(&cluster).await;
+        device.submit_action(Action { executor: Executor::Cloud, ..action }).unwrap();
+        if kind != "trusted" {
+            // A failed handshake sends nothing, so the effect is retried until its recheck fails.
+            wait_until(kind, async || count_connection_failures(&cluster).await > failure_count).await;
+            device.put("rule", "changed").unwrap();
+        }
         wait_until(kind, async || device.get_action_status(kind).unwrap().outcome.is_some()).await;
         let status = device.get_action_status(kind).unwrap();
         let expected = match kind {
             "trusted" => (Outcome::Succeeded, Some(json!({ "seat": 4 }).into())),
-            _ => (Outcome::Unknown, None),
+            _ => (Outcome::NotRun, None),
         };
         assert_eq!((status.outcome.unwrap(), status.result), expected, "{kind}");
     }
@@ -196,6 +214,39 @@ async fn webhook_is_sent_at_most_once_across_a_leader_crash_and_a_pause() {
     set_outbox_paused(&cluster, false).await;
     assert_eq!(requests.recv().await.unwrap(), "paused");
     wait_for_outcome("paused", Outcome::Succeeded).await;
+    assert!(requests.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn terminated_leader_records_the_outcome_of_its_running_webhook() {
+    let (mut cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (sender, mut requests) = mpsc::unbounded_channel();
+    let handle_request = async move || {
+        let (responder, response) = tokio::sync::oneshot::channel::<()>();
+        sender.send(responder).unwrap();
+        response.await.unwrap();
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().route("/", post(handle_request))).into_future());
+    configure_webhooks(&mut cluster, &[("*", &url, None)]).await;
+    let household = cluster.create_household().await;
+    let device = join_device(&cluster.admin, household, directory.path()).await;
+    device.start_background_sync();
+    device.submit_action(Action { executor: Executor::Cloud, ..Action::new("trip", "book") }).unwrap();
+    let responder = requests.recv().await.unwrap();
+
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    cluster.processes.signal_node(leader, libc::SIGTERM).unwrap();
+    let log_path = cluster.processes.get_directory().get_node_directory(leader).join("node.log");
+    let has_logged = |text: &str| std::fs::read_to_string(&log_path).unwrap().contains(text);
+    wait_until("the drain", async || has_logged("waiting for running webhooks")).await;
+    device.sync().await.unwrap();
+    assert!(!has_logged("handing over leadership"));
+    responder.send(()).unwrap();
+    wait_until("the exit", async || has_logged("the node has stopped")).await;
+    wait_until("the outcome", async || device.get_action_status("trip").unwrap().outcome == Some(Outcome::Succeeded))
+        .await;
     assert!(requests.is_empty());
 }
 

@@ -121,8 +121,8 @@ pub fn commit_locally(
     let mut commit = Commit { class, executor: submission.executor, ..Commit::default() };
     commit.process = (submission.executor == Executor::Device).then_some(context.process);
     if let Some(spend) = &submission.spend {
-        let holder = context.process.holder;
-        let funding = escrow::spend_share(transaction, holder, spend, context.latest_cloud_ms, context.is_connected)?;
+        let funding =
+            escrow::spend_share(transaction, context.process, spend, context.latest_cloud_ms, context.is_connected)?;
         commit.charge = Some(Charge::new(spend.clone(), funding));
     }
     commit.writes = apply_writes(transaction, submission.writes.iter().cloned())?;

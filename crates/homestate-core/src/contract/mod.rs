@@ -19,6 +19,7 @@
 mod action;
 mod barrier;
 mod checks;
+mod dispatcher;
 mod gate;
 mod hold;
 mod json;
@@ -53,13 +54,14 @@ pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     barrier::{BARRIERS_KEY, list_tickets},
     checks::find_refusal,
+    dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, Verdict},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
     lost::{Fingerprint, get_lost_commit, has_lost_cancellation, record_lost_commits},
-    outbox::{Dispatch, Effect, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
+    outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome},
     permit::Permit,
     policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
@@ -124,9 +126,14 @@ pub enum Request {
         amount: u64,
     },
 
-    /// Owner only, like the next five.
+    /// Owner only, like the next six.
     SetPolicy(Policy),
     SetBudget {
+        name: String,
+        definition: BudgetDefinition,
+    },
+    /// As [`Self::SetBudget`], but an existing budget keeps its escrow cap, as far as the new limit allows.
+    SetBudgetLimit {
         name: String,
         definition: BudgetDefinition,
     },
@@ -150,9 +157,25 @@ pub enum Request {
     /// Operator only, like the rest. Follows a restore from backup.
     HoldForRestore,
     ApplyDirective(Directive),
-    /// Answered by [`Response::Dispatch`]. `dispatcher` is a random id, and `retry_window_ms` is
-    /// present for an idempotent target.
+    /// Rechecks an effect. `retry_window_ms` is present for an idempotent target. Answered, like
+    /// [`Self::StartAttempt`], by [`Response::Effect`].
+    CheckEffect {
+        id: ActionId,
+        retry_window_ms: Option<u64>,
+    },
+    /// Takes back the start record of an attempt that sent nothing.
+    ReleaseEffect {
+        id: ActionId,
+        dispatcher: u64,
+    },
+    /// As [`Self::StartAttempt`], answered by [`Response::Dispatch`].
     StartEffect {
+        id: ActionId,
+        dispatcher: u64,
+        retry_window_ms: Option<u64>,
+    },
+    /// Also writes the start record. `dispatcher` is a random id of one attempt, other than 0.
+    StartAttempt {
         id: ActionId,
         dispatcher: u64,
         retry_window_ms: Option<u64>,
@@ -181,6 +204,7 @@ pub enum Response {
         now_ms: i64,
     },
     Status(Box<ActionStatus>),
+    Effect(EffectState),
     Dispatch(Option<Dispatch>),
     Outbox(Outbox),
 }
@@ -268,12 +292,25 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             return credit_and_respond(context, &id);
         }
         Request::StartEffect { id, dispatcher, retry_window_ms } => {
-            return outbox::start_effect(context, &id, dispatcher, retry_window_ms).map(Response::Dispatch);
+            return Ok(Response::Dispatch(
+                match outbox::advance_effect(context, &id, Some(dispatcher), retry_window_ms)? {
+                    EffectState::Started(dispatch) => Some(*dispatch),
+                    _ => None,
+                },
+            ));
         }
+        Request::StartAttempt { id, dispatcher, retry_window_ms } => {
+            return outbox::advance_effect(context, &id, Some(dispatcher), retry_window_ms).map(Response::Effect);
+        }
+        Request::CheckEffect { id, retry_window_ms } => {
+            return outbox::advance_effect(context, &id, None, retry_window_ms).map(Response::Effect);
+        }
+        Request::ReleaseEffect { id, dispatcher } => outbox::release_effect(context, &id, dispatcher),
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, tickets } => settle_holder(context, holder, &tickets),
         Request::SetPolicy(policy) => policy::set_policy(context, policy),
         Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition),
+        Request::SetBudgetLimit { name, definition } => escrow::set_budget_limit(context, &name, definition),
         Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
         Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
         Request::WriteOffShare { name, device } => begin_write_off(context, &name, device),
@@ -289,7 +326,8 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::ApplyDirective(directive) => escrow::apply_directive(context, directive),
         Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
         Request::SkipEffect { id } => {
-            outbox::skip_effect(context, &id, Cause::new(Reason::NoHandler, "the kind has no webhook target"))
+            let cause = Cause::new(Reason::NoHandler, "the kind has no webhook target");
+            outbox::skip_effect(context, &id, cause).map(drop)
         }
     }?;
     Ok(Response::Done { position: context.transaction.get_knowledge()?.cursor.position, now_ms })
@@ -311,12 +349,16 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         }
         Request::SetPolicy(_) => (is_owner, "only an owner may set the policy"),
         Request::SetBudget { .. }
+        | Request::SetBudgetLimit { .. }
         | Request::SplitBudget { .. }
         | Request::RevokeShare { .. }
         | Request::WriteOffShare { .. } => (is_owner, "only an owner may change a budget"),
         Request::OverrideRestoreHold => (is_owner, "only an owner may override the restore hold"),
         Request::HoldForRestore
         | Request::ApplyDirective(_)
+        | Request::CheckEffect { .. }
+        | Request::ReleaseEffect { .. }
+        | Request::StartAttempt { .. }
         | Request::StartEffect { .. }
         | Request::FinishEffect { .. }
         | Request::SkipEffect { .. }

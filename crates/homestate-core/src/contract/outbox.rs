@@ -18,6 +18,8 @@ use crate::{DeviceId, Result, request::Context, system, token::ReadSet, view::It
 
 pub const OUTBOX_KEY: &str = "\0outbox";
 const EFFECT_PREFIX: &str = "\0effect/";
+/// No attempt has this id, so none can take the start record back.
+const SEVERAL_ATTEMPTS: u64 = 0;
 const MAX_PENDING_EFFECTS: usize = 256;
 
 /// What an executor is told about a committed action.
@@ -48,8 +50,11 @@ impl Effect {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxEntry {
     pub kind: String,
-    /// The dispatcher that first started the effect, and the authority's clock then.
+    /// The only attempt that was started, or [`SEVERAL_ATTEMPTS`], and the authority's clock at the first start.
+    /// `None` proves that no request has left.
     pub start: Option<(u64, i64)>,
+    /// `None` in an entry of format version 1.
+    pub committed_at_ms: Option<i64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +66,16 @@ struct StoredEffect {
 }
 
 impl system::SystemValue for StoredEffect {}
-impl system::SystemValue for BTreeMap<ActionId, OutboxEntry> {}
+
+impl system::SystemValue for Outbox {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        let entries: BTreeMap<ActionId, (String, Option<(u64, i64)>)> = postcard::from_bytes(document)?;
+        let convert = |(id, (kind, start))| (id, OutboxEntry { kind, start, committed_at_ms: None });
+        Ok(entries.into_iter().map(convert).collect())
+    }
+}
 
 /// The permission to send one effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +84,20 @@ pub struct Dispatch {
     pub committed_at_ms: i64,
     /// The time since the effect was first started, which counts against the retry window.
     pub elapsed_ms: u64,
+    /// Release 0.1.0 committed the effect, and may have sent it.
+    pub is_from_version_1: bool,
+}
+
+/// The authority's answer to a dispatcher.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EffectState {
+    /// The effect may be started for this much longer, as far as time decides that.
+    Pending {
+        remaining_ms: u64,
+    },
+    Started(Box<Dispatch>),
+    /// The outbox no longer has the effect. It has the outcome if this request ended it.
+    Ended(Option<Outcome>),
 }
 
 pub type Outbox = BTreeMap<ActionId, OutboxEntry>;
@@ -104,53 +132,78 @@ pub(super) fn enqueue_effect(
     };
     system::write_value(context.transaction, &id.build_key(EFFECT_PREFIX), &stored)?;
     let mut outbox = get_outbox(context.transaction)?;
-    outbox.insert(id.clone(), OutboxEntry { kind: submission.kind.clone(), start: None });
+    outbox.insert(
+        id.clone(),
+        OutboxEntry { kind: submission.kind.clone(), start: None, committed_at_ms: Some(context.now_ms) },
+    );
     system::write_value(context.transaction, OUTBOX_KEY, &outbox)
 }
 
-/// Writes the start record of an effect, or ends an effect that must not be sent.
+/// Rechecks an effect, and ends it if it must not be sent. Otherwise, with `attempt`, writes its start record.
 ///
-/// `dispatcher` is a random id that its owner passes only until it has received a [`Dispatch`], so
-/// the same id means that nothing was sent. After another dispatcher's start, the effect is sent
+/// `attempt` is a random id that its dispatcher passes only until it has received a [`Dispatch`], so
+/// the same id means that nothing was sent. After another attempt's start, the effect is sent
 /// again only within `retry_window_ms`, which only an idempotent target has.
-pub(super) fn start_effect(
+pub(super) fn advance_effect(
     context: &mut Context<'_>,
     id: &ActionId,
-    dispatcher: u64,
+    attempt: Option<u64>,
     retry_window_ms: Option<u64>,
-) -> Result<Option<Dispatch>> {
+) -> Result<EffectState> {
     let mut outbox = get_outbox(context.transaction)?;
-    let Some(entry) = outbox.get_mut(id) else { return Ok(None) };
+    let Some(entry) = outbox.get_mut(id) else { return Ok(EffectState::Ended(None)) };
     let stored: Option<StoredEffect> =
         system::read_value(context.transaction, &id.build_key(EFFECT_PREFIX), |left, _| left)?;
     let record = get_record(context.transaction, id)?;
     let commit = record.as_ref().and_then(|record| record.get_commit()).filter(|commit| commit.outcome.is_none());
     let (Some(stored), Some(commit), None) = (stored, commit, get_restore_hold(context.transaction)?) else {
-        return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None);
+        return abandon_effect(context, id);
     };
+    let elapsed_ms = entry.start.map_or(0, |(_, started_at_ms)| get_duration_ms(started_at_ms, context.now_ms));
+    let remaining_window_ms = match entry.start {
+        Some((starter, _)) if Some(starter) != attempt => retry_window_ms.unwrap_or(0).saturating_sub(elapsed_ms),
+        _ => u64::MAX,
+    };
+    if remaining_window_ms == 0 {
+        return abandon_effect(context, id);
+    }
     let cause = recheck_commit(context, &entry.kind, commit, &stored.reads, stored.expires_at_ms)?;
-    if let Some((starter, started_at_ms)) = entry.start {
-        let elapsed_ms = u64::try_from(context.now_ms.saturating_sub(started_at_ms)).unwrap_or(0);
-        match retry_window_ms {
-            Some(window_ms) if elapsed_ms < window_ms && cause.is_none() => {
-                return Ok(Some(Dispatch {
-                    effect: stored.effect,
-                    committed_at_ms: stored.committed_at_ms,
-                    elapsed_ms,
-                }));
-            }
-            None if starter == dispatcher => {}
-            _ => return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None),
-        }
+    // A repeated start may be a delayed copy of one that was sent since, so any start record means `unknown`.
+    if let Some(cause) = cause {
+        return skip_effect(context, id, cause);
     }
-    match cause {
-        // A repeated request may be a delayed copy of one whose dispatcher has since sent the effect.
-        Some(_) if entry.start.is_some() => return finish_effect(context, id, Outcome::Unknown.into()).map(|()| None),
-        Some(cause) => return skip_effect(context, id, cause).map(|()| None),
-        None => entry.start = Some((dispatcher, context.now_ms)),
+    let Some(attempt) = attempt else {
+        let remaining_ms = get_duration_ms(context.now_ms, stored.expires_at_ms).min(remaining_window_ms);
+        return Ok(EffectState::Pending { remaining_ms });
+    };
+    let start = Some(match entry.start {
+        Some((starter, started_at_ms)) => (if starter == attempt { starter } else { SEVERAL_ATTEMPTS }, started_at_ms),
+        None => (attempt, context.now_ms),
+    });
+    let is_from_version_1 = entry.committed_at_ms.is_none();
+    if std::mem::replace(&mut entry.start, start) != start {
+        system::write_value(context.transaction, OUTBOX_KEY, &outbox)?;
     }
-    system::write_value(context.transaction, OUTBOX_KEY, &outbox)?;
-    Ok(Some(Dispatch { effect: stored.effect, committed_at_ms: stored.committed_at_ms, elapsed_ms: 0 }))
+    let StoredEffect { effect, committed_at_ms, .. } = stored;
+    Ok(EffectState::Started(Box::new(Dispatch { effect, committed_at_ms, elapsed_ms, is_from_version_1 })))
+}
+
+fn get_duration_ms(start_ms: i64, end_ms: i64) -> u64 {
+    u64::try_from(end_ms.saturating_sub(start_ms)).unwrap_or(0)
+}
+
+/// Removes the start record of an `attempt` that sent nothing, unless another attempt has started too.
+pub(super) fn release_effect(context: &mut Context<'_>, id: &ActionId, attempt: u64) -> Result<()> {
+    let mut outbox = get_outbox(context.transaction)?;
+    match outbox.get_mut(id).and_then(|entry| entry.start.take_if(|(starter, _)| *starter == attempt)) {
+        Some(_) => system::write_value(context.transaction, OUTBOX_KEY, &outbox),
+        None => Ok(()),
+    }
+}
+
+/// Ends an effect that may have been sent.
+fn abandon_effect(context: &mut Context<'_>, id: &ActionId) -> Result<EffectState> {
+    finish_effect(context, id, Outcome::Unknown.into()).map(|()| EffectState::Ended(Some(Outcome::Unknown)))
 }
 
 pub(super) fn finish_effect(context: &mut Context<'_>, id: &ActionId, result: EffectResult) -> Result<()> {
@@ -161,13 +214,13 @@ pub(super) fn finish_effect(context: &mut Context<'_>, id: &ActionId, result: Ef
 }
 
 /// Ends an effect without sending it: as `not_run`, or as `unknown` if it was started before.
-pub(super) fn skip_effect(context: &mut Context<'_>, id: &ActionId, cause: Cause) -> Result<()> {
-    let is_unstarted = get_outbox(context.transaction)?.get(id).is_some_and(|entry| entry.start.is_none());
+pub(super) fn skip_effect(context: &mut Context<'_>, id: &ActionId, cause: Cause) -> Result<EffectState> {
+    let Some(entry) = get_outbox(context.transaction)?.remove(id) else { return Ok(EffectState::Ended(None)) };
     match get_record(context.transaction, id)? {
-        Some(record) if is_unstarted => record_not_run(context.transaction, id, record, Some(cause))?,
-        _ => return finish_effect(context, id, Outcome::Unknown.into()),
+        Some(record) if entry.start.is_none() => record_not_run(context.transaction, id, record, Some(cause))?,
+        _ => return abandon_effect(context, id),
     };
-    remove_effect(context, id)
+    remove_effect(context, id).map(|()| EffectState::Ended(Some(Outcome::NotRun)))
 }
 
 fn remove_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
@@ -184,7 +237,9 @@ fn remove_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
 pub(super) fn abandon_effects(context: &mut Context<'_>, removed_device: Option<DeviceId>) -> Result<()> {
     get_outbox(context.transaction)?.iter().try_for_each(|(id, entry)| match removed_device {
         None => finish_effect(context, id, Outcome::Unknown.into()),
-        Some(device) if id.device == device && entry.start.is_none() => skip_effect(context, id, build_removal_cause()),
+        Some(device) if id.device == device && entry.start.is_none() => {
+            skip_effect(context, id, build_removal_cause()).map(drop)
+        }
         Some(_) => Ok(()),
     })
 }

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Account, BudgetDefinition, Funding, HolderId, Ledger, Period,
-    holder::{Holders, clamp_amount},
+    BudgetDefinition, Funding, HolderId, Ledger, Period,
+    account::{Account, close_accounts, find_account, reopen_accounts},
+    holders::{Holders, clamp_amount},
     ledger::{
         Reservation, StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers,
     },
     list_ledgers,
+    past::PastCharges,
     split::{SplitInputs, rebalance_shares},
     validate_amount, validate_budget_name,
 };
@@ -25,8 +27,6 @@ use crate::{
 
 const DIRECTIVE_KEY: &str = "\0directive";
 const MAX_BUDGETS: usize = 32;
-/// Bounds the holders of one budget: devices, removed devices and copies of stores.
-const MAX_ACCOUNTS: usize = 256;
 const MAX_RESERVATIONS: usize = 64;
 /// How long a gated spend waits for connected holders to release.
 const RECALL_TIMEOUT_MS: i64 = 5_000;
@@ -69,15 +69,16 @@ fn update_ledger<T>(
     let mut ledger = stored.ledger.clone();
     ledger.roll_over(context.now_ms)?;
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
+    reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
     ledger.absorb_counters(&holders);
     ledger.absorb_demand(&holders, context.now_ms);
-    if stored.is_forked || !holders.forked.is_empty() {
-        audit_charges(context.transaction, &mut ledger, stored.is_forked)?;
+    if stored.is_forked {
+        audit_charges(context.transaction, &mut ledger)?;
     }
     let output = change(&mut ledger)?;
-    let devices = membership::list_devices(context.transaction)?;
-    let enrolled: Vec<DeviceId> =
-        devices.iter().filter(|record| !record.is_removed()).map(|record| record.device).collect();
+    let enrolled = list_enrolled_devices(context.transaction)?;
+    close_accounts(context.transaction, &mut ledger, &holders, &enrolled)?;
+    ledger.revoked.retain(|device| enrolled.contains(device));
     let inputs = SplitInputs {
         enrolled_devices: &enrolled,
         connected_devices: context.connected_devices,
@@ -91,35 +92,28 @@ fn update_ledger<T>(
     Ok(output)
 }
 
+pub(super) fn list_enrolled_devices(view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
+    let devices = membership::list_devices(view)?;
+    Ok(devices.iter().filter(|record| !record.is_removed()).map(|record| record.device).collect())
+}
+
 fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
     system::write_value(context.transaction, &build_budget_key(&ledger.name), ledger)
 }
 
-/// Compares the ledger with every action record, after a restore of a holder or of the cloud.
-fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger, is_forked: bool) -> Result<()> {
+/// Computes `charged` again from the action records, after a cloud restore.
+fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger) -> Result<()> {
     let records = find_records(view, |_, commit| {
         commit.charge.as_ref().is_some_and(|charge| charge.spend.budget == ledger.name)
     })?;
     let charges: Vec<&Charge> = records.iter().filter_map(|(_, record)| record.get_commit()?.charge.as_ref()).collect();
-    for account in &mut ledger.accounts {
-        let is_own =
-            |charge: &&&Charge| matches!(charge.funding, Funding::Share { holder, .. } if holder == account.holder);
-        let recorded: i128 = charges.iter().filter(is_own).map(|charge| i128::from(charge.spend.amount)).sum();
-        let new_overdraft = clamp_amount(recorded - i128::from(account.spent) - i128::from(account.overdraft));
-        account.overdraft = account.overdraft.saturating_add(new_overdraft);
-        ledger.charged = ledger.charged.saturating_add(new_overdraft);
-        ledger.adjustment += i128::from(new_overdraft);
+    let escrow_spends = ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
+    let mut total: i128 = escrow_spends.chain([ledger.get_carried_charge()]).map(i128::from).sum();
+    for charge in charges.iter().filter(|charge| ledger.is_charged_now(charge.funding)) {
+        let debit = if matches!(charge.funding, Funding::Gate { .. }) { charge.spend.amount } else { 0 };
+        total += i128::from(debit) - i128::from(charge.credited);
     }
-    if is_forked {
-        let escrow_spends =
-            ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
-        let mut total: i128 = escrow_spends.map(i128::from).sum();
-        for charge in charges.iter().filter(|charge| ledger.is_charged_now(charge.funding)) {
-            let debit = if matches!(charge.funding, Funding::Gate { .. }) { charge.spend.amount } else { 0 };
-            total += i128::from(debit) - i128::from(charge.credited);
-        }
-        ledger.charged = clamp_amount(total + ledger.adjustment);
-    }
+    ledger.charged = clamp_amount(total + ledger.adjustment);
     Ok(())
 }
 
@@ -132,10 +126,14 @@ pub(crate) fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Opti
     }
     let device = context.principal.device;
     ledgers.into_iter().try_for_each(|stored| {
+        let Some(holder) = settling_holder else { return update_ledger(context, stored, |_| Ok(())) };
+        let is_known = find_account(context.transaction, &stored.ledger, holder)?.is_some();
         update_ledger(context, stored, |ledger| {
-            let new_holder = settling_holder.filter(|&holder| ledger.get_account(holder).is_none());
-            if let Some(holder) = new_holder.filter(|_| ledger.accounts.len() < MAX_ACCOUNTS) {
-                ledger.accounts.push(Account::new(holder, device));
+            match ledger.accounts.iter_mut().find(|account| account.holder == holder) {
+                // An account that a transfer opened may have the donor's device.
+                Some(account) if account.granted == 0 => account.device = device,
+                None if !is_known => ledger.accounts.push(Account::new(holder, device)),
+                _ => {}
             }
             Ok(())
         })
@@ -190,9 +188,7 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
 pub(crate) fn credit_budget(context: &mut Context<'_>, name: &str, funding: Funding, credit: i128) -> Result<()> {
     let Some(stored) = get_stored_ledger(context.transaction, name)? else { return Ok(()) };
     update_ledger(context, stored, |ledger| {
-        if ledger.is_charged_now(funding) {
-            ledger.charged = clamp_amount(i128::from(ledger.charged) - credit);
-        }
+        ledger.add_charge(funding, -credit);
         Ok(())
     })
 }
@@ -218,6 +214,14 @@ fn load_for_owner(context: &mut Context<'_>, name: &str, devices: &[DeviceId]) -
     get_stored_ledger(context.transaction, name)?.ok_or_else(|| build_unknown_budget_error(name))
 }
 
+/// As [`set_budget`], but an existing budget keeps its escrow cap, as far as the new limit allows.
+pub(crate) fn set_budget_limit(context: &mut Context<'_>, name: &str, definition: BudgetDefinition) -> Result<()> {
+    validate_budget_name(name)?;
+    let stored = get_stored_ledger(context.transaction, name)?;
+    let escrow = stored.map_or(definition.escrow, |stored| stored.ledger.definition.escrow.min(definition.limit));
+    set_budget(context, name, BudgetDefinition { escrow, ..definition })
+}
+
 /// Creates or changes a budget. A change keeps the current period's charges and every share.
 pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefinition) -> Result<()> {
     validate_budget_name(name)?;
@@ -232,7 +236,7 @@ pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, definition: Budg
             let currency = &ledger.definition.currency;
             return Err(Error::InvalidInput(format!("budget {name:?} is in {currency}; a currency cannot change")));
         }
-        ledger.period.end_ms = Period::find_containing(now_ms, definition.period, &ledger.time_zone)?.end_ms;
+        ledger.change_period_length(definition.period, now_ms)?;
         (ledger.definition, ledger.configured_at_ms) = (definition, now_ms);
         Ok(())
     })
@@ -243,9 +247,12 @@ fn create_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefini
         return Err(Error::InvalidInput(format!("the household has {MAX_BUDGETS} budgets, the limit")));
     }
     let time_zone = membership::get_household(context.transaction)?.map_or("UTC".to_owned(), |record| record.time_zone);
+    let period = Period::find_containing(context.now_ms, definition.period, &time_zone)?;
     let ledger = Ledger {
         name: name.to_owned(),
-        period: Period::find_containing(context.now_ms, definition.period, &time_zone)?,
+        period,
+        counted_from_ms: period.start_ms,
+        past_charges: PastCharges::default(),
         definition,
         time_zone,
         configured_at_ms: context.now_ms,
@@ -290,17 +297,19 @@ pub(crate) fn revoke_share(context: &mut Context<'_>, name: &str, device: Device
     })
 }
 
-/// Returns the holders of `device` that a write-off applies to: those that a copy of the store has
-/// replaced, and the active one if the device is removed or has no others.
+/// Returns the holders of `device` that a write-off applies to: the stranded ones, or else the active one.
+/// A connected holder is not lost, and a write-off that is repeated in its period spares the successor's share.
 pub(crate) fn find_lost_holders(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<Vec<HolderId>> {
     let ledger = load_for_owner(context, name, &[device])?.ledger;
-    let accounts = ledger.accounts.iter().filter(|account| account.device == device && account.share > 0);
-    let mut holders: Vec<HolderId> = accounts.map(|account| account.holder).collect();
-    let is_removed = membership::get_device(context.transaction, device)?.is_some_and(|record| record.is_removed());
-    if holders.len() > 1 && !is_removed {
-        holders.retain(|&holder| ledger.get_active_account(device).is_none_or(|active| active.holder != holder));
-    }
-    Ok(holders)
+    let enrolled = list_enrolled_devices(context.transaction)?;
+    let accounts = ledger.accounts.iter().filter(|account| account.device == device);
+    let (active, former): (Vec<&Account>, Vec<&Account>) =
+        accounts.partition(|account| ledger.is_current_holder(account, &enrolled));
+    let is_active_lost = context.principal.device != device
+        && !context.connected_devices.contains(&device)
+        && former.iter().all(|account| account.share == 0 && account.written_off == 0);
+    let lost = former.into_iter().chain(active.into_iter().filter(|_| is_active_lost));
+    Ok(lost.filter(|account| account.share > 0).map(|account| account.holder).collect())
 }
 
 /// Charges a lost holder's share to the current period, since it may have been spent.

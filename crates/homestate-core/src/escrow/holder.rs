@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Funding, Ledger, Period, ledger::get_ledger, list_ledgers, validate_amount};
+use super::{
+    Funding, Ledger, Period, history::Histories, holders::Holders, ledger::get_ledger, list_ledgers, validate_amount,
+};
 use crate::{
     DeviceId, Error, Result,
-    contract::Spend,
+    contract::{Process, Spend},
     system,
     view::{ItemView, Transaction},
 };
@@ -24,13 +26,16 @@ impl fmt::Display for HolderId {
     }
 }
 
-/// One holder's totals for one budget. Each only grows, and versions merge by maximum.
+/// Cumulative amounts by recipient.
+pub(super) type Transfers = BTreeMap<HolderId, u64>;
+
+/// One holder's totals for one budget. Each only grows, and versions merge by maximum. Rollback
+/// guards store this type, also those that platforms implement, so its encoding is fixed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
     pub spent: u64,
     pub released: u64,
-    /// By recipient.
-    pub transferred: BTreeMap<HolderId, u64>,
+    pub transferred: Transfers,
     /// What the holder tried to spend while offline, whether or not its share sufficed.
     pub offline_demand: u64,
     /// Maps the end of a period to a value of `spent` that a monotonic clock proves to precede it.
@@ -39,6 +44,12 @@ pub struct Counters {
 }
 
 impl Counters {
+    fn has_debit_beyond(&self, other: &Self) -> bool {
+        self.spent > other.spent
+            || self.released > other.released
+            || self.transferred.iter().any(|(recipient, amount)| Some(amount) > other.transferred.get(recipient))
+    }
+
     fn merge(&mut self, other: &Self) {
         self.spent = self.spent.max(other.spent);
         self.released = self.released.max(other.released);
@@ -59,8 +70,6 @@ fn merge_by_maximum<K: Copy + Ord>(target: &mut BTreeMap<K, u64>, source: &BTree
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HolderCounters(pub BTreeMap<String, Counters>);
 
-impl system::SystemValue for HolderCounters {}
-
 impl HolderCounters {
     pub fn merge(mut self, other: Self) -> Self {
         other.0.into_iter().for_each(|(name, counters)| self.0.entry(name).or_default().merge(&counters));
@@ -68,53 +77,35 @@ impl HolderCounters {
     }
 }
 
-/// The counters of every holder, as one replica knows them.
-#[derive(Default)]
-pub(super) struct Holders {
-    counters: BTreeMap<HolderId, HolderCounters>,
-    /// The holders whose counters have concurrent versions, which only a restore causes.
-    pub forked: Vec<HolderId>,
+/// The value of a holder's item.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HolderRecord {
+    pub counters: HolderCounters,
+    /// By budget name.
+    pub histories: BTreeMap<String, Histories>,
 }
 
-impl Holders {
-    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
-        let mut holders = Self::default();
-        for item in view.list_items(HOLDER_PREFIX, None, usize::MAX)? {
-            let Ok(holder) = u64::from_str_radix(&item.key[HOLDER_PREFIX.len()..], 16).map(HolderId) else { continue };
-            holders.forked.extend(item.iter_values().nth(1).map(|_| holder));
-            holders.counters.extend(system::decode_item(&item, HolderCounters::merge)?.map(|value| (holder, value)));
+impl system::SystemValue for HolderRecord {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        Ok(Self { counters: postcard::from_bytes(document)?, histories: BTreeMap::new() })
+    }
+}
+
+impl HolderRecord {
+    pub fn merge(mut self, mut other: Self) -> Self {
+        for (budget, theirs) in other.counters.0 {
+            let ours = self.counters.0.entry(budget.clone()).or_default();
+            let [left, right] = [&mut self.histories, &mut other.histories].map(|all| all.remove(&budget));
+            let mut histories =
+                Histories::merge((left.unwrap_or_default(), ours.spent), (right.unwrap_or_default(), theirs.spent));
+            histories.has_forked |= ours.has_debit_beyond(&theirs) && theirs.has_debit_beyond(ours);
+            ours.merge(&theirs);
+            self.histories.insert(budget, histories);
         }
-        Ok(holders)
+        self
     }
-
-    pub fn get(&self, holder: HolderId, budget: &str) -> Option<&Counters> {
-        self.counters.get(&holder)?.0.get(budget)
-    }
-
-    /// Returns what `holder` received from other holders, minus all that left it.
-    pub fn get_net_flow(&self, holder: HolderId, budget: &str) -> i128 {
-        let transfers = self.counters.values().filter_map(|donor| donor.0.get(budget)?.transferred.get(&holder));
-        let received: i128 = transfers.map(|&amount| i128::from(amount)).sum();
-        let Some(own) = self.get(holder, budget) else { return received };
-        let debits = own.transferred.values().chain([&own.spent, &own.released]);
-        received - debits.map(|&amount| i128::from(amount)).sum::<i128>()
-    }
-
-    /// Returns the share of `holder`, and the part of it that the authority has recalled.
-    fn get_balance(&self, ledger: &Ledger, holder: HolderId) -> Option<(u64, u64)> {
-        let account = ledger.get_account(holder)?;
-        let share = clamp_amount(account.get_net_grant() + self.get_net_flow(holder, &ledger.name));
-        Some((share, account.recall_to.map_or(0, |kept| share.saturating_sub(kept))))
-    }
-
-    /// Returns what `holder` may spend.
-    pub fn get_usable_share(&self, ledger: &Ledger, holder: HolderId) -> u64 {
-        self.get_balance(ledger, holder).map_or(0, |(share, recalled)| share - recalled)
-    }
-}
-
-pub(super) fn clamp_amount(amount: i128) -> u64 {
-    u64::try_from(amount.max(0)).unwrap_or(u64::MAX)
 }
 
 fn build_key(holder: HolderId) -> String {
@@ -122,17 +113,41 @@ fn build_key(holder: HolderId) -> String {
 }
 
 pub fn get_counters(view: &mut dyn ItemView, holder: HolderId) -> Result<HolderCounters> {
-    Ok(system::read_value(view, &build_key(holder), HolderCounters::merge)?.unwrap_or_default())
+    Ok(system::read_value(view, &build_key(holder), HolderRecord::merge)?.unwrap_or_default().counters)
 }
 
-/// Raises the stored counters of `holder` to those of its rollback guard. It also replaces concurrent
-/// versions, for which the authority would otherwise audit the action records at each reconciliation.
+/// Raises the stored counters of `holder` to those of its rollback guard, and replaces concurrent versions.
 pub fn merge_counters(transaction: &mut dyn Transaction, holder: HolderId, guarded: HolderCounters) -> Result<()> {
     let item = transaction.get_item(&build_key(holder))?;
-    let stored = system::decode_item(&item, HolderCounters::merge)?.unwrap_or_default();
-    let merged = stored.clone().merge(guarded);
+    let stored = system::decode_item(&item, HolderRecord::merge)?.unwrap_or_default();
+    let merged = HolderRecord { counters: stored.counters.clone().merge(guarded), ..stored.clone() };
     let is_forked = item.iter_values().nth(1).is_some();
     if merged == stored && !is_forked { Ok(()) } else { system::write_value(transaction, &item.key, &merged) }
+}
+
+/// Deletes the counters of a replaced holder if they record only demand and no ledger lists it.
+pub fn discard_unused_counters(transaction: &mut dyn Transaction, holder: HolderId) -> Result<()> {
+    let counters = get_counters(transaction, holder)?.0;
+    let is_unused = !counters.is_empty()
+        && counters.values().all(|own| !own.has_debit_beyond(&Counters::default()))
+        && list_ledgers(transaction)?.iter().all(|ledger| ledger.get_account(holder).is_none());
+    if is_unused { system::delete_value(transaction, &build_key(holder)) } else { Ok(()) }
+}
+
+fn update_record<T>(
+    transaction: &mut dyn Transaction,
+    holder: HolderId,
+    change: impl FnOnce(&mut HolderRecord) -> Result<T>,
+) -> Result<T> {
+    let item = transaction.get_item(&build_key(holder))?;
+    let mut record = system::decode_item(&item, HolderRecord::merge)?.unwrap_or_default();
+    let cursor_position = transaction.get_knowledge()?.cursor.position;
+    if item.versions.iter().all(|live| live.position.is_some_and(|position| position <= cursor_position)) {
+        record.histories.values_mut().for_each(Histories::confirm_spends);
+    }
+    let output = change(&mut record)?;
+    system::write_value(transaction, &item.key, &record)?;
+    Ok(output)
 }
 
 fn update_counters<T>(
@@ -141,10 +156,7 @@ fn update_counters<T>(
     budget: &str,
     change: impl FnOnce(&mut Counters) -> Result<T>,
 ) -> Result<T> {
-    let mut counters = get_counters(transaction, holder)?;
-    let output = change(counters.0.entry(budget.to_owned()).or_default())?;
-    system::write_value(transaction, &build_key(holder), &counters)?;
-    Ok(output)
+    update_record(transaction, holder, |record| change(record.counters.0.entry(budget.to_owned()).or_default()))
 }
 
 fn increase_counter(counter: &mut u64, amount: u64) -> Result<()> {
@@ -157,13 +169,13 @@ fn increase_counter(counter: &mut u64, amount: u64) -> Result<()> {
 /// Returns what `holder` may spend of `budget`, or `None` if this replica has no such budget.
 pub fn get_share(view: &mut dyn ItemView, budget: &str, holder: HolderId) -> Result<Option<u64>> {
     let Some(ledger) = get_ledger(view, budget)? else { return Ok(None) };
-    Ok(Some(Holders::load(view)?.get_usable_share(&ledger, holder)))
+    Holders::load(view)?.get_usable_share(view, &ledger, holder).map(Some)
 }
 
 /// Debits an amount that is within the holder's share.
 pub(crate) fn spend_share(
     transaction: &mut dyn Transaction,
-    holder: HolderId,
+    Process { holder, nonce }: Process,
     spend: &Spend,
     latest_cloud_ms: Option<i64>,
     is_connected: bool,
@@ -172,8 +184,10 @@ pub(crate) fn spend_share(
         // The spend follows its grant, so it cannot precede the period that this replica knows.
         Period::find_containing(time_ms.max(ledger.period.start_ms), ledger.definition.period, &ledger.time_zone).ok()
     });
-    update_counters(transaction, holder, &spend.budget, |counters| {
+    update_record(transaction, holder, |record| {
+        let counters = record.counters.0.entry(spend.budget.clone()).or_default();
         increase_counter(&mut counters.spent, spend.amount)?;
+        record.histories.entry(spend.budget.clone()).or_default().add_spend(nonce, spend.amount);
         counters.offline_demand = counters.offline_demand.saturating_add(if is_connected { 0 } else { spend.amount });
         counters.spent_before.extend(proven_period.map(|period| (period.end_ms, counters.spent)));
         while counters.spent_before.len() > 2 {
@@ -204,7 +218,7 @@ fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>>
     }
     let holders = Holders::load(view)?;
     let find_recall = |ledger: Ledger| {
-        let (_, amount) = holders.get_balance(&ledger, holder)?;
+        let amount = holders.get_recalled_share(&ledger, holder);
         (amount > 0).then_some(Spend { budget: ledger.name, amount })
     };
     Ok(ledgers.into_iter().filter_map(find_recall).collect())
@@ -236,7 +250,7 @@ pub fn transfer_share(
     if account.holder == holder {
         return Err(Error::InvalidInput("a device cannot transfer to itself".to_owned()));
     }
-    let share = Holders::load(transaction)?.get_usable_share(&ledger, holder);
+    let share = Holders::load(transaction)?.get_usable_share(transaction, &ledger, holder)?;
     if amount == 0 || amount > share {
         return Err(Error::InvalidInput(format!("amount {amount} is not in 1..={share}, this device's share")));
     }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BudgetDefinition, HolderId, Period,
-    holder::{Holders, clamp_amount},
+    Account, BudgetDefinition, HolderId, Period, PeriodLength,
+    holders::{Holders, clamp_amount},
+    past::PastCharges,
 };
 use crate::{DeviceId, Error, Result, contract::ActionId, system, view::ItemView};
 
@@ -26,52 +27,6 @@ pub enum Funding {
         holder: HolderId,
         spent: u64,
     },
-}
-
-/// What the authority knows about one holder.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Account {
-    pub holder: HolderId,
-    pub device: DeviceId,
-    /// Cumulative.
-    pub granted: u64,
-    /// Taken from the holder by a write-off, and charged then.
-    pub written_off: u64,
-    /// max(0, balance) at the last reconciliation: the amount that stays reserved for the holder.
-    pub share: u64,
-    /// Asks the holder to release what it has above this amount.
-    pub recall_to: Option<u64>,
-    /// The holder's `spent` counter that has been charged.
-    pub spent: u64,
-    /// The part of `spent` that was charged to earlier periods.
-    pub spent_before_period: u64,
-    /// Spends that the counter does not show, because store and guard were rolled back together.
-    pub overdraft: u64,
-    /// The holder's `offline_demand` counter that `recent_demand` includes.
-    pub offline_demand: u64,
-    pub recent_demand: u64,
-}
-
-impl Account {
-    pub(super) fn new(holder: HolderId, device: DeviceId) -> Self {
-        Self {
-            holder,
-            device,
-            granted: 0,
-            written_off: 0,
-            share: 0,
-            recall_to: None,
-            spent: 0,
-            spent_before_period: 0,
-            overdraft: 0,
-            offline_demand: 0,
-            recent_demand: 0,
-        }
-    }
-
-    pub(super) fn get_net_grant(&self) -> i128 {
-        i128::from(self.granted) - i128::from(self.written_off)
-    }
 }
 
 /// A gated spend for which shares are being recalled.
@@ -95,7 +50,10 @@ pub struct Ledger {
     /// Devices whose target is 0 until the next split.
     pub revoked: BTreeSet<DeviceId>,
     pub period: Period,
-    /// Charged to `period`, net of credits.
+    /// The start of the calendar period. It precedes `period` after a change to a longer period length.
+    pub(super) counted_from_ms: i64,
+    pub(super) past_charges: PastCharges,
+    /// Charged since `counted_from_ms`, net of credits.
     pub charged: u64,
     /// The part of `charged` that no spend explains: write-offs and overdrafts.
     pub(super) adjustment: i128,
@@ -105,7 +63,13 @@ pub struct Ledger {
     pub(super) demand_decayed_at_ms: i64,
 }
 
-impl system::SystemValue for Ledger {}
+impl system::SystemValue for Ledger {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        super::version_1::decode_ledger(document)
+    }
+}
 
 impl Ledger {
     pub fn get_account(&self, holder: HolderId) -> Option<&Account> {
@@ -114,6 +78,12 @@ impl Ledger {
 
     pub fn get_active_account(&self, device: DeviceId) -> Option<&Account> {
         self.accounts.iter().rfind(|account| account.device == device)
+    }
+
+    /// Reports whether `account` is the active one of a device that is not removed.
+    pub(super) fn is_current_holder(&self, account: &Account, enrolled_devices: &[DeviceId]) -> bool {
+        enrolled_devices.contains(&account.device)
+            && self.get_active_account(account.device).is_some_and(|active| active.holder == account.holder)
     }
 
     /// Returns the sum of the shares. A negative balance offsets nothing.
@@ -136,36 +106,94 @@ impl Ledger {
         }
     }
 
+    /// Returns the part of `charged` that was charged before `period`.
+    pub(super) fn get_carried_charge(&self) -> u64 {
+        self.past_charges.get_total_after(self.counted_from_ms)
+    }
+
+    /// Applies `change` to the past charges or to `counted_from_ms`, and keeps `charged` in line.
+    fn change_past(&mut self, change: impl FnOnce(&mut Self)) {
+        let own_charge = self.charged.saturating_sub(self.get_carried_charge());
+        change(self);
+        self.charged = own_charge.saturating_add(self.get_carried_charge());
+    }
+
+    /// Adds `amount`, which is negative for a credit, to the period that `funding` was charged to.
+    pub(super) fn add_charge(&mut self, funding: Funding, amount: i128) {
+        if self.is_charged_now(funding) {
+            self.charged = clamp_amount(i128::from(self.charged) + amount);
+        } else if let Funding::Gate { period_start_ms } = funding {
+            self.change_past(|ledger| ledger.past_charges.add_charge(period_start_ms, amount));
+        }
+    }
+
+    /// Continues the current period as the calendar period of `length` that contains `now_ms`.
+    pub(super) fn change_period_length(&mut self, length: PeriodLength, now_ms: i64) -> Result<()> {
+        let calendar = Period::find_containing(now_ms.max(self.period.start_ms), length, &self.time_zone)?;
+        self.period.end_ms = calendar.end_ms;
+        self.change_past(|ledger| ledger.counted_from_ms = calendar.start_ms.min(ledger.period.start_ms));
+        Ok(())
+    }
+
     /// Starts the period that contains `now_ms`, if the current one has ended. Shares carry over.
     pub(super) fn roll_over(&mut self, now_ms: i64) -> Result<()> {
         if now_ms >= self.period.end_ms {
             let next = Period::find_containing(now_ms, self.definition.period, &self.time_zone)?;
+            let own_charge = self.charged.saturating_sub(self.get_carried_charge());
+            self.past_charges.add_period(self.period, own_charge, now_ms, &self.time_zone)?;
             self.period = Period { start_ms: next.start_ms.max(self.period.end_ms), end_ms: next.end_ms };
-            (self.charged, self.adjustment) = (0, 0);
-            self.accounts.iter_mut().for_each(|account| account.spent_before_period = account.spent);
+            (self.counted_from_ms, self.charged, self.adjustment) = (self.period.start_ms, 0, 0);
+            self.accounts.iter_mut().for_each(Account::end_period);
         }
         Ok(())
     }
 
     /// Charges the spends that the holders have reported since the last call, and updates the shares.
     pub(super) fn absorb_counters(&mut self, holders: &Holders) {
+        let (mut charge, mut past_charge) = (0, 0);
         for account in &mut self.accounts {
-            let balance = account.get_net_grant() + holders.get_net_flow(account.holder, &self.name);
-            // A write-off has already paid for what its holder reports afterwards.
-            let prepaid = clamp_amount(-balance).min(account.written_off);
-            account.written_off -= prepaid;
+            let balance = holders.get_balance(account, &self.name);
             account.share = clamp_amount(balance);
-            let Some(counters) = holders.get(account.holder, &self.name) else { continue };
-            let is_charged_now = account.spent > account.spent_before_period;
-            let proven = counters.spent_before.range(..=self.period.start_ms).map(|(_, &spent)| spent).max();
-            if let Some(proven) = proven.filter(|&proven| !is_charged_now && proven > account.spent) {
-                account.spent = proven.min(counters.spent);
-                account.spent_before_period = account.spent;
+            // A write-off guessed that the share was spent. What its holder reports afterwards replaces
+            // the guess, except that a closed period keeps its charge and so has paid for a spend.
+            let debt = clamp_amount(-balance);
+            let explained = debt.min(account.written_off);
+            let prepaid = explained.min(account.written_off_before_period);
+            account.written_off -= explained;
+            account.written_off_before_period -= prepaid;
+            let mut adjustment = -i128::from(explained - prepaid);
+            if holders.has_forked(account.holder, &self.name) {
+                // One history used what another released. Uncovered, the debt would block every later grant.
+                account.granted = account.granted.saturating_add(debt - explained);
+                account.overdraft = account.overdraft.saturating_add(debt - explained);
             }
-            let new_spend = counters.spent.saturating_sub(account.spent);
-            self.charged = self.charged.saturating_add(new_spend.saturating_sub(prepaid));
-            self.adjustment -= i128::from(new_spend.min(prepaid));
-            account.spent += new_spend;
+            let overdraft = holders.get_overdraft(account.holder, &self.name).saturating_sub(account.charged_overdraft);
+            account.charged_overdraft += overdraft;
+            account.overdraft = account.overdraft.saturating_add(overdraft);
+            adjustment += i128::from(overdraft);
+
+            if let Some(counters) = holders.get(account.holder, &self.name) {
+                let reported = counters.spent.saturating_sub(account.spent);
+                let prepaid = prepaid.min(reported);
+                if account.spent > account.spent_before_period {
+                    adjustment -= i128::from(prepaid);
+                    charge += i128::from(reported);
+                } else {
+                    let proofs = counters.spent_before.range(..=self.period.start_ms);
+                    let proven = proofs.map(|(_, spent)| spent.saturating_sub(account.spent)).max().unwrap_or(0);
+                    let earlier = proven.clamp(prepaid, reported);
+                    account.spent_before_period += earlier;
+                    past_charge += i128::from(earlier - prepaid);
+                    charge += i128::from(reported - earlier);
+                }
+                account.spent += reported;
+            }
+            self.adjustment += adjustment;
+            charge += adjustment;
+        }
+        self.charged = clamp_amount(i128::from(self.charged) + charge);
+        if past_charge > 0 {
+            self.change_past(|ledger| ledger.past_charges.add_charge(ledger.period.start_ms - 1, past_charge));
         }
     }
 
@@ -192,6 +220,7 @@ impl Ledger {
             let decayed = (0..day_count.min(365))
                 .fold(account.recent_demand, |demand, _| demand - demand.div_ceil(DEMAND_DECAY_DIVISOR));
             let new_demand = get_new_demand(account);
+            account.is_reinstated |= denied.contains(&account.holder);
             account.recent_demand = decayed.saturating_add(new_demand);
             account.offline_demand += new_demand;
         }
@@ -206,24 +235,28 @@ impl Ledger {
             merged.charged = merged.charged.max(older.charged);
             merged.adjustment = merged.adjustment.max(older.adjustment);
         } else {
-            older.accounts.iter_mut().for_each(|account| account.spent_before_period = account.spent);
+            older.accounts.iter_mut().for_each(Account::end_period);
+        }
+        if is_same_period
+            && older.past_charges.get_total_after(i64::MIN) > merged.past_charges.get_total_after(i64::MIN)
+        {
+            merged.past_charges = older.past_charges;
         }
         if older.configured_at_ms > merged.configured_at_ms {
             merged.configured_at_ms = older.configured_at_ms;
+            if is_same_period {
+                (merged.period, merged.counted_from_ms) = (older.period, older.counted_from_ms);
+            }
             (merged.definition, merged.targets, merged.revoked) = (older.definition, older.targets, older.revoked);
         }
         for account in older.accounts {
-            let Some(known) = merged.accounts.iter_mut().find(|known| known.holder == account.holder) else {
-                merged.accounts.push(account);
-                continue;
-            };
-            known.granted = known.granted.max(account.granted);
-            known.written_off = known.written_off.max(account.written_off);
-            known.share = known.share.max(account.share);
-            known.spent = known.spent.max(account.spent);
-            known.overdraft = known.overdraft.max(account.overdraft);
-            if is_same_period {
-                known.spent_before_period = known.spent_before_period.max(account.spent_before_period);
+            match merged.accounts.iter_mut().find(|known| known.holder == account.holder) {
+                Some(known) if is_same_period => *known = known.clone().merge(account),
+                Some(known) => {
+                    let spent_before_period = known.spent_before_period;
+                    *known = Account { spent_before_period, ..known.clone().merge(account) };
+                }
+                None => merged.accounts.push(account),
             }
         }
         merged

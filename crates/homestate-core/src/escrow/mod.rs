@@ -3,7 +3,8 @@
 //! | Key | Writer | Value |
 //! |---|---|---|
 //! | `\0budget/<name>` | authority | [`Ledger`]: the period's charges and each holder's cumulative grant |
-//! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers |
+//! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers, and its spends per history |
+//! | `\0closed/<name>\x01<holder id>` | authority | the [`Account`] of a former holder that had money and has none left |
 //! | `\0directive` | authority | the last fleet-wide [`Directive`] |
 //!
 //! A holder's share is what it was granted or received, minus what it spent, released or
@@ -11,29 +12,35 @@
 //! authority grants or debits only if afterwards `charged + outstanding <= limit`, and grants only
 //! if afterwards `outstanding <= escrow`. Money returns only with the holder's release.
 
+mod account;
 mod authority;
 mod budget;
 mod guard;
+mod history;
 mod holder;
+mod holders;
 mod ledger;
+mod past;
 mod split;
 mod status;
+mod version_1;
 
 pub use self::{
+    account::Account,
     authority::Directive,
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
     guard::{GuardState, MAX_GUARDED_COMMITS},
     holder::{
-        Counters, HOLDER_PREFIX, HolderCounters, HolderId, get_counters, get_share, merge_counters, record_demand,
-        release_shares, transfer_share,
+        Counters, HOLDER_PREFIX, HolderCounters, HolderId, discard_unused_counters, get_counters, get_share,
+        merge_counters, record_demand, release_shares, transfer_share,
     },
-    ledger::{Account, BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
-    status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses},
+    ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
+    status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses, list_stranded_shares},
 };
 pub(crate) use self::{
     authority::{
         Debit, apply_directive, credit_budget, debit_budget, find_lost_holders, get_deadline_ms, rebuild_ledgers,
-        reconcile_ledgers, revoke_share, set_budget, split_budget, write_off_share,
+        reconcile_ledgers, revoke_share, set_budget, set_budget_limit, split_budget, write_off_share,
     },
     budget::{validate_amount, validate_budget_name},
     holder::spend_share,

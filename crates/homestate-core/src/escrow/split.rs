@@ -4,7 +4,7 @@
 //! taken back. Any holder may be asked to release. The result is a fixed point: a second call with
 //! the same counters changes nothing, so an idle reconnect writes nothing.
 
-use super::{Ledger, holder::Holders};
+use super::{Ledger, holders::Holders};
 use crate::DeviceId;
 
 /// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
@@ -25,7 +25,8 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
     let reserved = ledger.reservations.iter().fold(0, |sum: u64, reservation| sum.saturating_add(reservation.amount));
     let unspent = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(reserved);
     let ceiling = if inputs.is_revoked_fleet_wide { 0 } else { unspent.min(ledger.definition.escrow) };
-    let requests = compute_requests(ledger, inputs, ceiling.min(unspent - unspent / GATE_RESERVE_DIVISOR));
+    let mut requests = compute_requests(ledger, inputs, ceiling.min(unspent - unspent / GATE_RESERVE_DIVISOR));
+    requests.iter_mut().for_each(|(device, amount)| *amount = amount.saturating_sub(get_stranded(ledger, *device)));
     let is_active = |index: usize| {
         let account = &ledger.accounts[index];
         ledger.get_active_account(account.device).is_some_and(|active| active.holder == account.holder)
@@ -62,13 +63,23 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         account.recall_to = (account.share > kept + tolerance).then_some(kept);
         // A holder in debt would absorb a grant without a rise in the outstanding total.
-        let is_in_debt = account.get_net_grant() + inputs.holders.get_net_flow(account.holder, &ledger.name) < 0;
+        let is_in_debt = inputs.holders.get_balance(account, &ledger.name) < 0;
         let grant = target.saturating_sub(account.share).min(grantable);
         if let Some(granted) = account.granted.checked_add(grant).filter(|_| !is_in_debt) {
             account.granted = granted;
             account.share += grant;
             grantable -= grant;
         }
+    }
+}
+
+/// Returns what the replaced holders of `device` have, which counts against its target. Otherwise a
+/// device that loses its guard at each start would strand one share after another.
+fn get_stranded(ledger: &Ledger, device: DeviceId) -> u64 {
+    let mut accounts = ledger.accounts.iter().rev().filter(|account| account.device == device);
+    match accounts.next() {
+        Some(active) if !active.is_reinstated => accounts.fold(0, |sum, account| sum.saturating_add(account.share)),
+        _ => 0,
     }
 }
 

@@ -5,11 +5,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     HolderId, Ledger, PeriodLength,
-    holder::Holders,
+    account::reopen_accounts,
+    authority::list_enrolled_devices,
+    holders::Holders,
     ledger::{build_unknown_budget_error, get_ledger},
     list_ledgers,
 };
-use crate::{DeviceId, Result, view::ItemView};
+use crate::{DeviceId, Result, contract::Spend, view::ItemView};
 
 /// Amounts are in minor units. `spent + escrowed + available = limit + exposure`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -42,6 +44,8 @@ pub struct BudgetStatus {
 pub struct ShareStatus {
     pub device: DeviceId,
     pub share: u64,
+    /// The device is removed, or its store has a newer holder. Only a release or a write-off frees the share.
+    pub is_stranded: bool,
     /// The part of `share` that the holder has been asked to release.
     pub recalled: u64,
     /// The explicit target, or `None` under the automatic split.
@@ -52,15 +56,37 @@ pub struct ShareStatus {
 pub fn get_budget_status(view: &mut dyn ItemView, name: &str, local_holder: Option<HolderId>) -> Result<BudgetStatus> {
     super::validate_budget_name(name)?;
     let ledger = get_ledger(view, name)?.ok_or_else(|| build_unknown_budget_error(name))?;
-    Ok(build_status(ledger, &Holders::load(view)?, local_holder))
+    let holders = Holders::load(view)?;
+    build_status(view, ledger, &holders, local_holder)
 }
 
 pub fn list_budget_statuses(view: &mut dyn ItemView, local_holder: Option<HolderId>) -> Result<Vec<BudgetStatus>> {
     let holders = Holders::load(view)?;
-    Ok(list_ledgers(view)?.into_iter().map(|ledger| build_status(ledger, &holders, local_holder)).collect())
+    list_ledgers(view)?.into_iter().map(|ledger| build_status(view, ledger, &holders, local_holder)).collect()
 }
 
-fn build_status(mut ledger: Ledger, holders: &Holders, local_holder: Option<HolderId>) -> BudgetStatus {
+/// Returns, by budget, what the holders of `device` other than `local_holder` have.
+pub fn list_stranded_shares(view: &mut dyn ItemView, device: DeviceId, local_holder: HolderId) -> Result<Vec<Spend>> {
+    let holders = Holders::load(view)?;
+    let get_stranded = |mut ledger: Ledger| {
+        ledger.absorb_counters(&holders);
+        let others =
+            ledger.accounts.iter().filter(|account| account.device == device && account.holder != local_holder);
+        let amount = others.fold(0, |sum: u64, account| sum.saturating_add(account.share));
+        (amount > 0).then_some(Spend { budget: ledger.name, amount })
+    };
+    Ok(list_ledgers(view)?.into_iter().filter_map(get_stranded).collect())
+}
+
+fn build_status(
+    view: &mut dyn ItemView,
+    mut ledger: Ledger,
+    holders: &Holders,
+    local_holder: Option<HolderId>,
+) -> Result<BudgetStatus> {
+    let local_share = local_holder.map_or(Ok(0), |holder| holders.get_usable_share(view, &ledger, holder))?;
+    let enrolled = list_enrolled_devices(view)?;
+    reopen_accounts(view, &mut ledger, holders, false)?;
     ledger.absorb_counters(holders);
     let get_target = |device| {
         let target = ledger.targets.as_ref().map(|targets| targets.get(&device).copied().unwrap_or(0));
@@ -69,24 +95,25 @@ fn build_status(mut ledger: Ledger, holders: &Holders, local_holder: Option<Hold
     let shares = ledger.accounts.iter().map(|account| ShareStatus {
         device: account.device,
         share: account.share,
+        is_stranded: account.share > 0 && !ledger.is_current_holder(account, &enrolled),
         recalled: account.recall_to.map_or(0, |kept| account.share.saturating_sub(kept)),
         target: get_target(account.device),
     });
-    BudgetStatus {
+    Ok(BudgetStatus {
         limit: ledger.definition.limit,
         spent: ledger.charged,
         escrowed: ledger.get_outstanding(),
         available: ledger.get_available(),
-        local_share: local_holder.map_or(0, |holder| holders.get_usable_share(&ledger, holder)),
+        local_share,
         exposure: ledger.charged.saturating_add(ledger.get_outstanding()).saturating_sub(ledger.definition.limit),
         overdraft: ledger.accounts.iter().fold(0, |sum, account| sum.saturating_add(account.overdraft)),
         escrow_cap: ledger.definition.escrow,
         period: ledger.definition.period,
-        period_start_ms: ledger.period.start_ms,
+        period_start_ms: ledger.counted_from_ms,
         period_end_ms: ledger.period.end_ms,
         is_split_automatic: ledger.targets.is_none(),
         shares: shares.collect(),
         currency: ledger.definition.currency,
         name: ledger.name,
-    }
+    })
 }

@@ -1,58 +1,78 @@
 //! The cloud's executor: sends the effects in a household's outbox as signed webhooks.
 //!
-//! The order is start record, request, outcome, and both records go through the household's log. So
-//! a dispatcher that finds another's start record cannot know whether the request was sent. It sends
-//! again only to a target that is declared idempotent, within that target's window, and otherwise
-//! records `unknown`.
+//! [`Dispatcher`] decides each step of one effect. This module does its I/O, with one task per effect.
 
+mod capacity;
+#[cfg(test)]
+mod delivery_tests;
+#[cfg(test)]
+mod fixture;
+mod message;
+mod metrics;
 mod node;
+mod response;
 #[cfg(test)]
 mod tests;
 mod webhook;
 
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap},
+    hash::Hash,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures::future::BoxFuture;
 use homestate_core::{
     HouseholdId,
-    contract::{ActionId, Outcome, Request, Response},
+    contract::{ActionId, Command, Delivery, Dispatcher, Input, Outcome, Request, Response},
 };
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::RwLock,
+    time::{Instant, sleep, timeout},
+};
 
 pub(crate) use self::node::{observe_activation, observe_append, sweep_shards};
-use self::webhook::Target;
 pub use self::webhook::WebhookConfig;
+use self::{capacity::Capacity, metrics::Counters, webhook::Target};
 
 /// The target of every kind that has none of its own.
 const DEFAULT_KIND: &str = "*";
-const MAX_CONCURRENT_WEBHOOKS: usize = 256;
-/// A dispatch that is older than this when it could be sent is requested again, with a recheck.
-const DISPATCH_LIFETIME: Duration = Duration::from_secs(10);
-const MIN_BACKOFF: Duration = Duration::from_millis(200);
-const MAX_BACKOFF: Duration = Duration::from_secs(300);
-/// With the backoff this spans about 25 s, which outlasts an election.
-const MAX_SUBMIT_ATTEMPTS: u32 = 8;
+/// Beyond a target's timeout, the time that a drain allows for the start record and the outcome.
+const DRAIN_MARGIN: Duration = Duration::from_secs(10);
+const LISTING_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The way to a household's authority.
 pub trait OutboxAuthority: Send + Sync + 'static {
     /// Submits `request` as the operator. After an error it may or may not have been applied.
     fn submit_request(&self, household: HouseholdId, request: Request) -> BoxFuture<'_, Result<Response>>;
+
+    /// Reports whether this node leads the household.
+    fn is_leader(&self, household: HouseholdId) -> bool;
+
+    /// Returns when the outbox is not paused, or when this node does not lead the household.
+    fn wait_until_resumed(&self, household: HouseholdId) -> BoxFuture<'_, ()>;
 }
 
-/// A household's listing (`None`) or one of its effects.
-type TaskKey = (HouseholdId, Option<ActionId>);
+/// A running task. There is one per key.
+struct Task {
+    /// The task was requested again, so it repeats when it ends.
+    is_repeated: bool,
+    committed_at_ms: Option<i64>,
+}
+
+type Tasks<K> = Mutex<HashMap<K, Task>>;
 
 pub struct Outbox {
     targets: BTreeMap<String, Target>,
-    webhook_permits: Semaphore,
-    /// The running tasks, and whether each was requested again meanwhile.
-    tasks: Mutex<HashMap<TaskKey, bool>>,
+    capacity: Capacity,
+    listings: Tasks<HouseholdId>,
+    effects: Tasks<(HouseholdId, ActionId)>,
+    /// Each attempt holds it shared from its start record to its outcome, and a drain takes it for good.
+    attempts: RwLock<()>,
+    counters: Counters,
 }
 
 impl Outbox {
@@ -61,114 +81,143 @@ impl Outbox {
         let targets = configs.iter().map(|(kind, config)| {
             Ok((kind.clone(), Target::new(config).with_context(|| format!("webhooks.{kind:?} is invalid"))?))
         });
-        let (webhook_permits, tasks) = (Semaphore::new(MAX_CONCURRENT_WEBHOOKS), Mutex::default());
-        Ok(Arc::new(Self { targets: targets.collect::<Result<_>>()?, webhook_permits, tasks }))
+        Ok(Arc::new(Self {
+            targets: targets.collect::<Result<_>>()?,
+            capacity: Capacity::new(),
+            listings: Tasks::default(),
+            effects: Tasks::default(),
+            attempts: RwLock::new(()),
+            counters: Counters::new(),
+        }))
     }
 
     pub fn has_targets(&self) -> bool {
         !self.targets.is_empty()
     }
 
+    /// Starts no further attempt, and returns when the running ones have recorded their outcomes.
+    pub async fn drain_attempts(&self) {
+        let longest = self.targets.values().map(Target::get_timeout).max().unwrap_or_default();
+        match timeout(longest.saturating_add(DRAIN_MARGIN), self.attempts.write()).await {
+            Ok(exclusive) => std::mem::forget(exclusive),
+            Err(_) => tracing::warn!("some webhooks have no recorded outcome, and may become unknown"),
+        }
+    }
+
     /// Dispatches the household's pending effects in the background. Call it when its outbox may
     /// have one: after a commit, and when this node starts to lead the household.
     pub fn dispatch_effects(self: &Arc<Self>, authority: Arc<dyn OutboxAuthority>, household: HouseholdId) {
-        self.spawn_task((household, None), move |outbox| {
-            let authority = authority.clone();
-            async move {
-                let Response::Outbox(entries) = submit_with_retries(&*authority, household, Request::GetOutbox).await?
-                else {
-                    bail!("the authority did not return the outbox");
-                };
-                for (id, entry) in entries {
-                    let authority = authority.clone();
-                    outbox.spawn_task((household, Some(id.clone())), move |outbox| {
-                        let (authority, id, kind) = (authority.clone(), id.clone(), entry.kind.clone());
-                        async move { outbox.run_effect(&*authority, household, id, &kind).await }
-                    });
-                }
-                Ok(())
-            }
-        });
-    }
-
-    /// Runs at most one task per key. A request for a running task repeats it afterwards.
-    fn spawn_task<F>(self: &Arc<Self>, key: TaskKey, build_task: impl Fn(Arc<Self>) -> F + Send + 'static)
-    where
-        F: Future<Output = Result<()>> + Send,
-    {
-        match self.tasks.lock().entry(key.clone()) {
-            Entry::Occupied(mut running) => return *running.get_mut() = true,
-            Entry::Vacant(vacant) => vacant.insert(false),
-        };
+        if !register_task(&self.listings, household, None) {
+            return;
+        }
         let outbox = self.clone();
         tokio::spawn(async move {
             loop {
-                if let Err(error) = build_task(outbox.clone()).await {
-                    tracing::info!(household = %key.0, "the outbox is left to the household's next leader: {error:#}");
+                match authority.submit_request(household, Request::GetOutbox).await {
+                    Ok(Response::Outbox(entries)) => entries.into_iter().for_each(|(id, entry)| {
+                        outbox.spawn_effect(authority.clone(), (household, id), entry.kind, entry.committed_at_ms);
+                    }),
+                    _ if authority.is_leader(household) => {
+                        sleep(LISTING_RETRY_DELAY).await;
+                        continue;
+                    }
+                    _ => {}
                 }
-                let mut tasks = outbox.tasks.lock();
-                if tasks.insert(key.clone(), false) != Some(true) {
-                    tasks.remove(&key);
+                if finish_task(&outbox.listings, &household) {
                     return;
                 }
             }
         });
     }
 
+    fn spawn_effect(
+        self: &Arc<Self>,
+        authority: Arc<dyn OutboxAuthority>,
+        key: (HouseholdId, ActionId),
+        kind: String,
+        committed_at_ms: Option<i64>,
+    ) {
+        if !register_task(&self.effects, key.clone(), committed_at_ms) {
+            return;
+        }
+        let outbox = self.clone();
+        tokio::spawn(async move {
+            loop {
+                let outcome = outbox.run_effect(&*authority, key.0, key.1.clone(), &kind).await;
+                outcome.inspect(|&outcome| outbox.counters.add_outcomes(outcome, 1));
+                if finish_task(&outbox.effects, &key) {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Runs one dispatcher until it stops, and returns the outcome that it recorded.
     async fn run_effect(
         &self,
         authority: &dyn OutboxAuthority,
         household: HouseholdId,
         id: ActionId,
         kind: &str,
-    ) -> Result<()> {
-        let Some(target) = self.targets.get(kind).or_else(|| self.targets.get(DEFAULT_KIND)) else {
-            return submit_with_retries(authority, household, Request::SkipEffect { id }).await.map(drop);
-        };
-        // The id stands for "nothing was sent", and only an idempotent target is asked again afterwards.
-        let (dispatcher, retry_window_ms) = (rand::random(), target.retry_window_ms);
-        let mut attempt_index = 0;
-        let result = loop {
-            let permit = self.webhook_permits.acquire().await?;
-            let requested_at = Instant::now();
-            let request = Request::StartEffect { id: id.clone(), dispatcher, retry_window_ms };
-            let Response::Dispatch(Some(dispatch)) = submit_with_retries(authority, household, request).await? else {
-                return Ok(());
+    ) -> Option<Outcome> {
+        let target = self.targets.get(kind).or_else(|| self.targets.get(DEFAULT_KIND));
+        let (mut dispatcher, started_at) = (Dispatcher::new(id, target.map(Target::get_terms)), Instant::now());
+        let (mut input, mut connection, mut attempt) = (Input::Timer, None, None);
+        loop {
+            let command = dispatcher.handle_input(input, started_at.elapsed().as_millis() as u64, rand::random());
+            if let Command::Stop(outcome) = command {
+                return outcome;
+            }
+            if !dispatcher.is_attempt_open() {
+                drop((connection.take(), attempt.take()));
+                authority.wait_until_resumed(household).await;
+                if !authority.is_leader(household) {
+                    return None;
+                }
+            }
+            input = match (command, target) {
+                (Command::Submit(request), _) => {
+                    let response = authority.submit_request(household, request).await;
+                    Input::Response(response.inspect_err(|error| tracing::info!(%household, "outbox: {error:#}")).ok())
+                }
+                (Command::Connect, Some(target)) => {
+                    let permit = self.capacity.acquire_permit(household).await;
+                    match target.open_connection().await {
+                        Ok(opened) => {
+                            (connection, attempt) = (Some(opened), Some((permit, self.attempts.read().await)))
+                        }
+                        Err(error) => {
+                            self.counters.connection_failures.inc();
+                            tracing::warn!(%household, kind, "cannot reach the webhook target: {error:#}");
+                        }
+                    }
+                    Input::Connection { is_open: connection.is_some() }
+                }
+                (Command::Send(dispatch), Some(target)) => {
+                    let connection = connection.take().expect("a dispatcher sends only after it has connected");
+                    let delivery = target.send_effect(connection, household, &dispatch).await;
+                    self.counters.requests.inc_by(u64::from(delivery != Delivery::NotSent));
+                    Input::Delivery(delivery)
+                }
+                (Command::Sleep { duration_ms }, _) => {
+                    sleep(Duration::from_millis(duration_ms)).await;
+                    Input::Timer
+                }
+                (command, _) => unreachable!("a dispatcher with no target issued {command:?}"),
             };
-            let window =
-                retry_window_ms.map(|window_ms| Duration::from_millis(window_ms.saturating_sub(dispatch.elapsed_ms)));
-            if requested_at.elapsed() > window.map_or(DISPATCH_LIFETIME, |window| window.min(DISPATCH_LIFETIME)) {
-                continue;
-            }
-            let result = target.send_effect(household, &dispatch).await;
-            drop(permit);
-            let backoff = compute_backoff(attempt_index);
-            if result.outcome != Outcome::Unknown
-                || window.is_none_or(|window| requested_at.elapsed() + backoff >= window)
-            {
-                break result;
-            }
-            tokio::time::sleep(backoff).await;
-            attempt_index += 1;
-        };
-        submit_with_retries(authority, household, Request::FinishEffect { id, result }).await.map(drop)
-    }
-}
-
-async fn submit_with_retries(
-    authority: &dyn OutboxAuthority,
-    household: HouseholdId,
-    request: Request,
-) -> Result<Response> {
-    for attempt_index in 0..MAX_SUBMIT_ATTEMPTS - 1 {
-        match authority.submit_request(household, request.clone()).await {
-            Ok(response) => return Ok(response),
-            Err(_) => tokio::time::sleep(compute_backoff(attempt_index)).await,
         }
     }
-    authority.submit_request(household, request).await
 }
 
-fn compute_backoff(attempt_index: u32) -> Duration {
-    MIN_BACKOFF.saturating_mul(1 << attempt_index.min(20)).min(MAX_BACKOFF).mul_f64(rand::random_range(0.75..1.25))
+/// Returns whether the caller must start the task. Otherwise the running one repeats.
+fn register_task<K: Eq + Hash>(tasks: &Tasks<K>, key: K, committed_at_ms: Option<i64>) -> bool {
+    let mut tasks = tasks.lock();
+    let task = tasks.entry(key).and_modify(|task| task.is_repeated = true);
+    !task.or_insert(Task { is_repeated: false, committed_at_ms }).is_repeated
+}
+
+/// Returns whether the task has ended, which it has unless it was requested again.
+fn finish_task<K: Eq + Hash>(tasks: &Tasks<K>, key: &K) -> bool {
+    let mut tasks = tasks.lock();
+    !tasks.get_mut(key).is_some_and(|task| std::mem::take(&mut task.is_repeated)) && tasks.remove(key).is_some()
 }

@@ -12,7 +12,7 @@ use homestate_core::{
     request::{Request, Response},
 };
 
-use super::OutboxAuthority;
+use super::{OutboxAuthority, Target};
 use crate::Node;
 
 /// A sweep loads cold households, so it reads at most one in this time.
@@ -27,9 +27,10 @@ impl OutboxAuthority for NodeAuthority {
         request: contract::Request,
     ) -> BoxFuture<'_, Result<contract::Response>> {
         Box::pin(async move {
-            // An outcome is recorded through whichever node leads. Only the leader starts an effect.
-            let is_outcome = matches!(request, contract::Request::FinishEffect { .. });
-            ensure!(is_outcome || !self.0.is_outbox_paused(), "the outbox is paused");
+            use contract::Request::{FinishEffect, GetOutbox, ReleaseEffect};
+            // The end of an attempt is recorded through whichever node leads. Only the leader starts one.
+            let is_outcome = matches!(request, FinishEffect { .. } | ReleaseEffect { .. });
+            ensure!(is_outcome || request == GetOutbox || !self.0.is_outbox_paused(), "the outbox is paused");
             let (operator, request) = (Principal::for_cloud(Role::Owner), Request::Contract(request));
             let response = match is_outcome {
                 true => self.0.submit_request(household, operator, request).await?,
@@ -39,12 +40,28 @@ impl OutboxAuthority for NodeAuthority {
             Ok(response)
         })
     }
+
+    fn is_leader(&self, household: HouseholdId) -> bool {
+        self.0.storage.get_household(household).is_some() && self.0.require_led_term(household.shard).is_ok()
+    }
+
+    fn wait_until_resumed(&self, household: HouseholdId) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let (mut led_shards, mut maps) =
+                (self.0.consensus.watch_led_shards(), self.0.consensus.watch_cluster_map());
+            while self.0.is_outbox_paused() && self.is_leader(household) {
+                let change =
+                    tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change };
+                if change.is_err() {
+                    return;
+                }
+            }
+        })
+    }
 }
 
 fn dispatch_effects(node: &Arc<Node>, household: HouseholdId) {
-    if !node.is_outbox_paused() {
-        node.outbox.dispatch_effects(Arc::new(NodeAuthority(node.clone())), household);
-    }
+    node.outbox.dispatch_effects(Arc::new(NodeAuthority(node.clone())), household);
 }
 
 /// Called with each entry that the leader proposes. The dispatcher's requests are evaluated after it.
@@ -74,15 +91,15 @@ pub(crate) fn observe_activation(node: &Arc<Node>, household: HouseholdId) {
     }
 }
 
-/// Finds the effects that an earlier leader left, or that were committed during a pause.
+/// Finds the effects that an earlier leader left. A pause does not stop it: their tasks wait, so a resume finds them ready.
 pub(crate) async fn sweep_shards(node: Arc<Node>) {
     let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
     let mut swept_terms = BTreeMap::new();
     while node.outbox.has_targets() {
         if node.is_outbox_paused() {
-            swept_terms.clear();
+            node.outbox.targets.values().for_each(Target::end_suspension);
         }
-        let is_unswept = |(shard, term): &(u32, u64)| !node.is_outbox_paused() && swept_terms.get(shard) != Some(term);
+        let is_unswept = |(shard, term): &(u32, u64)| swept_terms.get(shard) != Some(term);
         let unswept = led_shards.borrow_and_update().iter().map(|(&shard, &term)| (shard, term)).find(is_unswept);
         let Some((shard, term)) = unswept else {
             let change = tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change };

@@ -1,4 +1,4 @@
-//! One signed HTTP request to an operator's target, in the Standard Webhooks format.
+//! An operator's target, and one HTTP request to it.
 
 use std::{
     path::PathBuf,
@@ -7,26 +7,33 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
     HouseholdId,
-    contract::{Dispatch, Effect, EffectResult, Outcome},
+    contract::{Delivery, Dispatch, Outcome, TargetTerms},
 };
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, Uri, header::CONTENT_TYPE};
+use hyper::{StatusCode, Uri, client::conn::http1};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
-    rt::TokioExecutor,
-};
-use ring::{digest, hmac};
+use hyper_util::client::legacy::connect::HttpConnector;
+use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tower_service::Service;
 
-const SECRET_PREFIX: &str = "whsec_";
-const MIN_SECRET_BYTES: usize = 24;
+use super::{
+    message::{Secrets, build_request},
+    response::{interpret_response, parse_retry_after},
+};
+
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
+const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a target that answered 410 gets no request, unless the operator pauses and resumes the outbox.
+const GONE_SUSPENSION: Duration = Duration::from_secs(3600);
+/// Bounds the delay that one response's `Retry-After` imposes on other effects.
+const MAX_THROTTLE_SUSPENSION: Duration = Duration::from_secs(60);
 
 /// Where the cloud runs the effects of one action kind. Devices never supply any part of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,10 +41,10 @@ const MAX_RESPONSE_BYTES: usize = 64 << 10;
 pub struct WebhookConfig {
     /// `https`, or `http` to a loopback address.
     pub url: String,
-    /// Holds the signing secret: `whsec_` and at least 24 bytes in base64.
+    /// Holds one signing secret per line: `whsec_` and at least 24 bytes in base64. It is read for each request.
     pub secret_file: PathBuf,
-    /// Declares that the target deduplicates by `Idempotency-Key` for this long. Without it, an
-    /// effect is sent once and never retried.
+    /// Declares that the target deduplicates by `Idempotency-Key` for this long. Without it, a
+    /// request that may have arrived is never repeated.
     pub idempotency_window_s: Option<u64>,
     #[serde(default = "get_default_timeout_s")]
     pub timeout_s: u64,
@@ -49,28 +56,22 @@ fn get_default_timeout_s() -> u64 {
     30
 }
 
-#[derive(Serialize)]
-struct Payload<'a> {
-    r#type: &'static str,
-    /// The time of the commit, so that each retry has the same body.
-    timestamp: String,
-    data: PayloadData<'a>,
-}
-
-#[derive(Serialize)]
-struct PayloadData<'a> {
-    household: HouseholdId,
-    #[serde(flatten)]
-    effect: &'a Effect,
-}
-
 pub(super) struct Target {
     url: Uri,
-    key: hmac::Key,
+    secret_file: PathBuf,
+    /// The last valid content of `secret_file`.
+    secrets: Mutex<Secrets>,
     timeout: Duration,
     /// How long after the first start an attempt may begin, so that it ends within the target's window.
-    pub retry_window_ms: Option<u64>,
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    retry_window_ms: Option<u64>,
+    connector: HttpsConnector<HttpConnector>,
+    suspended_until: Mutex<Option<Instant>>,
+}
+
+/// Carries one request. A pooled connection that the target has just closed would turn a healthy effect into `unknown`.
+pub(super) struct Connection {
+    sender: http1::SendRequest<Full<Bytes>>,
+    _task: AbortOnDropHandle<hyper::Result<()>>,
 }
 
 impl Target {
@@ -83,65 +84,113 @@ impl Target {
         ensure!(config.timeout_s > 0, "timeout_s must be at least 1");
         let is_window_valid = config.idempotency_window_s.is_none_or(|window_s| window_s > config.timeout_s);
         ensure!(is_window_valid, "idempotency_window_s must exceed timeout_s ({})", config.timeout_s);
-        let secret = std::fs::read_to_string(&config.secret_file)
-            .with_context(|| format!("cannot read {}", config.secret_file.display()))?;
         Ok(Self {
             url,
-            key: parse_secret(&secret)?,
+            secret_file: config.secret_file.clone(),
+            secrets: Mutex::new(Secrets::load(&config.secret_file)?),
             timeout: Duration::from_secs(config.timeout_s),
             retry_window_ms: config
                 .idempotency_window_s
                 .map(|window_s| (window_s - config.timeout_s).saturating_mul(1000)),
-            client: build_client(config)?,
+            connector: build_connector(config)?,
+            suspended_until: Mutex::new(None),
         })
     }
 
-    /// Sends the effect once. Only the target's explicit word is `failed`.
-    pub async fn send_effect(&self, household: HouseholdId, dispatch: &Dispatch) -> EffectResult {
-        let result = tokio::time::timeout(self.timeout, self.post_effect(household, dispatch)).await;
+    pub fn get_terms(&self) -> TargetTerms {
+        TargetTerms { retry_window_ms: self.retry_window_ms }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_until.lock().is_some_and(|end| Instant::now() < end)
+    }
+
+    pub fn end_suspension(&self) {
+        *self.suspended_until.lock() = None;
+    }
+
+    /// Resolves the host and completes the TCP and TLS handshakes. An error proves that no request left.
+    pub async fn open_connection(&self) -> Result<Connection> {
+        ensure!(!self.is_suspended(), "the target is suspended after a 410 or a Retry-After");
+        let connect = async {
+            let stream = self.connector.clone().call(self.url.clone()).await.map_err(anyhow::Error::from_boxed)?;
+            let (mut sender, connection) = http1::handshake(stream).await?;
+            let task = AbortOnDropHandle::new(tokio::spawn(connection));
+            sender.ready().await?;
+            Ok(Connection { sender, _task: task })
+        };
+        timeout(self.timeout.min(MAX_CONNECT_TIMEOUT), connect).await.context("the connection timed out")?
+    }
+
+    pub async fn send_effect(&self, connection: Connection, household: HouseholdId, dispatch: &Dispatch) -> Delivery {
+        let result = timeout(self.timeout, self.post_effect(connection, household, dispatch)).await;
         result.context("no response within timeout_s").flatten().unwrap_or_else(|error| {
             let request_id = &dispatch.effect.request_id;
-            tracing::warn!(%household, request_id, "the webhook's outcome is unknown: {error:#}");
-            Outcome::Unknown.into()
+            tracing::warn!(%household, request_id, "the webhook may have arrived: {error:#}");
+            Delivery::Inconclusive { result: Outcome::Unknown.into(), retry_after_ms: None }
         })
     }
 
-    async fn post_effect(&self, household: HouseholdId, dispatch: &Dispatch) -> Result<EffectResult> {
-        let id = build_message_id(household, &dispatch.effect);
-        let body = serde_json::to_vec(&Payload {
-            r#type: "action.committed",
-            timestamp: jiff::Timestamp::from_millisecond(dispatch.committed_at_ms)?.to_string(),
-            data: PayloadData { household, effect: &dispatch.effect },
-        })?;
-        let timestamp_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-        let request = Request::post(&self.url)
-            .header(CONTENT_TYPE, "application/json")
-            .header("idempotency-key", &id)
-            .header("webhook-id", &id)
-            .header("webhook-timestamp", timestamp_s)
-            .header("webhook-signature", sign_message(&self.key, &id, timestamp_s, &body))
-            .body(Full::from(body))?;
-        let (head, body) = self.client.request(request).await?.into_parts();
-        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(anyhow::Error::from_boxed)?;
-        let body = body.to_bytes();
-        match serde_json::from_slice::<EffectResult>(&body) {
-            Ok(result) if result.outcome == Outcome::Failed => Ok(result),
-            _ if !head.status.is_success() => anyhow::bail!("the target answered {}", head.status),
-            Ok(result) if result.outcome != Outcome::NotRun => Ok(result),
-            Ok(_) => anyhow::bail!("the target reported not_run, which only the cloud can know"),
-            Err(error) if has_outcome_field(&body) => anyhow::bail!("the target's outcome is invalid: {error}"),
-            Err(_) => Ok(Outcome::Succeeded.into()),
+    async fn post_effect(
+        &self,
+        mut connection: Connection,
+        household: HouseholdId,
+        dispatch: &Dispatch,
+    ) -> Result<Delivery> {
+        let timestamp_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let request = build_request(&self.url, &self.reload_secrets().await, household, dispatch, timestamp_s)?;
+        let (head, body) = match connection.sender.try_send_request(request).await {
+            Ok(response) => response.into_parts(),
+            // `hyper` returns the request only if it has serialized none of it.
+            Err(error) if error.message().is_some() => return Ok(Delivery::NotSent),
+            Err(error) => return Err(error.into_error().into()),
+        };
+        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.ok().map(|body| body.to_bytes());
+        let retry_after = parse_retry_after(&head.headers, SystemTime::now());
+        let delivery = interpret_response(head.status, retry_after, body.as_deref());
+        if !matches!(&delivery, Delivery::Final(result) if result.outcome != Outcome::Unknown) {
+            let (request_id, status) = (&dispatch.effect.request_id, head.status);
+            tracing::warn!(%household, request_id, %status, "the webhook's response has no valid outcome");
+            self.suspend_if_requested(status, retry_after);
         }
+        Ok(delivery)
+    }
+
+    fn suspend_if_requested(&self, status: StatusCode, retry_after: Option<Duration>) {
+        let duration = match (status, retry_after) {
+            (StatusCode::GONE, _) => GONE_SUSPENSION,
+            // Each further request that such a target rejects would be `unknown` for good.
+            (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, Some(delay))
+                if self.retry_window_ms.is_none() =>
+            {
+                delay.min(MAX_THROTTLE_SUSPENSION)
+            }
+            _ => return,
+        };
+        let mut suspended_until = self.suspended_until.lock();
+        *suspended_until = (*suspended_until).max(Some(Instant::now() + duration));
+    }
+
+    /// A rotation needs no restart. A file that is being rewritten leaves the previous secrets in use.
+    async fn reload_secrets(&self) -> Secrets {
+        let path = self.secret_file.clone();
+        match tokio::task::spawn_blocking(move || Secrets::load(&path))
+            .await
+            .context("the read was cancelled")
+            .flatten()
+        {
+            Ok(secrets) => *self.secrets.lock() = secrets,
+            Err(error) => tracing::warn!("signing with the previous webhook secrets: {error:#}"),
+        }
+        self.secrets.lock().clone()
     }
 }
 
-fn has_outcome_field(body: &[u8]) -> bool {
-    serde_json::from_slice::<serde_json::Value>(body).is_ok_and(|document| document.get("outcome").is_some())
-}
-
-/// Each request has its own connection: a pooled one that the target has just closed would turn a
-/// healthy effect into `unknown`.
-fn build_client(config: &WebhookConfig) -> Result<Client<HttpsConnector<HttpConnector>, Full<Bytes>>> {
+fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnector>> {
     let mut roots = rustls::RootCertStore::empty();
     match &config.ca_file {
         None => roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()),
@@ -157,46 +206,5 @@ fn build_client(config: &WebhookConfig) -> Result<Client<HttpsConnector<HttpConn
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().build();
-    Ok(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).retry_canceled_requests(false).build(connector))
-}
-
-fn parse_secret(text: &str) -> Result<hmac::Key> {
-    let secret = text.trim().strip_prefix(SECRET_PREFIX).and_then(|encoded| STANDARD.decode(encoded).ok());
-    let secret = secret.filter(|secret| secret.len() >= MIN_SECRET_BYTES).with_context(|| {
-        format!("the secret must be {SECRET_PREFIX} and at least {MIN_SECRET_BYTES} bytes in base64")
-    })?;
-    Ok(hmac::Key::new(hmac::HMAC_SHA256, &secret))
-}
-
-fn sign_message(key: &hmac::Key, id: &str, timestamp_s: u64, body: &[u8]) -> String {
-    let mut signer = hmac::Context::with_key(key);
-    signer.update(format!("{id}.{timestamp_s}.").as_bytes());
-    signer.update(body);
-    format!("v1,{}", STANDARD.encode(signer.sign()))
-}
-
-/// The same for every attempt on any node, and distinct for every action.
-fn build_message_id(household: HouseholdId, effect: &Effect) -> String {
-    let digest =
-        digest::digest(&digest::SHA256, format!("{household}/{}/{}", effect.device, effect.request_id).as_bytes());
-    format!("msg_{:032x}", u128::from_be_bytes(std::array::from_fn(|index| digest.as_ref()[index])))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn signature_matches_the_standard_webhooks_test_vector() {
-        let key = parse_secret("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\n").unwrap();
-        let signature = sign_message(&key, "msg_p5jXN8AQM9LWM0D4loKWxJek", 1614265330, br#"{"test": 2432232314}"#);
-        assert_eq!(signature, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
-    }
-
-    #[test]
-    fn short_or_unprefixed_secret_is_rejected() {
-        assert!(parse_secret("whsec_c2hvcnQ=").is_err());
-        assert!(parse_secret("MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw").is_err());
-    }
+    Ok(HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().build())
 }

@@ -30,7 +30,7 @@ impl LocalTime {
 
     /// Returns the time since `earlier` that the monotonic clock proves.
     pub fn get_minimum_age_ms(self, earlier: Self) -> i64 {
-        let age_ms = self.boot_time.get_elapsed_ms(earlier.boot_time).unwrap_or(self.boot_time.uptime_ms);
+        let age_ms = self.boot_time.get_minimum_elapsed_ms(earlier.boot_time);
         i64::try_from(age_ms).unwrap_or(i64::MAX)
     }
 

@@ -1,6 +1,8 @@
 //! This store's identity as an escrow holder, its standing with the rollback guard, and what it
 //! knows about the authority's clock.
 
+use std::path::PathBuf;
+
 use homestate_core::{
     Position,
     contract::{self, ActionId, Fingerprint, Submission},
@@ -9,10 +11,14 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::RollbackGuard;
+use super::{
+    RollbackGuard,
+    guard::{Candidates, GuardLocation, Search},
+};
 use crate::{BootTime, Result, Store, StoreTransaction};
 
 const DOCUMENT_NAME: &str = "holder";
+const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
 /// The monotonic clock is assumed to lose at most one part in this many against the authority's.
 const MAX_DRIFT_DIVISOR: u64 = 1000;
 /// Covers the difference between the median clocks of two leaders.
@@ -43,11 +49,21 @@ pub(super) struct HolderDocument {
     pub is_removed: bool,
 }
 
+/// The holder whose guard was not found, until its successor has synchronized. The guard may only be
+/// out of reach, as on a volume that is not mounted, so each open looks for it again.
+#[derive(Serialize, Deserialize)]
+struct ReplacedHolder {
+    document: HolderDocument,
+    is_guard_damaged: bool,
+}
+
 pub(super) struct Holder {
     pub document: HolderDocument,
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
+    location: GuardLocation,
     guarded: GuardState,
+    replaced: Option<ReplacedHolder>,
     /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
     /// The transaction in progress must be mirrored in the guard.
@@ -58,15 +74,12 @@ pub(super) struct Holder {
 
 impl Holder {
     /// Compares the store with its guard.
-    pub fn load(transaction: &mut StoreTransaction<'_>, guard: &dyn RollbackGuard) -> Result<Self> {
-        let store = transaction.get_store();
+    pub fn load(transaction: &mut StoreTransaction<'_>, configured: &dyn RollbackGuard) -> Result<Self> {
+        let candidates = Candidates::load(transaction, configured)?;
         let saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
-        let guarded =
-            saved.as_ref().map(|document| guard.load_state(document.id, store.get_directory())).transpose()?;
-        let (document, mut guarded) = match (saved.clone(), guarded) {
-            (Some(document), Some(Some(guarded))) => (document, guarded),
-            _ => create_holder(transaction, guard, saved.as_ref())?,
-        };
+        let mut replaced = transaction.read_document(REPLACED_DOCUMENT_NAME)?;
+        let (document, location, mut guarded) = find_holder(transaction, &candidates, saved.as_ref(), &mut replaced)?;
+        candidates.record_location(transaction, &location)?;
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
@@ -74,7 +87,16 @@ impl Holder {
             guarded = GuardState { commits: guarded.commits, ..stored };
             guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
         }
-        let mut holder = Self { document, saved, guarded, is_restored, is_guard_due, has_advanced_guard: is_restored };
+        let mut holder = Self {
+            document,
+            saved,
+            location,
+            guarded,
+            replaced,
+            is_restored,
+            is_guard_due,
+            has_advanced_guard: is_restored,
+        };
         holder.save(transaction)?;
         Ok(holder)
     }
@@ -147,9 +169,10 @@ impl Holder {
     }
 
     /// Mirrors the transaction that has just committed.
-    pub fn write_guard(&mut self, store: &Store, guard: &dyn RollbackGuard) -> Result<()> {
+    pub fn write_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
         if std::mem::take(&mut self.is_guard_due) {
-            guard.store_state(self.document.id, store.get_directory(), &self.guarded)?;
+            let (holder, directory) = (self.document.id, store.get_directory());
+            self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &self.guarded))?;
         }
         Ok(())
     }
@@ -164,9 +187,26 @@ impl Holder {
             let device = transaction.get_store().get_principal().device;
             contract::record_lost_commits(transaction, device, &self.guarded.commits)?;
             self.document.last_commit = None;
+            if let Some(replaced) = self.replaced.take() {
+                escrow::discard_unused_counters(transaction, replaced.document.id)?;
+                transaction.delete_document(REPLACED_DOCUMENT_NAME)?;
+            }
             self.record_guarded_change(transaction)?;
         }
         Ok(())
+    }
+
+    pub fn get_guard_directory(&self) -> Option<PathBuf> {
+        self.location.0.clone()
+    }
+
+    /// Explains why the store runs no local or escrow action until its next sync, if that is so.
+    pub fn describe_restore(&self) -> Option<&'static str> {
+        self.is_restored.then_some(match &self.replaced {
+            Some(replaced) if replaced.is_guard_damaged => "the rollback guard is damaged",
+            Some(_) => "the rollback guard is missing, or belongs to another copy of this store",
+            None => "the store is older than its rollback guard",
+        })
     }
 
     /// Returns the age of the copy, which is unknown after a reboot.
@@ -182,12 +222,41 @@ impl Holder {
     }
 }
 
-/// Starts the holder of a new device, or of a store that has the `original` document and no guard.
+/// Returns the holder whose guard exists: the `replaced` one, else the `saved` one, else a new one.
+fn find_holder(
+    transaction: &mut StoreTransaction<'_>,
+    candidates: &Candidates<'_>,
+    saved: Option<&HolderDocument>,
+    replaced: &mut Option<ReplacedHolder>,
+) -> Result<(HolderDocument, GuardLocation, GuardState)> {
+    let Some(saved) = saved else { return create_holder(transaction, candidates, None) };
+    let store = transaction.get_store();
+    let current = candidates.find_guard(store, saved.id, saved.sequence)?;
+    if let Some(ReplacedHolder { document, is_guard_damaged: false }) = replaced
+        && let Search::Found(location, guarded) = candidates.find_guard(store, document.id, document.sequence)?
+    {
+        // A successor that has not synchronized has run nothing, and has no money.
+        let document = HolderDocument { is_removed: saved.is_removed, ..document.clone() };
+        *replaced = None;
+        transaction.delete_document(REPLACED_DOCUMENT_NAME)?;
+        return Ok((document, location, guarded));
+    }
+    match current {
+        Search::Found(location, guarded) => Ok((saved.clone(), location, guarded)),
+        Search::Lost { state, is_damaged } => {
+            let original = ReplacedHolder { document: saved.clone(), is_guard_damaged: is_damaged };
+            transaction.write_document(REPLACED_DOCUMENT_NAME, replaced.get_or_insert(original))?;
+            create_holder(transaction, candidates, Some((saved, state.unwrap_or_default())))
+        }
+    }
+}
+
+/// Starts the holder of a new device, or of a store that has the `original` document and what remains of its guard.
 fn create_holder(
     transaction: &mut StoreTransaction<'_>,
-    guard: &dyn RollbackGuard,
-    original: Option<&HolderDocument>,
-) -> Result<(HolderDocument, GuardState)> {
+    candidates: &Candidates<'_>,
+    original: Option<(&HolderDocument, GuardState)>,
+) -> Result<(HolderDocument, GuardLocation, GuardState)> {
     let (store, mut guarded) = (transaction.get_store(), GuardState::default());
     let mut document = HolderDocument {
         id: HolderId(store.get_random().generate_u64()),
@@ -198,14 +267,14 @@ fn create_holder(
         clock_reading: None,
         is_removed: false,
     };
-    if let Some(original) = original {
+    if let Some((original, remains)) = original {
         // The original may have run actions since the copy was made. A guard that starts ahead makes
         // the copy a restored store, which runs none until a sync has delivered their records.
         guarded.sequence = 1;
-        guarded.commits = guard.inspect_state(original.id)?.map(|state| state.commits).unwrap_or_default();
+        guarded.commits = remains.commits;
         document.audited_position = Some(transaction.get_knowledge()?.cursor.position);
         document.is_removed = original.is_removed;
     }
-    guard.store_state(document.id, store.get_directory(), &guarded)?;
-    Ok((document, guarded))
+    let location = candidates.create_guard(store, document.id, &guarded)?;
+    Ok((document, location, guarded))
 }

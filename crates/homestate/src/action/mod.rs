@@ -57,7 +57,7 @@ pub(crate) use self::{
     version_1::migrate_actions,
 };
 pub use self::{
-    guard::{FileGuard, MemoryGuard, RollbackGuard, UnavailableGuard},
+    guard::{FileGuard, GuardStatus, MemoryGuard, RollbackGuard, UnavailableGuard},
     handler::{EffectHandler, StartedEffect},
     plan::Plan,
     session::PERMIT_LIFETIME_MS,

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use homestate_core::{
     self as core, DeviceId,
     contract::{self, Action, ActionState, ActionStatus, Outcome, Policy, Reason},
-    escrow::BudgetDefinition,
+    escrow::{BudgetDefinition, PeriodLength},
     request::{Request, Response},
 };
 use tokio::time::{Instant, timeout, timeout_at};
@@ -140,6 +140,13 @@ impl Device {
     pub async fn set_budget(&self, name: &str, definition: BudgetDefinition) -> Result<()> {
         definition.validate()?;
         self.send_owner_request(contract::Request::SetBudget { name: name.to_owned(), definition }).await
+    }
+
+    /// As [`Self::set_budget`], but it keeps the escrow cap, as far as `limit` allows. A new budget has none.
+    pub async fn set_budget_limit(&self, name: &str, limit: u64, currency: &str, period: PeriodLength) -> Result<()> {
+        let definition = BudgetDefinition { limit, currency: currency.to_owned(), period, escrow: 0 };
+        definition.validate()?;
+        self.send_owner_request(contract::Request::SetBudgetLimit { name: name.to_owned(), definition }).await
     }
 
     /// Sets the target shares, and 0 for each device not listed. An empty list selects the automatic split.

@@ -5,6 +5,8 @@ mod cloud_restore;
 mod contracts;
 mod effects;
 mod escrow;
+mod guard_damage;
+mod ledger;
 mod random;
 mod restore_rules;
 mod restores;

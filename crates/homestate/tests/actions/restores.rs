@@ -210,7 +210,7 @@ fn forgotten_effect_ends_as_unknown_whenever_its_record_arrives() {
 fn original_store_gets_a_share_again_after_its_copy_is_discarded() {
     let mut world = World::create_with_shares([0, 0, 200]);
     let copy = world.copy_device(WATCH);
-    [copy, WATCH].into_iter().for_each(|index| world.sync(index));
+    [copy, WATCH, copy].into_iter().for_each(|index| world.sync(index));
     assert_eq!((world.get_share(WATCH), world.get_share(copy)), (0, 200));
     assert_held(&world.submit(WATCH, build_purchase("milk", 10)), Reason::InsufficientShare);
     world.sync(WATCH);
@@ -236,7 +236,7 @@ fn copy_without_a_guard_is_a_new_holder_with_no_share() {
     let copy = world.copy_device(WATCH);
     assert_eq!(world.get_share(copy), 0);
     world.sync(copy);
-    assert_eq!((world.get_share(copy), world.get_budget().escrowed), (200, 600));
+    assert_eq!((world.get_share(copy), world.get_budget().escrowed), (0, 400));
     assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
     [WATCH, copy].into_iter().for_each(|index| world.sync(index));
     assert_eq!((world.get_share(WATCH), world.get_share(copy), world.get_budget().spent), (0, 400, 100));

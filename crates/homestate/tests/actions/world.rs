@@ -132,7 +132,8 @@ impl World {
     pub fn enroll_device(&mut self) -> usize {
         let index = self.devices.len();
         let (member, role) = if index == WATCH { ("kim", Role::Member) } else { ("gisela", Role::Owner) };
-        let (device, secret_hash, member) = (get_device_id(index), [index as u8; 32], member.to_owned());
+        let (device, secret_hash, member) =
+            (get_device_id(index), std::array::from_fn(|byte| index.to_le_bytes()[byte % 8]), member.to_owned());
         self.change_membership(membership::Request::CreateInvite {
             secret_hash,
             member: member.clone(),

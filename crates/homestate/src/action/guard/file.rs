@@ -3,38 +3,22 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use homestate_core::escrow::{GuardState, HolderId};
-use serde::{Deserialize, Serialize};
 
-use super::{RollbackGuard, check_sequence};
-
-const FORMAT_VERSION: u8 = 1;
-/// A file has two slots that are overwritten in turn, so that an update is one disk sync and a torn
-/// write leaves the previous state. The space between them is a hole.
-const SLOT_OFFSETS: [u64; 2] = [0, MAX_SLOT_BYTES as u64];
-const MAX_SLOT_BYTES: usize = 256 << 10;
-/// Each slot is padded to this, so that an update normally allocates no block.
-const MIN_SLOT_BYTES: usize = 4096;
-/// The length and the CRC-32 of the rest: a format version byte and a [`Slot`].
-const HEADER_BYTES: usize = 8;
-
-#[derive(Serialize, Deserialize)]
-struct Slot {
-    generation: u64,
-    /// The canonical path of the store that owns the guard.
-    directory: Option<Vec<u8>>,
-    state: GuardState,
-}
+use super::{
+    RollbackGuard, check_sequence,
+    slots::{Contents, Slot, read_contents, write_slot},
+};
 
 /// One small file per holder. It records its store's path, so that a copy on the same machine is
 /// not mistaken for the original.
 #[derive(Clone, Debug, Default)]
 pub struct FileGuard {
-    /// `None` selects `$XDG_STATE_HOME/homestate/guards`, or `~/.local/state/homestate/guards`.
+    /// `None` selects the directory that the store has recorded, or else one of [`list_default_directories`].
     directory: Option<PathBuf>,
 }
 
@@ -45,20 +29,16 @@ impl FileGuard {
     }
 
     fn get_directory(&self) -> io::Result<PathBuf> {
-        let get_default = || {
-            let configured = std::env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
-            Some(configured.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("homestate/guards"))
-        };
-        let directory = self.directory.clone().or_else(get_default);
+        let directory = self.list_directories(None).into_iter().next();
         directory.ok_or_else(|| io::Error::other("the rollback guard needs XDG_STATE_HOME or a home directory"))
     }
 
-    /// Runs `access` on the locked file of `holder`, with its newest valid slot.
+    /// Runs `access` on the locked file of `holder`, with its contents.
     fn access_file<T>(
         &self,
         holder: HolderId,
         may_create: bool,
-        access: impl FnOnce(&File, Option<Slot>) -> io::Result<T>,
+        access: impl FnOnce(&File, Contents) -> io::Result<T>,
     ) -> io::Result<T> {
         let directory = self.get_directory()?;
         let path = directory.join(holder.to_string());
@@ -70,7 +50,6 @@ impl FileGuard {
             let file = File::options().read(true).write(true).create(is_new).truncate(false).open(&path)?;
             file.lock()?;
             if is_new {
-                SLOT_OFFSETS.iter().try_for_each(|&offset| file.write_all_at(&[0; MIN_SLOT_BYTES], offset))?;
                 // The directory and up to two of its parents may be new too.
                 directory
                     .ancestors()
@@ -78,41 +57,27 @@ impl FileGuard {
                     .filter_map(|path| File::open(path).ok())
                     .try_for_each(|parent| parent.sync_all())?;
             }
-            let slots = [read_slot(&file, SLOT_OFFSETS[0])?, read_slot(&file, SLOT_OFFSETS[1])?];
-            access(&file, slots.into_iter().flatten().max_by_key(|slot| slot.generation))
+            access(&file, read_contents(&file)?)
         };
         run().map_err(|error| io::Error::new(error.kind(), format!("rollback guard {}: {error}", path.display())))
     }
 }
 
-/// Returns `None` for a slot that is empty or torn.
-fn read_slot(file: &File, offset: u64) -> io::Result<Option<Slot>> {
-    let read_bytes = |length: usize, offset: u64| {
-        let mut bytes = vec![0; length];
-        match file.read_exact_at(&mut bytes, offset) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-            result => result.map(|()| Some(bytes)),
-        }
-    };
-    let Some(header) = read_bytes(HEADER_BYTES, offset)? else { return Ok(None) };
-    let [length, checksum] = [0, 4].map(|start| u32::from_le_bytes(std::array::from_fn(|index| header[start + index])));
-    let body = read_bytes((length as usize).min(MAX_SLOT_BYTES), offset + HEADER_BYTES as u64)?;
-    match body.filter(|body| crc32fast::hash(body) == checksum).as_deref() {
-        None | Some([]) => Ok(None),
-        Some([FORMAT_VERSION, document @ ..]) => postcard::from_bytes(document).map(Some).map_err(io::Error::other),
-        Some([version, ..]) => Err(io::Error::other(format!(
-            "it has format version {version}; this release reads version {FORMAT_VERSION}"
-        ))),
-    }
+/// Returns `$XDG_STATE_HOME/homestate/guards` and `~/.local/state/homestate/guards`, where they are defined.
+fn list_default_directories() -> impl Iterator<Item = PathBuf> {
+    let configured = std::env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    let home = std::env::home_dir().map(|home| home.join(".local/state"));
+    configured.into_iter().chain(home).map(|directory| directory.join("homestate/guards"))
 }
 
-fn write_slot(file: &File, slot: &Slot) -> io::Result<()> {
-    let body = postcard::to_extend(slot, vec![FORMAT_VERSION]).map_err(io::Error::other)?;
-    if HEADER_BYTES + body.len() > MAX_SLOT_BYTES {
-        return Err(io::Error::other(format!("the state is {} bytes; a slot has {MAX_SLOT_BYTES}", body.len())));
+/// Durably stores the generation after `previous`. A new file gets both slots, so that a missing one is damage.
+fn write_state(file: &File, previous: Option<&Slot>, directory: Option<Vec<u8>>, state: GuardState) -> io::Result<()> {
+    let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state };
+    write_slot(file, &slot)?;
+    if previous.is_none() {
+        slot.generation += 1;
+        write_slot(file, &slot)?;
     }
-    let bytes = [&(body.len() as u32).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat();
-    file.write_all_at(&bytes, SLOT_OFFSETS[(slot.generation % 2) as usize])?;
     file.sync_data()
 }
 
@@ -121,45 +86,57 @@ fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
 }
 
 fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
-    if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) }
+    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) { Ok(None) } else { Err(error) }
 }
 
 impl RollbackGuard for FileGuard {
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
         use std::os::unix::ffi::OsStrExt;
         let directory = encode_directory(directory)?;
-        let result = self.access_file(holder, false, |file, slot| match slot {
+        let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
             Some(slot) if slot.directory != directory => {
                 let owner = slot.directory.as_deref().map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
-                if owner.is_none_or(Path::exists) {
+                if is_damaged || owner.is_none_or(Path::exists) {
                     return Ok(None);
                 }
                 // The owner is gone, so this store was moved and not copied.
-                let moved = Slot { generation: slot.generation + 1, directory, state: slot.state };
-                write_slot(file, &moved).map(|()| Some(moved.state))
+                write_state(file, Some(&slot), directory, slot.state.clone()).map(|()| Some(slot.state))
             }
-            slot => Ok(slot.map(|slot| slot.state)),
+            Some(slot) if !is_damaged => Ok(Some(slot.state)),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the file is damaged or truncated")),
         });
         result.or_else(accept_missing_file)
     }
 
     fn inspect_state(&self, holder: HolderId) -> io::Result<Option<GuardState>> {
-        self.access_file(holder, false, |_, slot| Ok(slot.map(|slot| slot.state))).or_else(accept_missing_file)
+        let result = self.access_file(holder, false, |_, contents| Ok(contents.slot.map(|slot| slot.state)));
+        result.or_else(accept_missing_file)
+    }
+
+    fn list_directories(&self, recorded: Option<&Path>) -> Vec<PathBuf> {
+        let defaults = self.directory.is_none().then(list_default_directories).into_iter().flatten();
+        let mut directories = Vec::new();
+        for directory in self.directory.clone().into_iter().chain(recorded.map(Path::to_owned)).chain(defaults) {
+            let directory = std::path::absolute(&directory).unwrap_or(directory);
+            directories.extend((!directories.contains(&directory)).then_some(directory));
+        }
+        directories
     }
 
     fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
         let directory = encode_directory(directory)?;
-        self.access_file(holder, true, |file, slot| {
+        self.access_file(holder, true, |file, Contents { slot, .. }| {
             check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
-            let generation = slot.map_or(0, |slot| slot.generation + 1);
-            write_slot(file, &Slot { generation, directory, state: state.clone() })
+            write_state(file, slot.as_ref(), directory, state.clone())
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    use super::{super::slots::COPY_OFFSETS, *};
 
     const HOLDER: HolderId = HolderId(7);
 
@@ -168,16 +145,20 @@ mod tests {
     }
 
     #[test]
-    fn torn_write_leaves_the_previous_state() {
+    fn one_damaged_copy_loses_nothing_and_a_damaged_slot_is_reported() {
         let directory = tempfile::tempdir().unwrap();
         let guard = FileGuard::new(directory.path());
         assert_eq!(guard.load_state(HOLDER, None).unwrap(), None);
         (1..=2).for_each(|sequence| guard.store_state(HOLDER, None, &build_state(sequence)).unwrap());
+        let file = File::options().write(true).open(directory.path().join(HOLDER.to_string())).unwrap();
+        file.write_all_at(&[0xff; 2], COPY_OFFSETS[1][0] + 9).unwrap();
         assert_eq!(guard.load_state(HOLDER, None).unwrap(), Some(build_state(2)));
 
-        let file = File::options().write(true).open(directory.path().join(HOLDER.to_string())).unwrap();
-        file.write_all_at(&[0xff; 2], SLOT_OFFSETS[1] + HEADER_BYTES as u64 + 1).unwrap();
-        assert_eq!(guard.load_state(HOLDER, None).unwrap(), Some(build_state(1)));
+        file.write_all_at(&[0xff; 2], COPY_OFFSETS[1][1] + 9).unwrap();
+        assert_eq!(guard.load_state(HOLDER, None).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(guard.inspect_state(HOLDER).unwrap(), Some(build_state(1)));
+        guard.store_state(HOLDER, None, &build_state(2)).unwrap();
+        assert_eq!(guard.load_state(HOLDER, None).unwrap(), Some(build_state(2)));
     }
 
     #[test]

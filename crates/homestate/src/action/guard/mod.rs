@@ -4,26 +4,43 @@
 //! guard had a crash, and a guard that is ahead of its store proves a restore.
 
 mod file;
+mod location;
+mod slots;
+mod status;
 
-use std::{collections::BTreeMap, fmt::Debug, io, path::Path};
+use std::{
+    collections::BTreeMap,
+    fmt::Debug,
+    io,
+    path::{Path, PathBuf},
+};
 
 use homestate_core::escrow::{GuardState, HolderId};
 use parking_lot::Mutex;
 
-pub use self::file::FileGuard;
+pub(super) use self::location::{Candidates, GuardLocation, Search};
+pub use self::{file::FileGuard, status::GuardStatus};
 
 /// Storage outside the store directory and outside backups, ideally a hardware counter.
 ///
 /// `directory` is the store's, or `None` for a store in memory.
 pub trait RollbackGuard: Debug + Send + Sync {
     /// Returns `None` if `holder` has no guard here, or if its guard belongs to another store. The
-    /// store is then a copy, and becomes a new holder.
+    /// store is then a copy, and becomes a new holder. An error of kind [`io::ErrorKind::InvalidData`]
+    /// means that the guard is damaged, and [`Self::inspect_state`] then returns nothing or a state
+    /// that lacks at most the last update. Any other error suspends the store's actions.
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>>;
 
     /// Returns the guard of `holder` whichever store it belongs to, so that a copy on the same machine
     /// does not repeat the original's actions. Needed only if [`Self::load_state`] checks `directory`.
     fn inspect_state(&self, _holder: HolderId) -> io::Result<Option<GuardState>> {
         Ok(None)
+    }
+
+    /// Returns the directories in which a [`FileGuard`] stands in for this guard, in order of preference.
+    /// `recorded` is where the store last found its guard.
+    fn list_directories(&self, _recorded: Option<&Path>) -> Vec<PathBuf> {
+        Vec::new()
     }
 
     /// Stores `state` durably. Fails unless its sequence exceeds the stored one.

@@ -1,0 +1,104 @@
+//! The counters of every holder as one replica knows them, and the balances that follow.
+
+use std::collections::BTreeMap;
+
+use super::{
+    Account, Counters, HOLDER_PREFIX, HolderId, Ledger,
+    account::find_account,
+    history::Histories,
+    holder::{HolderRecord, Transfers},
+};
+use crate::{DeviceId, Result, system, view::ItemView};
+
+#[derive(Default)]
+pub(super) struct Holders {
+    /// With the device that wrote each.
+    records: BTreeMap<HolderId, (DeviceId, HolderRecord)>,
+}
+
+impl Holders {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let mut holders = Self::default();
+        for item in view.list_items(HOLDER_PREFIX, None, usize::MAX)? {
+            let Ok(holder) = u64::from_str_radix(&item.key[HOLDER_PREFIX.len()..], 16).map(HolderId) else { continue };
+            let record = system::decode_item(&item, HolderRecord::merge)?;
+            let device = item.versions.first().map(|live| live.device);
+            holders.records.extend(device.zip(record).map(|entry| (holder, entry)));
+        }
+        Ok(holders)
+    }
+
+    pub fn get(&self, holder: HolderId, budget: &str) -> Option<&Counters> {
+        self.records.get(&holder)?.1.counters.0.get(budget)
+    }
+
+    pub fn get_device(&self, holder: HolderId) -> Option<DeviceId> {
+        Some(self.records.get(&holder)?.0)
+    }
+
+    fn get_histories(&self, holder: HolderId, budget: &str) -> Option<&Histories> {
+        self.records.get(&holder)?.1.histories.get(budget)
+    }
+
+    pub fn get_overdraft(&self, holder: HolderId, budget: &str) -> u64 {
+        self.get_histories(holder, budget).map_or(0, |histories| histories.overdraft)
+    }
+
+    pub fn has_forked(&self, holder: HolderId, budget: &str) -> bool {
+        self.get_histories(holder, budget).is_some_and(|histories| histories.has_forked)
+    }
+
+    fn iter_transfers(&self, budget: &str) -> impl Iterator<Item = (DeviceId, &Transfers)> {
+        self.records.values().filter_map(|(device, donor)| Some((*device, &donor.counters.0.get(budget)?.transferred)))
+    }
+
+    /// Returns the recipient of each transfer, with the donor's device.
+    pub fn iter_recipients(&self, budget: &str) -> impl Iterator<Item = (HolderId, DeviceId)> {
+        self.iter_transfers(budget).flat_map(|(device, transfers)| transfers.keys().map(move |&to| (to, device)))
+    }
+
+    /// Returns each holder that has counters for `budget` or has received a transfer, at least once.
+    pub fn iter_holders(&self, budget: &str) -> impl Iterator<Item = HolderId> {
+        let writers = self.records.keys().copied().filter(|&holder| self.get(holder, budget).is_some());
+        writers.chain(self.iter_recipients(budget).map(|(recipient, _)| recipient))
+    }
+
+    /// Returns what other holders have transferred to `holder`.
+    pub fn get_received(&self, holder: HolderId, budget: &str) -> i128 {
+        let amounts = self.iter_transfers(budget).filter_map(|(_, transfers)| transfers.get(&holder));
+        amounts.map(|&amount| i128::from(amount)).sum()
+    }
+
+    /// Returns what the holder was granted or received, minus all that left it. A debt is negative.
+    pub fn get_balance(&self, account: &Account, budget: &str) -> i128 {
+        let own = self.get(account.holder, budget).into_iter();
+        let debits = own.flat_map(|own| own.transferred.values().chain([&own.spent, &own.released]));
+        let debited: i128 = debits.map(|&amount| i128::from(amount)).sum();
+        account.get_net_grant() + self.get_received(account.holder, budget) - debited
+    }
+
+    /// Returns the part of the share of `holder` that the authority has recalled.
+    pub fn get_recalled_share(&self, ledger: &Ledger, holder: HolderId) -> u64 {
+        let Some(account) = ledger.get_account(holder) else { return 0 };
+        account.recall_to.map_or(0, |kept| clamp_amount(self.get_balance(account, &ledger.name)).saturating_sub(kept))
+    }
+
+    /// Returns what `holder` may spend. Money from a share that was written off is reserved in no
+    /// later period, so it counts only after the authority has seen the transfer.
+    pub fn get_usable_share(&self, view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<u64> {
+        let Some(account) = ledger.get_account(holder) else { return Ok(0) };
+        let mut balance = self.get_balance(account, &ledger.name);
+        for &donor in self.records.keys() {
+            let transferred = self.get(donor, &ledger.name).and_then(|counters| counters.transferred.get(&holder));
+            let Some(&transferred) = transferred else { continue };
+            if let Some(donor) = find_account(view, ledger, donor)?.filter(|donor| donor.written_off > 0) {
+                balance -= i128::from(clamp_amount(-self.get_balance(&donor, &ledger.name)).min(transferred));
+            }
+        }
+        Ok(clamp_amount(balance).min(account.recall_to.unwrap_or(u64::MAX)))
+    }
+}
+
+pub(super) fn clamp_amount(amount: i128) -> u64 {
+    u64::try_from(amount.max(0)).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,79 @@
+//! The format of a guard file.
+//!
+//! It has two slots that are overwritten in turn, so that an update is one disk sync and a torn write
+//! leaves the previous state. Each slot is stored twice, so that one damaged block loses nothing.
+//! Release 0.1.0 wrote only the first copies. The space between the copies is a hole.
+
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+use homestate_core::escrow::GuardState;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+const MAX_SLOT_BYTES: usize = 256 << 10;
+const STRIDE: u64 = MAX_SLOT_BYTES as u64;
+/// By slot, the offsets of its copies.
+pub(super) const COPY_OFFSETS: [[u64; 2]; 2] = [[0, 2 * STRIDE], [STRIDE, 3 * STRIDE]];
+/// The length and the CRC-32 of the rest: a format version byte and a [`Slot`].
+const HEADER_BYTES: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Slot {
+    pub generation: u64,
+    /// The canonical path of the store that owns the guard.
+    pub directory: Option<Vec<u8>>,
+    pub state: GuardState,
+}
+
+pub(super) struct Contents {
+    /// The newest slot that is intact.
+    pub slot: Option<Slot>,
+    /// A slot has no intact copy, and may have been the newer one.
+    pub is_damaged: bool,
+}
+
+pub(super) fn read_contents(file: &File) -> io::Result<Contents> {
+    let (mut newest, mut intact_slot_count) = (None::<Slot>, 0);
+    for offsets in COPY_OFFSETS {
+        let copies = [read_copy(file, offsets[0])?, read_copy(file, offsets[1])?];
+        intact_slot_count += usize::from(copies.iter().any(Option::is_some));
+        newest = copies.into_iter().flatten().chain(newest).max_by_key(|slot| slot.generation);
+    }
+    // Release 0.1.0 left the second slot zeroed until the first update. This release starts at generation 1.
+    let is_unused = newest.as_ref().is_some_and(|slot| slot.generation == 0)
+        && read_bytes(file, HEADER_BYTES, STRIDE)?.is_some_and(|header| header == [0; HEADER_BYTES]);
+    Ok(Contents { slot: newest, is_damaged: intact_slot_count < 2 && !is_unused })
+}
+
+/// Returns `None` past the end of the file.
+fn read_bytes(file: &File, length: usize, offset: u64) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; length];
+    match file.read_exact_at(&mut bytes, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        result => result.map(|()| Some(bytes)),
+    }
+}
+
+/// Returns `None` for a copy that is empty, torn or damaged.
+fn read_copy(file: &File, offset: u64) -> io::Result<Option<Slot>> {
+    let Some(header) = read_bytes(file, HEADER_BYTES, offset)? else { return Ok(None) };
+    let [length, checksum] = [0, 4].map(|start| u32::from_le_bytes(std::array::from_fn(|index| header[start + index])));
+    let body = read_bytes(file, (length as usize).min(MAX_SLOT_BYTES), offset + HEADER_BYTES as u64)?;
+    match body.filter(|body| crc32fast::hash(body) == checksum).as_deref() {
+        None | Some([]) => Ok(None),
+        Some([FORMAT_VERSION, document @ ..]) => postcard::from_bytes(document).map(Some).map_err(io::Error::other),
+        Some([version, ..]) => Err(io::Error::other(format!(
+            "it has format version {version}; this release reads version {FORMAT_VERSION}"
+        ))),
+    }
+}
+
+/// Writes both copies of the slot that `slot.generation` selects. The caller syncs the file.
+pub(super) fn write_slot(file: &File, slot: &Slot) -> io::Result<()> {
+    let body = postcard::to_extend(slot, vec![FORMAT_VERSION]).map_err(io::Error::other)?;
+    if HEADER_BYTES + body.len() > MAX_SLOT_BYTES {
+        return Err(io::Error::other(format!("the state is {} bytes; a slot has {MAX_SLOT_BYTES}", body.len())));
+    }
+    let bytes = [&(body.len() as u32).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat();
+    COPY_OFFSETS[(slot.generation % 2) as usize].iter().try_for_each(|&offset| file.write_all_at(&bytes, offset))
+}

@@ -1,0 +1,37 @@
+//! What a user needs to know about the store's guard.
+
+use std::path::PathBuf;
+
+use homestate_core::{contract::Spend, escrow};
+
+use crate::{Result, Store};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GuardStatus {
+    /// `None` for a guard that is not a [`super::FileGuard`], or that cannot be read.
+    pub directory: Option<PathBuf>,
+    /// Why the store runs no local or escrow action now.
+    pub problem: Option<String>,
+    /// What this device's earlier holders have. It counts against the device's target until a copy of
+    /// the store releases it or an owner writes it off.
+    pub stranded_shares: Vec<Spend>,
+}
+
+impl Store {
+    pub fn get_guard_status(&self) -> Result<GuardStatus> {
+        let mut agent = self.actions.lock();
+        if let Err(error) = agent.load_state(self) {
+            let problem = Some(format!("actions are suspended: {error}"));
+            return Ok(GuardStatus { directory: None, problem, stranded_shares: Vec::new() });
+        }
+        agent.run_query(self, |step, _| {
+            let describe = |cause| format!("{cause}, so no local or escrow action runs until the next sync");
+            let (device, holder) = (step.principal.device, step.process.holder);
+            Ok(GuardStatus {
+                directory: step.holder.get_guard_directory(),
+                problem: step.holder.describe_restore().map(describe),
+                stranded_shares: escrow::list_stranded_shares(step.transaction, device, holder)?,
+            })
+        })
+    }
+}

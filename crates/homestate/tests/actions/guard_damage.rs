@@ -1,0 +1,73 @@
+//! A guard file that is damaged, truncated or missing, with a current or a restored store.
+
+use std::{fs, os::unix::fs::FileExt, sync::Arc};
+
+use homestate::{
+    Options, Store,
+    action::{FileGuard, RollbackGuard, UnavailableGuard},
+    core::escrow,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::world::*;
+
+/// The distance between the four records of a guard file.
+const RECORD_STRIDE: usize = 256 << 10;
+/// Covers each record of this test.
+const RECORD_BYTES: usize = 128;
+
+#[test]
+fn damaged_guard_never_lets_a_share_be_spent_twice() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let holder =
+        escrow::list_ledgers(&mut world.log).unwrap()[0].get_active_account(get_device_id(WATCH)).unwrap().holder;
+    let directory = tempfile::tempdir().unwrap();
+    let (guard, path) = (FileGuard::new(directory.path()), directory.path().join(holder.to_string()));
+    guard.store_state(holder, None, &world.devices[WATCH].guard.load_state(holder, None).unwrap().unwrap()).unwrap();
+    let options = Options { guard: Arc::new(guard), ..Options::default() };
+    let store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    let take_backup = |store: &Store| {
+        store.copy_to_memory(&Options { guard: Arc::new(UnavailableGuard), ..Options::default() }).unwrap()
+    };
+    let mut backups = vec![take_backup(&store)];
+    for request_id in ["milk", "bread"] {
+        assert_committed(&store.submit_action(build_purchase(request_id, 100)).unwrap());
+        backups.push(take_backup(&store));
+    }
+    let intact = fs::read(&path).unwrap();
+
+    let mut lost_count = 0;
+    for seed in 0..1000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut bytes = intact.clone();
+        let draw_offset = |random: &mut StdRng| {
+            (random.random_range(0..4) * RECORD_STRIDE + random.random_range(0..RECORD_BYTES)).min(intact.len() - 1)
+        };
+        let flip_count = [1, 1, 6, 12, 0][seed as usize % 5];
+        (0..flip_count).for_each(|_| bytes[draw_offset(&mut random)] ^= 1 << random.random_range(0..8));
+        let length = if flip_count == 0 { draw_offset(&mut random) } else { bytes.len() };
+        let file = fs::File::create(&path).unwrap();
+        for offset in (0..4).map(|index| index * RECORD_STRIDE) {
+            file.write_all_at(&bytes[offset..bytes.len().min(offset + RECORD_BYTES)], offset as u64).unwrap();
+        }
+        file.set_len(length as u64).unwrap();
+        if seed % 100 == 4 {
+            fs::remove_file(&path).unwrap();
+        }
+
+        let backup_index = random.random_range(0..backups.len());
+        let store = backups[backup_index].copy_to_memory(&options).unwrap();
+        let (share, problem) =
+            (store.get_budget(BUDGET).unwrap().local_share, store.get_guard_status().unwrap().problem);
+        let is_current = backup_index == backups.len() - 1;
+        match (share, &problem) {
+            (200, None) if is_current => {}
+            (0, Some(_)) if !is_current => {}
+            (0, Some(problem)) if flip_count != 1 && (problem.contains("damaged") || problem.contains("missing")) => {
+                lost_count += 1
+            }
+            _ => panic!("seed {seed}: backup {backup_index} has the share {share} and the problem {problem:?}"),
+        }
+    }
+    assert!(lost_count > 0);
+}

@@ -85,6 +85,11 @@ pub enum ClusterChange {
     ReportSettings(NodeId, SettingsDigest),
     /// Changes nothing. The reply is a map with every change that was committed before.
     Read,
+    /// As `SetRecord`, but an existing record is left as it is.
+    InsertRecord {
+        key: String,
+        value: Vec<u8>,
+    },
 }
 
 impl ClusterMap {
@@ -168,6 +173,10 @@ impl ClusterMap {
             }
             ClusterChange::ReportSettings(node, digest) => self.report_settings(node, digest),
             ClusterChange::Read => {}
+            ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
+            ClusterChange::InsertRecord { ref key, ref value } => {
+                return self.apply_change(&ClusterChange::SetRecord { key: key.clone(), value: Some(value.clone()) });
+            }
             ClusterChange::SetShardCount(count) => {
                 let minimum = self.shard_count.max(1);
                 if !(minimum..=MAX_SHARD_COUNT).contains(&count) {

@@ -35,6 +35,8 @@ pub enum ShardPhase {
 pub struct ShardStatus {
     pub phase: ShardPhase,
     pub generation: Generation,
+    /// The highest generation of the shard or of one of its households.
+    pub highest_generation: Generation,
     pub session: Option<ArchiveSession>,
 }
 
@@ -67,6 +69,8 @@ pub enum ShardChange {
     StartArchive(ArchiveSession, ArchivedSet),
     RecordProgress(ArchiveSession, ArchivedSet),
     StopArchive(ArchiveSession),
+    /// One household is about to be restored in this generation.
+    ReserveGeneration(Generation),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -118,8 +122,12 @@ impl Storage {
                 ShardChange::BeginRestore(generation) if generation > status.generation => {
                     let is_rolled_back =
                         matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
-                    *status =
-                        ShardStatus { phase: ShardPhase::Restoring { is_rolled_back }, generation, session: None };
+                    let (phase, highest_generation) =
+                        (ShardPhase::Restoring { is_rolled_back }, generation.max(status.highest_generation));
+                    *status = ShardStatus { phase, generation, highest_generation, session: None };
+                }
+                ShardChange::ReserveGeneration(generation) => {
+                    status.highest_generation = generation.max(status.highest_generation);
                 }
                 ShardChange::DeleteHouseholds(households) => {
                     for household in households {

@@ -152,6 +152,12 @@ impl Consensus {
         call!(self, Request::ConfirmDisk, Reply::Shards)
     }
 
+    /// Makes this node the only voter of a group that has lost its quorum, with its own log or an empty one.
+    /// Committed entries can be lost. `first_entry` is applied before any later proposal.
+    pub async fn recreate_group(&self, shard: ShardId, first_entry: Bytes) -> Result<()> {
+        self.submit_request(Request::RecreateGroup { shard, first_entry }).await.map(drop)
+    }
+
     pub fn set_faults(&self, faults: FaultInjection) {
         *self.shared.faults.write() = faults;
     }

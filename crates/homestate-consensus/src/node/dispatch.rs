@@ -118,6 +118,10 @@ impl Node {
                 self.context.reply(request_id, Ok(Reply::NodeReport(report)));
             }
             Request::GetClusterStatus => self.start_collection(request_id),
+            Request::RecreateGroup { shard, first_entry } => {
+                let result = self.recreate_group(shard, first_entry);
+                self.context.reply(request_id, result.map(|()| Reply::Done));
+            }
             Request::ConfirmDisk => {
                 let intact = self.replicas.values_mut().filter(|replica| !replica.is_damaged);
                 let shards = intact.filter_map(|replica| replica.recovery.confirm_disk().then_some(replica.shard));

@@ -44,6 +44,10 @@ pub enum Request {
         node: NodeId,
     },
     ConfirmDisk,
+    RecreateGroup {
+        shard: ShardId,
+        first_entry: Bytes,
+    },
     ConfirmTime {
         time_ms: u64,
     },

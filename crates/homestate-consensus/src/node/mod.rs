@@ -20,6 +20,7 @@ mod metadata;
 mod peers;
 mod reconfiguration;
 mod recovery;
+mod recreation;
 mod repair;
 mod replica;
 mod report;

@@ -6,4 +6,5 @@ mod elasticity;
 mod failover;
 mod randomized;
 mod recovery;
+mod recreation;
 mod scale;

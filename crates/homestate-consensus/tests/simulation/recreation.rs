@@ -1,0 +1,56 @@
+//! Groups that have lost their quorum, and that the operator recreates. Each test has one shard on three nodes.
+
+use bytes::Bytes;
+use homestate_consensus::{
+    METADATA_SHARD, NodeId, Options,
+    node::Request,
+    simulation::{Disk, World},
+};
+
+const FIRST_ENTRY: Bytes = Bytes::from_static(b"recreated");
+
+fn recreate_groups(world: &mut World, node: NodeId) {
+    for shard in [METADATA_SHARD, 0] {
+        world.call(node, Request::RecreateGroup { shard, first_entry: FIRST_ENTRY }).unwrap();
+    }
+}
+
+#[test]
+fn survivor_keeps_its_log_and_rebuilds_the_empty_disks() {
+    for survivor in 1..=3 {
+        let mut world = World::start(survivor, 3, 1, Options::default());
+        (0..20).for_each(|_| _ = world.commit_entry(0, 1_000));
+        world.run_for(500);
+        let entry_count = world.checker.logs[&0].len();
+        let lost_nodes = [survivor % 3 + 1, (survivor + 1) % 3 + 1];
+        lost_nodes.into_iter().for_each(|node| world.cut_power(node));
+        lost_nodes.into_iter().for_each(|node| world.restart_with_disk(node, &Disk::default()));
+        world.run_for(5_000);
+        assert_eq!(world.get_status().stalled_shards, [0, METADATA_SHARD]);
+
+        recreate_groups(&mut world, survivor);
+        world.wait_until_settled();
+        world.commit_entry(0, 8);
+        world.check_convergence();
+        assert_eq!(world.checker.logs[&0][entry_count..].iter().find(|data| !data.is_empty()), Some(&FIRST_ENTRY));
+    }
+}
+
+#[test]
+fn former_members_that_return_with_their_disks_rejoin_the_recreated_group() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    (0..20).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(500);
+    [2, 3].into_iter().for_each(|node| world.kill_node(node));
+    world.run_for(1_000);
+    recreate_groups(&mut world, 1);
+    world.run_for(1_000);
+    world.cut_power(1);
+    world.start_node(1);
+    world.commit_entry(0, 8);
+
+    [2, 3].into_iter().for_each(|node| world.start_node(node));
+    world.wait_until_settled();
+    world.commit_entry(0, 8);
+    world.check_convergence();
+}

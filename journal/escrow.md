@@ -98,6 +98,50 @@ unopened backups they found no repeated effect. They also allowed a restored sto
 hid two cases: a record that arrives after the first sync, and a restore that the guard cannot see because no effect had
 started. Each sync now checks the action records that changed since the last, in place of one scan after a detected restore.
 
+## Two histories of one holder
+
+After a rollback of store and guard together, 0.1.0 compared the action records with the counter whenever the authority
+saw concurrent versions of it. That missed three cases of four: a device that merged the versions first hid the fork, and
+two runs of one request id are one record.
+
+| Option | Result |
+|---|---|
+| Mark the fork in the counters, and keep the audit | Rejected. It still counts one request id once, and depends on records that shrink |
+| A grow-only counter with an entry per open | Exact, but the command line opens the store for each spend, so every write grows forever |
+| A three-way merge from the last common total | Rejected. Two live clones that merge each other's merges count spends again each time |
+| **The last 32 histories, and one sum for older ones** | Chosen. Only an entry that the cloud has goes into the sum, so a merge can tell an old entry from a new one |
+
+The first plan made the sum the `spent` counter. Then the guard needs the histories too, which changes a type that
+platforms store, and a spend that the guard restored and a peer delivers later counts twice. So `spent` still merges by
+maximum, and the histories yield only the overdraft. One case errs against the device: spends that were unsynchronized
+when the backup was taken count twice, if 32 later opens spent before the rollback.
+
+A history that spent what the other had released left a debt, and a holder in debt was never granted anything again. Such a
+debt is now an overdraft, but only for a holder whose counters have provably forked.
+
+## Former holders
+
+The ledger had 256 accounts and never dropped one. Raising the limit makes every gated spend rewrite more bytes, and
+simply dropping an empty account is unsafe: a device that has not heard of a removal can still transfer to it. A settled
+account therefore moves to an item of its own and returns if its counters change. One that never had money is dropped.
+
+For a guard that is lost at each start, granting only to a guard that has survived a restart was rejected: a container
+that runs two commands passes that test every time. Counting the stranded share against the device's target bounds it
+in any case. The price is that a store moved to a new machine has no share until the old one is released or written off.
+
+## A damaged guard
+
+A bad checksum in the newer slot looked like a torn write, so one flipped bit and a store restored by one spend allowed
+that spend again. The two differ only in the store: after a torn write it is ahead of the remaining slot. Otherwise the
+guard now counts as lost. That alone would strand a share for any flipped bit, so each slot is written twice, within the
+same disk sync. The record format is unchanged.
+
+## A change of period
+
+Week to day and back forgot the days in between. The ledger now keeps the charges of ended periods that overlap the
+current week or month, combined where no period length tells them apart: about three entries, where one per day would add
+about 500 bytes to every gated spend.
+
 ## Disk syncs
 
 Under `strace`, an offline spend syncs the store's WAL and the guard before its effect. The guard overwrites one of

@@ -69,13 +69,13 @@ fn get_boot_id() -> u128 {
     *BOOT_ID.get_or_init(|| read_boot_uuid().and_then(parse_uuid).unwrap_or_else(rand::random))
 }
 
-#[cfg(target_vendor = "apple")]
+#[cfg(any(target_os = "macos", target_os = "ios"))]
 fn read_boot_uuid() -> Option<String> {
     use sysctl::Sysctl;
     sysctl::Ctl::new("kern.bootsessionuuid").and_then(|control| control.value_string()).ok()
 }
 
-#[cfg(not(target_vendor = "apple"))]
+#[cfg(not(any(target_os = "macos", target_os = "ios")))]
 fn read_boot_uuid() -> Option<String> {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }

@@ -1,4 +1,4 @@
-//! The server's webhook dispatchers and their targets, around the production outbox.
+//! The webhook targets, and the I/O of the production [`Dispatcher`].
 //!
 //! A dispatcher can crash at any step, and a second one can start for the same effect, as after an election.
 
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use homestate_core::{
     HouseholdId,
-    contract::{self, ActionId, Dispatch, Outcome},
+    contract::{self, ActionId, Command, Delivery, Dispatch, Dispatcher, Input, Outcome, TargetTerms},
     request::{Request, Response},
 };
 use rand::{Rng as _, rngs::SmallRng};
@@ -21,25 +21,21 @@ pub const KIND_WITHOUT_TARGET: &str = "print";
 const RETRY_WINDOW_MS: u64 = 1_500;
 const MAX_WEBHOOK_DURATION_MS: u64 = 500;
 
-enum Phase {
-    AwaitingAuthority(OperatorRequest),
-    /// The webhook was sent, and the authority does not know its outcome.
-    AwaitingTarget {
-        response_ms: u64,
-        next_request: contract::Request,
-    },
+/// A command whose result has not reached its dispatcher.
+enum PendingInput {
+    Response(OperatorRequest),
+    Scheduled { due_ms: u64, input: Input },
 }
 
-struct Dispatcher {
+struct Task {
     action: ActionId,
-    /// Repeated while an idempotent target's answer is unknown.
-    start_request: contract::Request,
-    phase: Phase,
+    dispatcher: Dispatcher,
+    pending: PendingInput,
 }
 
 #[derive(Default)]
 pub struct Dispatchers {
-    running: Vec<Dispatcher>,
+    running: Vec<Task>,
     /// Every action that has been in the outbox.
     pub enqueued: BTreeSet<ActionId>,
     /// The actions whose webhook has reached its target.
@@ -70,7 +66,7 @@ impl Dispatchers {
         }
         for (action, entry) in pending {
             self.enqueued.insert(action.clone());
-            let is_running = self.running.iter().any(|dispatcher| dispatcher.action == action);
+            let is_running = self.running.iter().any(|task| task.action == action);
             let start_share = match (is_running, has_faults) {
                 (false, false) => 1.0,
                 (false, true) => 0.2,
@@ -78,48 +74,56 @@ impl Dispatchers {
                 (true, false) => 0.0,
             };
             if random.random_bool(start_share) {
-                let (id, retry_window_ms) =
-                    (action.clone(), (entry.kind == IDEMPOTENT_KIND).then_some(RETRY_WINDOW_MS));
-                let start_request = match entry.kind.as_str() {
-                    KIND_WITHOUT_TARGET => contract::Request::SkipEffect { id },
-                    _ => contract::Request::StartEffect { id, dispatcher: random.random(), retry_window_ms },
-                };
-                let request = OperatorRequest::send(household, Request::Contract(start_request.clone()), cloud)?;
-                self.running.push(Dispatcher { action, start_request, phase: Phase::AwaitingAuthority(request) });
+                let retry_window_ms = (entry.kind == IDEMPOTENT_KIND).then_some(RETRY_WINDOW_MS);
+                let target = (entry.kind != KIND_WITHOUT_TARGET).then_some(TargetTerms { retry_window_ms });
+                let pending = PendingInput::Scheduled { due_ms: 0, input: Input::Timer };
+                self.running.push(Task { dispatcher: Dispatcher::new(action.clone(), target), action, pending });
             }
         }
-        for mut dispatcher in std::mem::take(&mut self.running) {
+        for mut task in std::mem::take(&mut self.running) {
             if has_faults && random.random_bool(0.03) {
                 history.count_event("outbox.dispatcher_crash");
                 continue;
             }
-            let response = match &mut dispatcher.phase {
-                Phase::AwaitingAuthority(request) => request.poll_response(cloud)?,
-                Phase::AwaitingTarget { response_ms, next_request } => {
-                    if cloud.now_ms >= *response_ms {
-                        let request = OperatorRequest::send(household, Request::Contract(next_request.clone()), cloud)?;
-                        dispatcher.phase = Phase::AwaitingAuthority(request);
-                    }
-                    None
-                }
+            let now_ms = cloud.now_ms;
+            let input = match &mut task.pending {
+                PendingInput::Scheduled { due_ms, input } => (now_ms >= *due_ms).then(|| input.clone()),
+                PendingInput::Response(request) => match request.poll_response(cloud)? {
+                    // The request stays in flight, and may be applied after the dispatcher's next one.
+                    _ if has_faults && random.random_bool(0.02) => Some(Input::Response(None)),
+                    Some(Response::Contract(response)) => Some(Input::Response(Some(response))),
+                    Some(response) => bail!("the authority answered a dispatcher with {response:?}"),
+                    None => None,
+                },
             };
-            match response {
-                None => {}
-                Some(Response::Contract(contract::Response::Dispatch(Some(dispatch)))) => {
-                    let (id, outcome) = (dispatcher.action.clone(), self.send_webhook(&dispatch, random, history)?);
-                    let next_request = match outcome {
-                        Outcome::Unknown if dispatch.effect.kind == IDEMPOTENT_KIND => dispatcher.start_request.clone(),
-                        _ => contract::Request::FinishEffect { id, result: outcome.into() },
-                    };
-                    let response_ms = cloud.now_ms + random.random_range(0..MAX_WEBHOOK_DURATION_MS);
-                    dispatcher.phase = Phase::AwaitingTarget { response_ms, next_request };
-                }
-                Some(Response::Contract(contract::Response::Dispatch(None) | contract::Response::Done { .. })) => {
-                    continue;
-                }
-                Some(response) => bail!("the authority answered a dispatcher with {response:?}"),
+            if let Some(input) = input {
+                let schedule_input = |delay_ms, input| PendingInput::Scheduled { due_ms: now_ms + delay_ms, input };
+                task.pending = match task.dispatcher.handle_input(input, now_ms, random.random()) {
+                    Command::Submit(request) => {
+                        PendingInput::Response(OperatorRequest::send(household, Request::Contract(request), cloud)?)
+                    }
+                    Command::Connect => {
+                        schedule_input(0, Input::Connection { is_open: !has_faults || random.random_bool(0.8) })
+                    }
+                    Command::Send(_) if has_faults && random.random_bool(0.1) => {
+                        history.count_event("outbox.unsent_request");
+                        schedule_input(0, Input::Delivery(Delivery::NotSent))
+                    }
+                    Command::Send(dispatch) => {
+                        let delivery = match self.send_webhook(&dispatch, random, history)? {
+                            Outcome::Unknown => {
+                                let retry_after_ms = random.random_bool(0.2).then(|| random.random_range(0..2_000));
+                                Delivery::Inconclusive { result: Outcome::Unknown.into(), retry_after_ms }
+                            }
+                            outcome => Delivery::Final(outcome.into()),
+                        };
+                        schedule_input(random.random_range(0..MAX_WEBHOOK_DURATION_MS), Input::Delivery(delivery))
+                    }
+                    Command::Sleep { duration_ms } => schedule_input(duration_ms, Input::Timer),
+                    Command::Stop(_) => continue,
+                };
             }
-            self.running.push(dispatcher);
+            self.running.push(task);
         }
         Ok(())
     }

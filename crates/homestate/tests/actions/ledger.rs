@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use homestate::{
-    action::{BudgetDefinition, MemoryGuard, PeriodLength, Reason},
+    action::{Action, BudgetDefinition, MemoryGuard, PeriodLength, Reason},
     core::{
         contract::Request,
         escrow::{self, HOLDER_PREFIX, Period},
@@ -214,4 +214,19 @@ fn history_that_spends_what_another_released_is_an_overdraft_and_blocks_no_grant
     world.split_budget([0, 0, 100]);
     world.sync(WATCH);
     assert_eq!((world.get_budget().spent, world.get_budget().overdraft, world.get_share(WATCH)), (250, 250, 100));
+}
+
+#[test]
+fn expiry_does_not_depend_on_a_boot_id() {
+    for (delay_ms, expected) in [(1000, None), (3_601_000, Some(Reason::Expired))] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.advance_time(3 * DAY_MS);
+        world.submit(LAPTOP, Action { expires_in_s: Some(3600), ..build_booking("trip", 10) });
+        world.advance_time(delay_ms);
+        // Where the kernel gives none, each process has its own.
+        world.devices[LAPTOP].clock.0.lock().1.boot_id += 1;
+        world.restart_device(LAPTOP);
+        world.sync(LAPTOP);
+        assert_eq!(world.get_status(LAPTOP, "trip").reason, expected);
+    }
 }

@@ -68,6 +68,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Applied data is not reaching the disk. It is full or too slow."
+      - alert: HomestateWebhooksDelayed
+        expr: homestate_outbox_oldest_age_seconds > 600 and homestate_outbox_paused == 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A committed effect has waited for its webhook target for ten minutes."
+      - alert: HomestateWebhookOutcomeUnknown
+        expr: increase(homestate_outbox_outcomes_total{outcome="unknown"}[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A webhook may or may not have taken effect. Ask its target, and report the outcome."
       - alert: HomestateOutboxPaused
         expr: max(homestate_outbox_paused) == 1
         for: 1h

@@ -149,6 +149,7 @@ impl Device {
         let device = self.get_handle()?;
         let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } =
             device.get_status()?;
+        let guard = device.get_guard_status()?;
         Ok(Status {
             household: device.get_household_id().to_string(),
             device: device.get_device_id().to_string(),
@@ -157,6 +158,8 @@ impl Device {
             held_actions,
             conflict_count,
             stored_bytes,
+            guard_problem: guard.problem,
+            stranded_shares: guard.stranded_shares.into_iter().map(|share| (share.budget, share.amount)).collect(),
         })
     }
 
@@ -218,9 +221,20 @@ impl Device {
     }
 
     /// Online and owner only, like the methods that follow. `period` is day, week or month.
-    pub fn set_budget(&self, name: String, limit: u64, currency: String, period: String, escrow: u64) -> Result<()> {
-        let definition = BudgetDefinition { limit, currency, period: period.parse()?, escrow };
-        self.run_online(async |device| device.set_budget(&name, definition).await)
+    /// Without `escrow`, a budget keeps its cap, and a new one has 0.
+    pub fn set_budget(
+        &self,
+        name: String,
+        limit: u64,
+        currency: String,
+        period: String,
+        escrow: Option<u64>,
+    ) -> Result<()> {
+        let period = period.parse()?;
+        self.run_online(async |device| match escrow {
+            Some(escrow) => device.set_budget(&name, BudgetDefinition { limit, currency, period, escrow }).await,
+            None => device.set_budget_limit(&name, limit, &currency, period).await,
+        })
     }
 
     /// `shares` maps device ids to amounts. An empty map selects the automatic split.

@@ -89,6 +89,10 @@ pub struct Status {
     pub held_actions: u64,
     pub conflict_count: u64,
     pub stored_bytes: u64,
+    /// Why the rollback guard lets no local or escrow action run now.
+    pub guard_problem: Option<String>,
+    /// By budget, what this device had when it lost its guard, or what a copy of its store has.
+    pub stranded_shares: std::collections::HashMap<String, u64>,
 }
 
 #[derive(uniffi::Record)]

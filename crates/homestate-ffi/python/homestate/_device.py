@@ -248,9 +248,18 @@ class Device:
 
     @translate_errors
     def set_budget(
-        self, name: str, *, limit: int, currency: str, period: Literal["day", "week", "month"], escrow: int = 0
+        self,
+        name: str,
+        *,
+        limit: int,
+        currency: str,
+        period: Literal["day", "week", "month"],
+        escrow: int | None = None,
     ) -> None:
-        """Online and owner only, like the methods that follow. Amounts are in minor units."""
+        """Online and owner only, like the methods that follow. Amounts are in minor units.
+
+        Without `escrow`, a budget keeps its cap, and a new one has 0.
+        """
         self._device.set_budget(name, limit, currency, period, escrow)
 
     @translate_errors

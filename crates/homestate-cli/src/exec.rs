@@ -1,6 +1,6 @@
 //! The `--exec` effect handler: a shell command that gets the action as JSON on standard input.
 
-use std::{process::Stdio, time::Duration};
+use std::{fs::File, io::Read, os::unix::fs::PermissionsExt, path::Path, process::Stdio, time::Duration};
 
 use clap::Args;
 use homestate_core::contract::{Effect, Outcome};
@@ -10,6 +10,8 @@ use crate::input::parse_seconds;
 
 /// The only exit code with which a command states that nothing happened.
 const FAILED_EXIT_CODE: i32 = 10;
+/// The exit code of `sh` for a command that it cannot find.
+const NOT_FOUND_EXIT_CODE: i32 = 127;
 
 #[derive(Args, Clone)]
 pub struct ExecArgs {
@@ -41,13 +43,18 @@ impl EffectCommand {
 
     /// The command's output goes to standard error, because standard output carries the result.
     async fn run_with_input(&self, action_json: &[u8]) -> Outcome {
+        let program = find_only_program(&self.command);
+        if let Some(path) = program.filter(|program| program.contains('/') && !is_executable(Path::new(program))) {
+            tracing::error!("cannot start the effect handler: {path} or its interpreter is not an executable file");
+            return Outcome::NotRun;
+        }
         let mut command = Command::new("/bin/sh");
         command.arg("-c").arg(&self.command).stdin(Stdio::piped()).stdout(std::io::stderr()).process_group(0);
         let mut child = match command.spawn() {
             Ok(child) => child,
             Err(error) => {
                 tracing::error!("cannot start the effect handler: {error}");
-                return Outcome::Failed;
+                return Outcome::NotRun;
             }
         };
         let mut stdin = child.stdin.take().expect("stdin is piped");
@@ -65,9 +72,40 @@ impl EffectCommand {
         match status.ok().and_then(|status| status.ok()?.code()) {
             Some(0) => Outcome::Succeeded,
             Some(FAILED_EXIT_CODE) => Outcome::Failed,
+            // A handler that did start may exit with this code too.
+            Some(NOT_FOUND_EXIT_CODE) if is_unknown_command(program).await => Outcome::NotRun,
             _ => Outcome::Unknown,
         }
     }
+}
+
+/// Returns the first word of `command`, if `sh` takes it literally and runs nothing else.
+fn find_only_program(command: &str) -> Option<&str> {
+    let is_single = !command.replace(">&", ">").contains([';', '&', '|', '(', '`', '\n']);
+    let is_literal =
+        |word: &&str| word.chars().all(|character| character.is_alphanumeric() || "/._-+".contains(character));
+    command.split_ascii_whitespace().next().filter(|word| is_single && is_literal(word))
+}
+
+/// Reports whether `path` is an executable file, and so is the interpreter that its `#!` line names.
+fn is_executable(path: &Path) -> bool {
+    let has_permission =
+        |path: &Path| path.metadata().is_ok_and(|file| file.is_file() && file.permissions().mode() & 0o111 != 0);
+    if !has_permission(path) {
+        return false;
+    }
+    let mut start = Vec::new();
+    let _ = File::open(path).and_then(|file| file.take(256).read_to_end(&mut start));
+    let start = String::from_utf8_lossy(&start);
+    let interpreter =
+        start.strip_prefix("#!").and_then(|line| line.trim_start_matches([' ', '\t']).split([' ', '\t', '\n']).next());
+    interpreter.is_none_or(|interpreter| interpreter.is_empty() || has_permission(Path::new(interpreter)))
+}
+
+async fn is_unknown_command(program: Option<&str>) -> bool {
+    let Some(name) = program.filter(|program| !program.contains('/')) else { return false };
+    let lookup = Command::new("/bin/sh").args(["-c", "command -v \"$1\"", "sh", name]).output().await;
+    lookup.is_ok_and(|output| output.status.code().is_some_and(|code| code != 0))
 }
 
 #[cfg(test)]
@@ -84,6 +122,29 @@ mod tests {
         ] {
             let command = EffectCommand { command: command.to_owned(), timeout: Duration::from_secs(60) };
             assert_eq!(command.run_with_input(br#"{"flight": 1}"#).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn handler_that_cannot_start_is_not_run() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_script = |name: &str, text: &str, mode| {
+            let path = directory.path().join(name);
+            std::fs::write(&path, text).unwrap();
+            std::fs::set_permissions(&path, std::fs::Permissions::from_mode(mode)).unwrap();
+            path.display().to_string()
+        };
+        for (command, expected) in [
+            ("/no/such/handler --flag >> /dev/null 2>&1".to_owned(), Outcome::NotRun),
+            ("no-such-handler".to_owned(), Outcome::NotRun),
+            (create_script("unmarked", "#!/bin/sh\n", 0o644), Outcome::NotRun),
+            (create_script("orphan", "#!/no/such/interpreter\n", 0o755), Outcome::NotRun),
+            (format!("sh {}", create_script("started", "no-such-command\n", 0o644)), Outcome::Unknown),
+            ("true; no-such-handler".to_owned(), Outcome::Unknown),
+            ("exit 127".to_owned(), Outcome::Unknown),
+        ] {
+            let handler = EffectCommand { command, timeout: Duration::from_secs(60) };
+            assert_eq!(handler.run_with_input(b"{}").await, expected, "{}", handler.command);
         }
     }
 

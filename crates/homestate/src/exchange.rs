@@ -160,7 +160,7 @@ impl Exchange {
     }
 
     /// Asks for [`Event::SyncCompleted`] once each side has what the other holds now, and every held
-    /// action has had its answer. It also waits for the effects that start meanwhile.
+    /// action has had its answer. It does not wait for running effects.
     pub fn request_sync(&mut self) {
         (self.is_sync_requested, self.sync_ping_count) = (true, 0);
         self.needs_sync_ping |= self.started_at.is_some() || !self.caller_request_ids.is_empty();
@@ -396,15 +396,16 @@ impl Exchange {
             self.sync_ping_id = needs_sync_ping.then_some(id).or(self.sync_ping_id);
             self.sync_ping_count += u32::from(needs_sync_ping);
         }
-        let is_idle = self.get_actions().is_none_or(|actions| {
-            actions.is_idle() && !self.sync_revision.is_some_and(|revision| store.has_running_effect(revision))
-        });
+        let is_idle = self.get_actions().is_none_or(ActionSession::is_idle);
         if self.is_sync_requested
             && self.is_synchronized
             && self.sync_ping_id.is_none()
             && (is_idle || !follows_actions)
         {
             (self.is_sync_requested, self.sync_revision) = (false, None);
+            if self.is_cloud() {
+                store.record_synced_revision(revision);
+            }
             step.events.push(Event::SyncCompleted);
         }
     }

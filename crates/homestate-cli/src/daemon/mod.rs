@@ -24,6 +24,9 @@ use tokio::{
 pub use self::{client::DaemonClient, endpoint::Endpoint};
 use crate::{exec::ExecArgs, local::LocalBackend, output::Output, target::Target};
 
+/// After SIGTERM, how long a client of the effect stream has to finish its effect.
+const EFFECT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
 #[derive(Args)]
 #[command(after_help = "Examples:\n  homestate serve --http 127.0.0.1:7401 --exec ./handler.sh\n  \
     homestate serve --listen 0.0.0.0:7400    # a hub\n\n\
@@ -104,7 +107,8 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     tokio::select! {
         result = axum::serve(http_listener, http::build_router(backend.clone(), endpoint.token)) => result?,
         () = record_sync_times(&backend) => {}
-        () = shutdown_signal => {}
+        // The API stays up meanwhile, because a client finishes its effect through it.
+        () = async { shutdown_signal.await; backend.stop_effects(EFFECT_GRACE_PERIOD).await } => {}
     }
     drop(publication);
     device.close().await;

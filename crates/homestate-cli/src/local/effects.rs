@@ -28,6 +28,7 @@ struct State {
     subscribers: Vec<Subscriber>,
     /// By effect id.
     unfinished: HashMap<String, oneshot::Sender<EffectResult>>,
+    is_stopping: bool,
 }
 
 struct Subscriber {
@@ -61,6 +62,17 @@ impl EffectRouter {
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
+    pub fn stop_accepting(&self) {
+        self.state.lock().is_stopping = true;
+    }
+
+    /// Ends every stream, and makes the effects that their clients have not finished unknown.
+    pub fn abandon_streamed_effects(&self) {
+        let mut state = self.state.lock();
+        state.subscribers.clear();
+        state.unfinished.clear();
+    }
+
     pub fn finish_effect(&self, FinishEffect { effect_id, outcome, charged, result }: FinishEffect) -> Result<()> {
         let reply = self.state.lock().unfinished.remove(&effect_id);
         reply.and_then(|reply| reply.send(EffectResult { outcome, charged, result }).ok()).ok_or_else(|| {
@@ -90,7 +102,7 @@ impl EffectRouter {
             Err(_) => Outcome::NotRun.into(),
             Ok(()) => tokio::select! {
                 biased;
-                Ok(result) = result => result,
+                result = result => result.unwrap_or_else(|_| Outcome::Unknown.into()),
                 () = sender.closed() => Outcome::Unknown.into(),
                 () = tokio::time::sleep(CLIENT_TIMEOUT) => Outcome::Unknown.into(),
             },
@@ -103,7 +115,7 @@ impl EffectRouter {
 impl EffectHandler for EffectRouter {
     fn can_handle(&self, request_id: &str, kind: &str) -> bool {
         let state = self.state.lock();
-        state.command.is_some() || state.find_subscriber(request_id, kind).is_some()
+        !state.is_stopping && (state.command.is_some() || state.find_subscriber(request_id, kind).is_some())
     }
 
     /// The command and the clients have timeouts of their own.

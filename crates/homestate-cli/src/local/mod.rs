@@ -88,6 +88,13 @@ impl LocalBackend {
         effects
     }
 
+    /// Starts no further effect, and gives the clients of the effect stream `grace_period` to finish theirs.
+    pub async fn stop_effects(&self, grace_period: Duration) {
+        self.effects.stop_accepting();
+        let _ = tokio::time::timeout(grace_period, self.device.run_effects()).await;
+        self.effects.abandon_streamed_effects();
+    }
+
     pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
         Ok(Imported { imported_writes: block_in_place(|| self.device.import(input)).map_err(convert_error)? })
     }
@@ -237,7 +244,7 @@ impl LocalBackend {
 
     async fn cancel_action(&self, request_id: &str) -> Result<ActionStatus, Failure> {
         let status = block_in_place(|| self.device.cancel_action(request_id))?;
-        if status.state == ActionState::Held {
+        if status.state == ActionState::Held || (status.state == ActionState::Committed && status.outcome.is_none()) {
             // The action was sent, so the gate decides. If it is unreachable, the cancellation stays held.
             self.try_sync().await;
         }
@@ -247,7 +254,7 @@ impl LocalBackend {
     /// Sends what was just saved, if the cloud is reachable. Otherwise a later sync does.
     async fn try_sync(&self) {
         if !self.is_cloud_disabled
-            && let Err(error) = self.device.sync_with_timeout(OPTIONAL_SYNC_TIMEOUT).await
+            && let Err(error) = self.device.sync_without_effects(OPTIONAL_SYNC_TIMEOUT).await
         {
             tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
         }

@@ -59,6 +59,9 @@ impl Evaluator<'_> {
             self.household.held.deferred.iter_mut().for_each(|(_, _, request)| request.end_deferral());
             self.resume_deferred_requests()?;
         }
+        if let contract::Request::SetPolicy(_) = request {
+            self.household.marker_rules.policy.take();
+        }
         let previous_count = self.overlay.get_write_count();
         match self.run_step(&session.principal, |context| contract::begin_request(context, request))? {
             Answer::Ready(response) => {

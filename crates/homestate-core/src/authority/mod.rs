@@ -84,6 +84,7 @@ impl Household {
             marker_rules: MarkerRules {
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
+                policy: Default::default(),
             },
             repair_horizon: system::get_repair_horizon(view)?,
             is_recovery_running: is_recovery_running(view)?,

@@ -1,6 +1,9 @@
 //! The checks that a device and the gate both make, each against its own state.
 
-use super::{Cause, Commit, Consistency, KindPolicy, Reason, Submission, get_policy, policy::get_kind_policy};
+use super::{
+    Cause, Commit, Consistency, KindPolicy, Reason, Submission,
+    policy::{find_policy, get_kind_policy},
+};
 use crate::{
     Principal, Result, Version,
     request::Context,
@@ -9,6 +12,8 @@ use crate::{
 };
 
 const DEFAULT_EXPIRY_S: u64 = 7 * 24 * 3600;
+/// Bounds the detail of the refusal of an unlisted kind.
+const MAX_LISTED_KINDS: usize = 20;
 
 /// The policy of a submission's kind, and its objection to the submission, if any.
 pub(super) struct Terms {
@@ -18,8 +23,17 @@ pub(super) struct Terms {
 
 impl Terms {
     pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
-        let mut household_policy = get_policy(view)?;
-        let policy = household_policy.take_kind(&submission.kind).unwrap_or_default();
+        let mut household_policy = find_policy(view)?;
+        // A household with no policy gates every kind.
+        let policy =
+            household_policy.as_mut().map_or(Some(KindPolicy::default()), |policy| policy.take_kind(&submission.kind));
+        let household_policy = household_policy.unwrap_or_default();
+        let Some(policy) = policy else {
+            let kinds: Vec<&String> = household_policy.kinds.keys().take(MAX_LISTED_KINDS).collect();
+            let detail =
+                format!("the policy has no kind {:?} and no \"*\"; its kinds include {kinds:?}", submission.kind);
+            return Ok(Self { policy: KindPolicy::default(), violation: Some(Cause::new(Reason::Policy, detail)) });
+        };
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
             .map(|detail| Cause::new(Reason::Policy, detail))

@@ -22,7 +22,7 @@ const MAX_POLICY_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// A kind that is not listed is gated.
+    /// A kind that is not listed follows the entry `"*"`, and is refused if there is none.
     #[serde(deserialize_with = "deserialize_unique_keys")]
     pub kinds: BTreeMap<String, KindPolicy>,
     /// By key prefix. A write must be allowed by every prefix that matches its key.
@@ -129,29 +129,44 @@ impl Policy {
         self.kinds.remove(kind).or_else(|| self.kinds.remove(ANY_KIND))
     }
 
+    /// Reports whether [`Self::find_write_violation`] depends on the writer of `key`.
+    pub(crate) fn is_restricted(&self, key: &str) -> bool {
+        key.starts_with(GRANT_PREFIX) || self.writers.keys().any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Describes why `principal` may not put or delete `key`.
+    pub(crate) fn find_write_violation(&self, principal: &Principal, key: &str, is_delete: bool) -> Option<String> {
+        if key.starts_with(GRANT_PREFIX) {
+            if is_delete {
+                return None;
+            }
+            if principal.role != Role::Owner {
+                return Some(format!("only an owner may put the grant {key:?}"));
+            }
+        }
+        let (prefix, _) = self.writers.iter().find(|(prefix, writers)| {
+            key.starts_with(*prefix)
+                && !writers.roles.contains(&principal.role)
+                && !writers.members.contains(&principal.member)
+        })?;
+        Some(format!("the policy does not list member {:?} as a writer of {prefix:?}", principal.member))
+    }
+
     /// Describes the first of `writes` that `principal` may not make.
     pub(super) fn find_forbidden_write(&self, principal: &Principal, writes: &[PreparedWrite]) -> Option<String> {
-        writes.iter().find_map(|write| {
-            if write.key.starts_with(GRANT_PREFIX) {
-                write.value.as_ref()?;
-                if principal.role != Role::Owner {
-                    return Some(format!("only an owner may put the grant {:?}", write.key));
-                }
-            }
-            let (prefix, _) = self.writers.iter().find(|(prefix, writers)| {
-                write.key.starts_with(*prefix)
-                    && !writers.roles.contains(&principal.role)
-                    && !writers.members.contains(&principal.member)
-            })?;
-            Some(format!("the policy does not list member {:?} as a writer of {prefix:?}", principal.member))
-        })
+        writes.iter().find_map(|write| self.find_write_violation(principal, &write.key, write.value.is_none()))
     }
 }
 
 /// Returns the household's policy, which is empty until an owner sets one.
 pub fn get_policy(view: &mut dyn ItemView) -> Result<Policy> {
+    Ok(find_policy(view)?.unwrap_or_default())
+}
+
+/// Returns `None` if no owner has set a policy.
+pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
     let select_latest = |left, right| std::cmp::max_by_key(left, right, |stored: &StoredPolicy| stored.set_at_ms);
-    Ok(system::read_value(view, POLICY_KEY, select_latest)?.map(|stored| stored.policy).unwrap_or_default())
+    Ok(system::read_value(view, POLICY_KEY, select_latest)?.map(|stored| stored.policy))
 }
 
 pub(super) fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<KindPolicy>> {

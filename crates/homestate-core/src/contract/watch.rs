@@ -1,9 +1,7 @@
-//! Marks the cloud service's actions `contested`. A device watches its own.
+//! The rule for `contested`, and its application to the cloud service's actions. A device applies it to its own.
 //!
 //! The reads of the service's last commits are a ring of system items, so that a commit rewrites one
 //! slot and a new leader finds them. The authority compares them with the headers of the devices' writes.
-
-use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +16,10 @@ use crate::{
 };
 
 /// Of each submitter.
-pub const MAX_WATCHED_ACTIONS: usize = 128;
+pub const MAX_WATCHED_ACTIONS: usize = 1024;
 pub const WATCH_DURATION_MS: i64 = 7 * 24 * 3600 * 1000;
+/// Version 1 had this many slots, so they may be out of order.
+const VERSION_1_SLOT_COUNT: usize = 128;
 /// Holds the number of watches ever added. A slot's key appends its index.
 const WATCH_COUNT_KEY: &str = "\0watch";
 /// Longer reads are watched as their common prefix, which may mark an action that was not contested.
@@ -38,11 +38,24 @@ impl system::SystemValue for Watch {}
 
 impl Read {
     /// Reports whether a write that leaves `key` absent or present changes what this read saw.
-    pub fn is_changed_by(&self, key: &str, is_left_absent: bool) -> bool {
+    fn is_changed_by(&self, key: &str, is_left_absent: bool) -> bool {
         match &self.selector {
             Selector::Key { key: read_key, is_absent, .. } => read_key == key && !(*is_absent && is_left_absent),
             Selector::Prefix(prefix) => is_under_prefix(key.as_bytes(), prefix),
         }
+    }
+}
+
+impl WriteHeader<'_> {
+    /// Reports whether this write changes one of the `reads` of an action of `submitter`, and its author had not seen
+    /// the commit, which is visible from `commit_position` on. The action's reader had not seen the write.
+    pub fn contests(&self, submitter: DeviceId, reads: &[Read], commit_position: Position) -> bool {
+        // A device's `Retire` is a put whose value was left out of the upload, and the cloud's is a purge.
+        let is_purge = self.operation == Operation::Retire && self.device == DeviceId::CLOUD;
+        self.device != submitter
+            && !is_purge
+            && self.read_position < commit_position
+            && reads.iter().any(|read| read.is_changed_by(self.key, self.operation == Operation::Delete))
     }
 }
 
@@ -82,8 +95,8 @@ fn find_common_prefix<'a>(left: &'a str, right: &'a str) -> &'a str {
 /// An authority's copy of the watches. It is loaded when a device first writes.
 #[derive(Debug, Default)]
 pub(crate) struct ServiceWatches {
-    /// With their sequences, oldest first.
-    watches: VecDeque<(u64, Watch)>,
+    /// With their sequences.
+    watches: Vec<(u64, Watch)>,
     loaded_count: u64,
     /// False once the service may have added a watch.
     pub is_current: bool,
@@ -96,9 +109,15 @@ impl ServiceWatches {
             let count = get_watch_count(view)?;
             let first_sequence = count.saturating_sub(MAX_WATCHED_ACTIONS as u64);
             self.watches.retain(|(sequence, _)| *sequence >= first_sequence);
-            for sequence in first_sequence.max(std::mem::replace(&mut self.loaded_count, count))..count {
+            let mut expired_count = 0;
+            for sequence in (first_sequence.max(std::mem::replace(&mut self.loaded_count, count))..count).rev() {
                 for value in view.get_item(&build_slot_key(sequence))?.iter_values() {
-                    self.watches.push_back((sequence, system::decode_value(value)?));
+                    let watch: Watch = system::decode_value(value)?;
+                    expired_count += usize::from(now_ms.saturating_sub(watch.committed_at_ms) > WATCH_DURATION_MS);
+                    self.watches.push((sequence, watch));
+                }
+                if expired_count >= VERSION_1_SLOT_COUNT {
+                    break;
                 }
             }
         }
@@ -110,15 +129,9 @@ impl ServiceWatches {
         SelectorSet::for_reads(self.watches.iter().flat_map(|(_, watch)| &watch.reads))
     }
 
-    /// Returns the request ids of the actions that `write` contests: it changes one of their reads,
-    /// and its author is a device that had not seen the commit.
+    /// Returns the request ids of the actions that `write` contests.
     pub fn find_contested<'a>(&'a self, write: &WriteHeader<'_>) -> impl Iterator<Item = &'a str> {
-        let is_contested = move |watch: &&Watch| {
-            write.device != DeviceId::CLOUD
-                && write.operation != Operation::Retire
-                && write.read_position <= watch.position
-                && watch.reads.iter().any(|read| read.is_changed_by(write.key, write.operation == Operation::Delete))
-        };
+        let is_contested = move |watch: &&Watch| write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1);
         self.watches.iter().map(|(_, watch)| watch).filter(is_contested).map(|watch| watch.request_id.as_str())
     }
 

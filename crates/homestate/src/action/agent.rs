@@ -53,6 +53,10 @@ pub(super) struct Agent {
     pub results: Vec<(String, EffectResult)>,
     /// Counts the steps that changed anything, so that a sync can tell when it is complete.
     pub revision: u64,
+    /// The `revision` that stored the last effect's outcome.
+    pub outcome_revision: u64,
+    /// The `revision` that the last completed sync covers.
+    pub synced_revision: u64,
     subscribers: Option<broadcast::Sender<Arc<ActionStatus>>>,
 }
 
@@ -96,7 +100,10 @@ impl ActionRuntime {
             started_effects: Vec::new(),
             running: BTreeMap::new(),
             results: Vec::new(),
-            revision: 0,
+            // Above that of a loaded entry.
+            revision: 1,
+            outcome_revision: 0,
+            synced_revision: 0,
             subscribers: None,
         };
         let (guard, changes) = (options.guard.clone(), watch::Sender::new(()));
@@ -132,6 +139,15 @@ impl Agent {
     pub fn awaits_replication(&self, request_id: &str) -> bool {
         let mut entries = self.state.iter().flat_map(|state| &state.entries);
         entries.any(|entry| entry.submission.request_id == request_id && !entry.progress.phase.is_replicated())
+    }
+
+    /// Reports whether the effect of an action that was submitted before `revision` has started since, and still runs.
+    pub fn is_backlog_effect_running(&self, revision: u64) -> bool {
+        let entries = || self.state.iter().flat_map(|state| &state.entries);
+        let is_backlog = |request_id: &str| {
+            entries().any(|entry| entry.revision < revision && entry.submission.request_id == request_id)
+        };
+        self.running.iter().any(|(request_id, &started_after)| started_after >= revision && is_backlog(request_id))
     }
 
     /// Compares the store with its guard, unless that was done since the last failure.

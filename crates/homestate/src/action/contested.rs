@@ -1,43 +1,50 @@
-//! Marks a recently committed action `contested` when a write arrives that was concurrent with it.
+//! Finds this device's recent commits that a newly received write contests.
 //!
-//! Such a write is under one of the action's reads, was not seen by the reader or the gate, and was
-//! made by another device before that device had seen the commit.
+//! [`WriteHeader::contests`] is the rule, as at the authority. It is applied to superseded writes too. A sender may
+//! omit those, so a write also contests if it supersedes a version that this replica never received.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
-    Knowledge, Position,
-    contract::{ActionId, ActionRecord, MAX_WATCHED_ACTIONS, WATCH_DURATION_MS, get_record_position},
-    item::{Item, LiveVersion},
+    Knowledge, Position, Version,
+    batch::WriteHeader,
+    contract::{ActionId, ActionRecord, MAX_WATCHED_ACTIONS, Submission, WATCH_DURATION_MS, get_record_position},
     knowledge::VersionVector,
-    token::{ReadSet, Selector, is_under_prefix},
+    token::{Read, ReadSet, Selector, is_under_prefix},
     view::ItemView,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::entry::LocalTime;
+use super::entry::{LocalTime, build_document_name, parse_document_id};
 use crate::{Result, StoreTransaction};
 
-pub(crate) const SCHEMA: &str = "CREATE TABLE watched_actions (id INTEGER PRIMARY KEY, watch BLOB NOT NULL);";
+pub(super) const WATCH_PREFIX: &str = "action/watch/";
+const CHECKED_POSITION_DOCUMENT: &str = "action/checked-position";
+/// Bounds the writes that the next process checks again.
+const MAX_UNSAVED_WRITES: u64 = 16_384;
 
 #[derive(Serialize, Deserialize)]
-struct Watch {
-    request_id: String,
-    reads: ReadSet,
+pub(super) struct Watch {
+    pub request_id: String,
+    pub kind: String,
+    pub reads: ReadSet,
     /// The log prefix against which the reads were checked.
-    position: Position,
-    is_gated: bool,
-    committed_at: LocalTime,
+    pub position: Position,
+    pub is_gated: bool,
+    pub committed_at: LocalTime,
 }
 
 pub(super) struct Watches {
-    /// With their rows, oldest first.
-    watches: Vec<(i64, Watch)>,
+    /// Oldest first.
+    watches: BTreeMap<u64, Watch>,
     /// Every write through this position has been compared with every watch.
     checked_position: Position,
+    saved_position: Position,
     /// So has every write without a position that this covers.
     checked_unpositioned: VersionVector,
+    /// The cursor at the last check. A gap in the log before it may come from this store's own compaction.
+    received_position: Position,
     selectors: WatchedSelectors,
 }
 
@@ -81,93 +88,155 @@ impl WatchedSelectors {
     }
 }
 
+/// A received write under a watched read.
+struct Change {
+    key: String,
+    /// Its `key` is empty.
+    header: WriteHeader<'static>,
+    position: Option<Position>,
+}
+
 impl Watches {
-    pub fn load(transaction: &StoreTransaction<'_>) -> Result<Self> {
-        let mut statement =
-            transaction.get_connection().prepare("SELECT id, watch FROM watched_actions ORDER BY id")?;
-        let rows =
-            statement.query_and_then([], |row| Ok((row.get(0)?, postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?)))?;
-        let watches: Vec<(i64, Watch)> = rows.collect::<Result<_>>()?;
-        let checked_position = watches.iter().map(|(_, watch)| watch.position).min().unwrap_or(Position::MAX);
+    pub fn load(transaction: &mut StoreTransaction<'_>) -> Result<Self> {
+        let documents = transaction.list_documents::<Watch>(WATCH_PREFIX)?.into_iter();
+        let watches: BTreeMap<_, _> =
+            documents.filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect();
+        let received_position = transaction.get_knowledge()?.cursor.position;
+        let saved_position = transaction.read_document(CHECKED_POSITION_DOCUMENT)?.unwrap_or(0);
+        let oldest_position = watches.values().map(|watch| watch.position).min().unwrap_or(Position::MAX);
+        let checked_position = oldest_position.max(saved_position).min(received_position);
         let mut selectors = WatchedSelectors::default();
-        watches.iter().for_each(|(_, watch)| selectors.add_reads(&watch.reads));
-        Ok(Self { watches, checked_position, checked_unpositioned: VersionVector::default(), selectors })
+        watches.values().for_each(|watch| selectors.add_reads(&watch.reads));
+        let checked_unpositioned = VersionVector::default();
+        Ok(Self { watches, checked_position, saved_position, checked_unpositioned, received_position, selectors })
     }
 
-    /// Starts watching the reads of a committed action, and stops watching the oldest actions.
+    /// Starts watching the reads of a committed action.
     pub fn add_action(
         &mut self,
         transaction: &StoreTransaction<'_>,
-        request_id: &str,
-        reads: &ReadSet,
+        submission: &Submission,
         record: &ActionRecord,
         now: LocalTime,
     ) -> Result<()> {
-        if reads.groups.is_empty() || record.get_commit().is_none() {
+        if submission.reads.groups.is_empty() || record.get_commit().is_none() {
             return Ok(());
         }
-        let excess_count = (self.watches.len() + 1).saturating_sub(MAX_WATCHED_ACTIONS);
-        self.remove_watches(transaction, |index, watch| index < excess_count || watch.is_expired(now))?;
-        let (position, is_gated) = (record.position, record.decided_at_ms.is_some());
-        let watch =
-            Watch { request_id: request_id.to_owned(), reads: reads.clone(), position, is_gated, committed_at: now };
-        let mut statement =
-            transaction.get_connection().prepare_cached("INSERT INTO watched_actions VALUES (NULL, ?)")?;
-        self.watches.push((statement.insert([postcard::to_stdvec(&watch)?])?, watch));
-        self.selectors.add_reads(reads);
-        (self.checked_position, self.checked_unpositioned) = (self.checked_position.min(position), Default::default());
-        Ok(())
+        let id = self.watches.last_key_value().map_or(0, |(id, _)| id + 1);
+        while let Some(evicted_id) = self.find_evictable_watch(now) {
+            self.remove_watch(transaction, evicted_id)?;
+        }
+        let watch = Watch {
+            request_id: submission.request_id.clone(),
+            kind: submission.kind.clone(),
+            reads: submission.reads.clone(),
+            position: record.position,
+            is_gated: record.decided_at_ms.is_some(),
+            committed_at: now,
+        };
+        transaction.write_document(&build_document_name(WATCH_PREFIX, id), &watch)?;
+        self.selectors.add_reads(&watch.reads);
+        self.watches.insert(id, watch);
+        self.checked_position = self.checked_position.min(record.position);
+        // The reader of a local commit has seen whatever was checked, or the commit would have been refused.
+        if record.decided_at_ms.is_some() {
+            self.checked_unpositioned = VersionVector::default();
+        }
+        self.save_position(transaction)
+    }
+
+    /// Returns an expired watch, or at the limit the oldest of the most frequent kind, so that timers displace no booking.
+    fn find_evictable_watch(&self, now: LocalTime) -> Option<u64> {
+        let (&oldest_id, oldest) = self.watches.first_key_value()?;
+        if oldest.is_expired(now) || self.watches.len() < MAX_WATCHED_ACTIONS {
+            return oldest.is_expired(now).then_some(oldest_id);
+        }
+        let mut kinds = BTreeMap::<&str, (usize, u64)>::new();
+        self.watches.iter().for_each(|(&id, watch)| kinds.entry(&watch.kind).or_insert((0, id)).0 += 1);
+        kinds.into_values().max_by_key(|&(count, id)| (count, std::cmp::Reverse(id))).map(|(_, id)| id)
     }
 
     /// Returns the request ids of the newly contested actions, and stops watching them.
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
-        let active = || self.watches.iter().map(|(_, watch)| watch).filter(|watch| !watch.is_expired(now));
-        let mut changed_keys = BTreeSet::new();
-        if active().next().is_some() {
-            let is_watched = |key: &[u8]| self.selectors.matches(key);
-            transaction.scan_unseen_writes(
-                self.checked_position,
-                &self.checked_unpositioned,
-                is_watched,
-                |key, _| {
-                    if !changed_keys.contains(key) {
-                        changed_keys.insert(key.to_owned());
-                    }
-                },
-            )?;
-        }
-        let mut contested = BTreeSet::new();
-        for key in changed_keys {
-            let item = transaction.get_item(&key)?;
-            for watch in active() {
-                if !contested.contains(&watch.request_id) && watch.is_contested_by(transaction, &item)? {
-                    contested.insert(watch.request_id.clone());
+        let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
+        let mut contested = Vec::new();
+        if self.watches.values().any(|watch| !watch.is_expired(now)) {
+            let changes = self.collect_changes(transaction, cursor.position)?;
+            let mut contested_ids = Vec::new();
+            for (&id, watch) in self.watches.iter().filter(|(_, watch)| !changes.is_empty() && !watch.is_expired(now)) {
+                if watch.is_contested(transaction, &changes)? {
+                    contested_ids.push(id);
+                    contested.push(watch.request_id.clone());
                 }
             }
+            contested_ids.into_iter().try_for_each(|id| self.remove_watch(transaction, id))?;
         }
-        let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
-        (self.checked_position, self.checked_unpositioned) = (cursor.position, unpositioned);
-        if !contested.is_empty() {
-            self.remove_watches(transaction, |_, watch| contested.contains(&watch.request_id))?;
-        }
-        Ok(contested.into_iter().collect())
+        (self.checked_position, self.received_position) = (cursor.position, cursor.position);
+        self.checked_unpositioned = unpositioned;
+        self.save_position(transaction)?;
+        Ok(contested)
     }
 
-    fn remove_watches(
-        &mut self,
-        transaction: &StoreTransaction<'_>,
-        filter: impl Fn(usize, &Watch) -> bool,
-    ) -> Result<()> {
-        for index in (0..self.watches.len()).rev() {
-            if filter(index, &self.watches[index].1) {
-                let mut statement =
-                    transaction.get_connection().prepare_cached("DELETE FROM watched_actions WHERE id = ?")?;
-                let (id, watch) = self.watches.remove(index);
-                self.selectors.remove_reads(&watch.reads);
-                statement.execute([id])?;
+    /// Returns the other devices' unchecked writes under the watched reads. One that supersedes an omitted version has
+    /// the `read_position` 0.
+    fn collect_changes(&self, transaction: &StoreTransaction<'_>, head: Position) -> Result<Vec<Change>> {
+        let (device, mut changes) = (transaction.get_store().get_principal().device, Vec::new());
+        let (after, is_watched) = (self.checked_position, |key: &[u8]| self.selectors.matches(key));
+        let write_count =
+            transaction.scan_headers(after, &self.checked_unpositioned, is_watched, |header, position| {
+                if header.device != device {
+                    let copy = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
+                    changes.push(Change { key: header.key.to_owned(), header: copy, position });
+                }
+            })?;
+        let is_new = |change: &Change| change.position > Some(self.received_position);
+        if write_count == head.saturating_sub(after) || !changes.iter().any(is_new) {
+            return Ok(changes);
+        }
+        let mut omitted: FxHashSet<Version> = changes
+            .iter()
+            .filter(|change| is_new(change))
+            .flat_map(|change| change.header.supersedes.clone())
+            .collect();
+        let read_versions = self.watches.values().flat_map(|watch| watch.reads.iter()).flat_map(get_read_versions);
+        read_versions.for_each(|version| _ = omitted.remove(version));
+        // A device's own delete marker has the sequence 0, and is never sent.
+        omitted.retain(|version| version.sequence > 0);
+        if !omitted.is_empty() {
+            let keys: BTreeSet<&[u8]> = changes.iter().map(|change| change.key.as_bytes()).collect();
+            let is_changed = |key: &[u8]| keys.contains(key);
+            transaction.scan_headers(0, &VersionVector::default(), is_changed, |header, _| {
+                omitted.remove(&header.version);
+            })?;
+        }
+        for change in changes.iter_mut().filter(|change| is_new(change)) {
+            if change.header.supersedes.iter().any(|version| omitted.contains(version)) {
+                change.header.read_position = 0;
             }
         }
+        Ok(changes)
+    }
+
+    fn save_position(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        let is_outdated =
+            !(self.saved_position..self.saved_position + MAX_UNSAVED_WRITES).contains(&self.checked_position);
+        if is_outdated && !self.watches.is_empty() {
+            transaction.write_document(CHECKED_POSITION_DOCUMENT, &self.checked_position)?;
+            self.saved_position = self.checked_position;
+        }
         Ok(())
+    }
+
+    fn remove_watch(&mut self, transaction: &StoreTransaction<'_>, id: u64) -> Result<()> {
+        self.watches.remove(&id).into_iter().for_each(|watch| self.selectors.remove_reads(&watch.reads));
+        transaction.delete_document(&build_document_name(WATCH_PREFIX, id))
+    }
+}
+
+fn get_read_versions(read: &Read) -> &[Version] {
+    match &read.selector {
+        Selector::Key { versions, .. } => versions,
+        Selector::Prefix(_) => &[],
     }
 }
 
@@ -176,23 +245,22 @@ impl Watch {
         now.estimate_age_ms(self.committed_at) > WATCH_DURATION_MS
     }
 
-    fn is_contested_by(&self, transaction: &mut StoreTransaction<'_>, item: &Item) -> Result<bool> {
+    fn is_contested(&self, transaction: &mut StoreTransaction<'_>, changes: &[Change]) -> Result<bool> {
         let device = transaction.get_store().get_principal().device;
-        let is_unseen = |live: &LiveVersion, knowledge: &Knowledge| {
-            live.device != device
-                && live.position.is_none_or(|position| position > self.position)
-                && !knowledge.unpositioned.contains(live.version)
+        // A local commit is visible to others from the position of its record on.
+        let commit_position = match self.is_gated {
+            true => self.position + 1,
+            false => {
+                get_record_position(transaction, &ActionId::new(&self.request_id, device))?.unwrap_or(Position::MAX)
+            }
         };
-        let groups = self.reads.groups.iter();
-        let covering_groups =
-            groups.filter(|(_, reads)| reads.iter().any(|read| read.is_changed_by(&item.key, item.is_absent())));
-        let unseen =
-            covering_groups.flat_map(|(knowledge, _)| item.versions.iter().filter(|live| is_unseen(live, knowledge)));
-        let Some(writer_position) = unseen.map(|live| live.read_position).min() else { return Ok(false) };
-        if self.is_gated {
-            return Ok(writer_position <= self.position);
-        }
-        let commit_position = get_record_position(transaction, &ActionId::new(&self.request_id, device))?;
-        Ok(commit_position.is_none_or(|position| writer_position < position))
+        let mut later_changes =
+            changes.iter().filter(|change| change.position.is_none_or(|later| later > self.position));
+        Ok(later_changes.any(|change| {
+            let header = WriteHeader { key: &change.key, ..change.header.clone() };
+            self.reads.groups.iter().any(|(knowledge, reads)| {
+                !knowledge.unpositioned.contains(header.version) && header.contests(device, reads, commit_position)
+            })
+        }))
     }
 }

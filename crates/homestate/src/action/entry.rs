@@ -71,18 +71,21 @@ pub(super) fn build_document_name(prefix: &str, id: u64) -> String {
     format!("{prefix}{id:016x}")
 }
 
+pub(super) fn parse_document_id(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.rsplit('/').next()?, 16).ok()
+}
+
 impl Entry {
     /// Returns the entries in order of submission.
     pub fn load_all(transaction: &StoreTransaction<'_>) -> Result<Vec<Self>> {
-        let parse_id = |name: &str| u64::from_str_radix(name.rsplit('/').next()?, 16).ok();
         let mut progresses = BTreeMap::new();
         for prefix in [HELD_PREFIX, DECIDED_PREFIX] {
             let documents = transaction.list_documents::<Progress>(prefix)?.into_iter();
-            progresses.extend(documents.filter_map(|(name, progress)| Some((parse_id(&name)?, progress))));
+            progresses.extend(documents.filter_map(|(name, progress)| Some((parse_document_id(&name)?, progress))));
         }
         let mut entries = Vec::new();
         for (name, submission) in transaction.list_documents::<Submission>(CONTENT_PREFIX)? {
-            match parse_id(&name).and_then(|id| progresses.remove_entry(&id)) {
+            match parse_document_id(&name).and_then(|id| progresses.remove_entry(&id)) {
                 Some((id, progress)) => entries.push(Self::new(id, submission, progress)?),
                 None => transaction.delete_document(&name)?,
             }

@@ -53,8 +53,7 @@ pub use homestate_core::{
 };
 
 pub(crate) use self::{
-    agent::ActionRuntime, contested::SCHEMA, entry::count_held_actions, session::ActionSession,
-    version_1::migrate_actions,
+    agent::ActionRuntime, entry::count_held_actions, session::ActionSession, version_1::migrate_actions,
 };
 pub use self::{
     guard::{FileGuard, GuardStatus, MemoryGuard, RollbackGuard, UnavailableGuard},

@@ -11,7 +11,7 @@ use homestate_core::{
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{EffectHandler, StartedEffect};
+use super::{EffectHandler, StartedEffect, agent::Agent};
 use crate::{
     Device, Result, Store,
     network::{Context, run_blocking},
@@ -38,14 +38,38 @@ impl Device {
 
     /// Returns when no effect is running.
     pub async fn run_effects(&self) {
-        self.wait_for_effects(None).await;
+        self.wait_while(|agent| !agent.running.is_empty()).await;
     }
 
-    async fn wait_for_effects(&self, request_id: Option<&str>) {
+    /// Returns the revision at which a sync begins, for [`Self::wait_for_backlog_effects`].
+    pub(crate) async fn read_action_revision(&self) -> u64 {
+        query_actions(&self.context, Store::get_action_revision).await
+    }
+
+    /// Waits for the effects that a sync which began at `revision` has started. Returns as [`Self::wait_while`].
+    pub(crate) async fn wait_for_backlog_effects(&self, revision: u64) -> bool {
+        self.wait_while(move |agent| agent.is_backlog_effect_running(revision)).await
+    }
+
+    async fn wait_for_effect(&self, request_id: &str) -> bool {
+        let request_id = request_id.to_owned();
+        self.wait_while(move |agent| agent.running.contains_key(&request_id)).await
+    }
+
+    /// Returns whether an effect has ended since the last completed sync.
+    async fn wait_while(&self, is_running: impl Fn(&Agent) -> bool + Clone + Send + 'static) -> bool {
         let mut changes = self.watch_actions();
-        let is_running =
-            || self.actions.lock().running.keys().any(|id| request_id.is_none_or(|selected| selected == id));
-        while is_running() && changes.changed().await.is_ok() {}
+        loop {
+            let is_running = is_running.clone();
+            let inspect = move |store: &Store| {
+                let agent = store.actions.lock();
+                (is_running(&agent), agent.outcome_revision > agent.synced_revision)
+            };
+            let (is_running, has_unsynced_outcome) = query_actions(&self.context, inspect).await;
+            if !is_running || changes.changed().await.is_err() {
+                return has_unsynced_outcome;
+            }
+        }
     }
 
     /// Returns once the action is decided and this replica shows its writes. It does not connect.
@@ -99,7 +123,12 @@ impl Device {
                 self.sync_action(&action, get_remaining_time()).await?;
             }
         }
-        self.wait_for_effects(Some(&action.request_id)).await;
+        if self.wait_for_effect(&action.request_id).await
+            && connection.is_some()
+            && self.get_sync_state().is_connected()
+        {
+            return self.sync_action(&action, time_limit.min(CONNECT_TIMEOUT)).await;
+        }
         self.explain_action(&action)
     }
 
@@ -107,13 +136,13 @@ impl Device {
     pub async fn run_action_offline(&self, action: Action) -> Result<ActionStatus> {
         let (device, submitted) = (self.clone(), action.clone());
         run_blocking(move || device.submit_action(submitted)).await?;
-        self.wait_for_effects(Some(&action.request_id)).await;
+        self.wait_for_effect(&action.request_id).await;
         self.explain_action(&action)
     }
 
     /// A failed sync leaves the action held, which its status reports.
     async fn sync_action(&self, action: &Action, time_limit: Duration) -> Result<ActionStatus> {
-        if let Err(error) = self.sync_with_timeout(time_limit).await {
+        if let Err(error) = self.sync_without_effects(time_limit).await {
             tracing::warn!(%error, request_id = action.request_id, "the sync for an action did not finish");
         }
         self.explain_action(action)

@@ -92,13 +92,7 @@ impl Store {
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
                     step.holder.add_commit(Fingerprint::new(&submission));
-                    step.watches.add_action(
-                        step.transaction,
-                        &action.request_id,
-                        &submission.reads,
-                        &record,
-                        step.now,
-                    )?;
+                    step.watches.add_action(step.transaction, &submission, &record, step.now)?;
                     if submission.executor == Executor::Device {
                         let phase = Phase::Decided {
                             record: record.clone(),
@@ -212,6 +206,7 @@ impl Store {
         agent.results.push((request_id.to_owned(), result));
         agent.running.remove(request_id);
         let stored = agent.run_step(self, advance_entries);
+        agent.outcome_revision = agent.revision;
         drop(agent);
         self.actions.changes.send_replace(());
         self.run_maintenance_step();

@@ -158,8 +158,7 @@ fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> 
 pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<()> {
     if entry.is_held() {
         entry.apply(step.transaction, Event::Decide(record.clone()))?;
-        let submission = &entry.submission;
-        step.watches.add_action(step.transaction, &submission.request_id, &submission.reads, record, step.now)?;
+        step.watches.add_action(step.transaction, &entry.submission, record, step.now)?;
         step.publish_status(entry)?;
     }
     Ok(())

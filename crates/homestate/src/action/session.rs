@@ -103,9 +103,9 @@ impl Store {
         self.actions.lock().revision
     }
 
-    /// Reports whether an effect that started after `revision` is still running.
-    pub(crate) fn has_running_effect(&self, revision: u64) -> bool {
-        self.actions.lock().running.values().any(|&started_after| started_after >= revision)
+    /// Records that a sync has delivered what the actions wrote through `revision`.
+    pub(crate) fn record_synced_revision(&self, revision: u64) {
+        self.actions.lock().synced_revision = revision;
     }
 }
 

@@ -1,10 +1,15 @@
 //! Converts the unfinished actions of a version 1 store.
 
-use homestate_core::contract::{ActionRecordV1, Cause};
+use homestate_core::{
+    Position,
+    contract::{ActionRecordV1, Cause},
+    token::ReadSet,
+};
 use rusqlite::Connection;
 use serde::Deserialize;
 
 use super::{
+    contested::{WATCH_PREFIX, Watch},
     entry::{CONTENT_PREFIX, LocalTime, Progress, build_document_name},
     phase::{EffectPhase, Phase},
 };
@@ -58,7 +63,7 @@ impl From<ProgressV1> for Progress {
     }
 }
 
-/// Passes each row of the table `actions` to `write_document` as two documents, and drops the table.
+/// Passes the rows of the tables `actions` and `watched_actions` to `write_document`, and drops the tables.
 pub(crate) fn migrate_actions(
     connection: &Connection,
     write_document: impl Fn(&str, &[u8]) -> Result<()>,
@@ -72,5 +77,14 @@ pub(crate) fn migrate_actions(
         write_document(&build_document_name(CONTENT_PREFIX, id), &submission)?;
     }
     drop(rows);
-    Ok(connection.execute_batch("DROP TABLE actions")?)
+    let mut statement = connection.prepare("SELECT id, watch FROM watched_actions")?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let (request_id, reads, position, is_gated, committed_at): (String, ReadSet, Position, bool, LocalTime) =
+            postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?;
+        let watch = Watch { request_id, kind: String::new(), reads, position, is_gated, committed_at };
+        write_document(&build_document_name(WATCH_PREFIX, row.get(0)?), &postcard::to_stdvec(&watch)?)?;
+    }
+    drop(rows);
+    Ok(connection.execute_batch("DROP TABLE actions; DROP TABLE watched_actions")?)
 }

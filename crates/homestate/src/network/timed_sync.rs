@@ -61,7 +61,7 @@ impl Device {
     ///
     /// It fails only if a retry would fail too.
     pub async fn sync_for(&self, duration: Duration) -> Result<SyncOutcome> {
-        self.build_outcome(demand::sync_cloud(&self.context, duration).await?).await
+        self.build_outcome(self.sync_with_effects(duration).await?).await
     }
 
     /// As [`Self::sync_for`], with the device that listens on `address`. It makes one attempt.
@@ -94,6 +94,28 @@ impl Device {
 
     /// As [`Self::sync`]. Progress made before the timeout is kept.
     pub async fn sync_with_timeout(&self, timeout: Duration) -> Result<SyncReport> {
+        self.require_complete(self.sync_with_effects(timeout).await?, timeout).await
+    }
+
+    /// As [`Self::sync_with_timeout`], but it returns while the effects that it has started still run.
+    pub async fn sync_without_effects(&self, timeout: Duration) -> Result<SyncReport> {
         self.require_complete(demand::sync_cloud(&self.context, timeout).await?, timeout).await
+    }
+
+    /// Syncs, waits for the effects that this starts, and uploads their outcomes. No other call waits with it.
+    async fn sync_with_effects(&self, timeout: Duration) -> Result<CallProgress> {
+        let (started_at, revision) = (tokio::time::Instant::now(), self.read_action_revision().await);
+        let get_remaining_time = || timeout.saturating_sub(started_at.elapsed());
+        // The call starts the connection, so that its report counts every write.
+        let (progress, _connection) =
+            tokio::join!(biased; demand::sync_cloud(&self.context, timeout), async { self.hold_connection() });
+        let progress = progress?;
+        if progress.incomplete_cause.is_some()
+            || tokio::time::timeout(get_remaining_time(), self.wait_for_backlog_effects(revision)).await != Ok(true)
+        {
+            return Ok(progress);
+        }
+        let upload = demand::sync_cloud(&self.context, get_remaining_time()).await?;
+        Ok(CallProgress { report: progress.report.combine(upload.report, u64::saturating_add), ..upload })
     }
 }

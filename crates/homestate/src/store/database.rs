@@ -111,7 +111,6 @@ pub(super) fn create_schema(connection: &Connection, initialize: impl FnOnce() -
     connection.execute_batch(SCHEMA)?;
     connection.execute_batch(SCHEMA_2)?;
     connection.execute_batch(INDEX_SCHEMA)?;
-    connection.execute_batch(crate::action::SCHEMA)?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     initialize()?;
     Ok(transaction.commit()?)

@@ -186,33 +186,36 @@ impl<'a> StoreTransaction<'a> {
         })
     }
 
-    /// Calls `visit` with each put and delete whose key satisfies `is_match`, in the log after
-    /// position `after` and among the pending writes that `seen` does not cover.
-    pub(crate) fn scan_unseen_writes(
+    /// Calls `visit` with each write whose key satisfies `is_match`, and its position: in the log after position `after`,
+    /// and among the pending writes that `seen` does not cover. Returns how many writes that part of the log holds.
+    pub(crate) fn scan_headers(
         &self,
         after: Position,
         seen: &VersionVector,
         is_match: impl Fn(&[u8]) -> bool,
-        mut visit: impl FnMut(&str, Version),
-    ) -> Result<()> {
-        let mut visit_header = |header: &WriteHeader<'_>| {
-            if header.operation != Operation::Retire {
-                visit(header.key, header.version);
-            }
-        };
+        mut visit: impl FnMut(&WriteHeader<'_>, Option<Position>),
+    ) -> Result<u64> {
+        let mut write_count = 0;
         records::scan_headers(self.connection, after, self.state.head.position, |record, _| {
-            let is_wholly_after = record.positions.get_first() > after;
-            batch::find_entries(&record.versions, &record.keys, &is_match)
-                .filter(|entry| is_wholly_after || record.positions.get_position(entry.index) > Some(after))
-                .for_each(|entry| visit_header(&entry.header));
+            write_count += match record.positions.get_first() > after {
+                true => record.versions.get_write_count(),
+                false => record.positions.iter().filter(|&position| position > after).count(),
+            };
+            for entry in batch::find_entries(&record.versions, &record.keys, &is_match) {
+                if let Some(position) = record.positions.get_position(entry.index).filter(|&position| position > after)
+                {
+                    visit(&entry.header, Some(position));
+                }
+            }
             ControlFlow::Continue(())
         })?;
         pending::scan_writes(self.connection, &self.state.unpositioned, seen, |header, _| {
             if is_match(header.key.as_bytes()) {
-                visit_header(&header);
+                visit(&header, None);
             }
             Ok(ControlFlow::Continue(()))
-        })
+        })?;
+        Ok(write_count as u64)
     }
 
     pub(super) fn read_index_row(&mut self, key: &str) -> Result<index::IndexRow> {
@@ -293,7 +296,12 @@ impl ItemView for StoreTransaction<'_> {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version),
     ) -> core::Result<()> {
-        Ok(self.scan_unseen_writes(after, &VersionVector::default(), |key| selectors.matches(key), visit)?)
+        let visit_header = |header: &WriteHeader<'_>, _| {
+            if header.operation != Operation::Retire {
+                visit(header.key, header.version);
+            }
+        };
+        Ok(self.scan_headers(after, &VersionVector::default(), |key| selectors.matches(key), visit_header).map(drop)?)
     }
 }
 

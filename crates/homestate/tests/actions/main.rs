@@ -2,11 +2,14 @@
 
 mod archive;
 mod cloud_restore;
+mod contested;
 mod contracts;
 mod effects;
 mod escrow;
 mod guard_damage;
+mod held;
 mod ledger;
+mod policy;
 mod random;
 mod restore_rules;
 mod restores;

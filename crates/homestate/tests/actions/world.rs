@@ -124,7 +124,8 @@ impl World {
             setup: vec![],
         });
         (0..device_count).for_each(|_| _ = world.enroll_device());
-        world.set_policy(r#"{"kinds": {"buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#);
+        world
+            .set_policy(r#"{"kinds": {"buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}, "*": {}}}"#);
         world
     }
 

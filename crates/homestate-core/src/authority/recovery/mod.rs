@@ -127,7 +127,9 @@ impl Evaluator<'_> {
             recovery.appended_batch_count += 1;
             self.upload_bytes += batch.get_encoded_bytes();
             let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
-            let rules = ingest::MarkerRules { purge_horizon, removed_devices };
+            // The batch may hold a later policy.
+            self.household.marker_rules.policy.take();
+            let rules = ingest::MarkerRules { purge_horizon, removed_devices, ..Default::default() };
             let system_keys = ingest::ingest_batch(&mut self.overlay, &rules, batch)?;
             if system_keys.is_empty() {
                 continue;

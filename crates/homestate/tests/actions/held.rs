@@ -1,0 +1,205 @@
+//! Actions that the gate holds, and decides without their submitter.
+
+use homestate::{
+    DeviceId,
+    action::{Action, ActionState, ActionStatus, Executor, Outcome, Reason, Report},
+    core::{
+        contract::{self, MAX_HELD_ACTIONS, Request},
+        request::Response,
+        view::ItemView,
+    },
+};
+
+use crate::world::*;
+
+fn build_waiting(request_id: &str) -> Action {
+    Action { fresh_from: vec![get_device_id(WATCH)], ..build_booking(request_id, 100) }
+}
+
+fn send_as_service(world: &mut World, request: Request) -> ActionStatus {
+    match world.send_request(request).unwrap() {
+        Response::Contract(contract::Response::Status(status)) => *status,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Reads the log, so that no request can cause the decision.
+fn get_logged_status(world: &mut World, device: DeviceId, request_id: &str) -> ActionStatus {
+    world.deliver_messages();
+    contract::get_action_status(&mut world.log, request_id, device).unwrap()
+}
+
+fn count_held_contents(world: &mut World) -> usize {
+    world.log.list_items("\0held/", None, usize::MAX).unwrap().len()
+}
+
+#[test]
+fn service_action_keeps_its_expiry_and_its_cancellation_through_a_restore_hold() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.send_request(Request::HoldForRestore).unwrap();
+    let brief = Action { expires_in_s: Some(1), ..build_booking("brief", 1) };
+    for action in [brief.clone(), build_booking("cancelled", 10), build_booking("kept", 100)] {
+        assert_held(&send_as_service(&mut world, Request::SubmitAction(action)), Reason::CloudRestored);
+    }
+    let cancel = Request::Cancel { request_id: "cancelled".into() };
+    assert_held(&send_as_service(&mut world, cancel), Reason::CloudRestored);
+    world.advance_time(6_000);
+    assert_held(&send_as_service(&mut world, Request::SubmitAction(brief)), Reason::CloudRestored);
+    world.sync_all();
+    assert_refused(&get_logged_status(&mut world, DeviceId::CLOUD, "brief"), Reason::Expired);
+    assert_refused(&get_logged_status(&mut world, DeviceId::CLOUD, "cancelled"), Reason::Cancelled);
+    assert_committed(&get_logged_status(&mut world, DeviceId::CLOUD, "kept"));
+    assert_eq!((world.get_budget().spent, count_held_contents(&mut world)), (100, 0));
+}
+
+#[test]
+fn held_action_replicates_survives_a_new_leader_and_expires_by_itself() {
+    let mut world = World::create_with_shares([0; 3]);
+    let action = Action { expires_in_s: Some(60), ..build_waiting("trip") };
+    assert_held(&send_as_service(&mut world, Request::SubmitAction(action)), Reason::FreshFrom);
+    world.restore_cloud(world.log.clone());
+    world.sync(PHONE);
+    assert_held(&world.get_status(PHONE, "trip"), Reason::FreshFrom);
+    world.advance_time(60_000);
+    assert_refused(&get_logged_status(&mut world, DeviceId::CLOUD, "trip"), Reason::Expired);
+}
+
+#[test]
+fn held_action_commits_without_its_submitter_whose_next_process_claims_the_permit() {
+    for (change, outcome, effect_count) in [
+        ("none", Outcome::Succeeded, 1),
+        ("rule", Outcome::NotRun, 0),
+        ("time", Outcome::NotRun, 0),
+        ("cancel", Outcome::NotRun, 0),
+    ] {
+        let mut world = World::create_with_shares([0; 3]);
+        let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+        let action = Action { executor: Executor::Device, reads, expires_in_s: Some(60), ..build_waiting("trip") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        world.restart_device(LAPTOP);
+        world.sync(WATCH);
+        let status = get_logged_status(&mut world, get_device_id(LAPTOP), "trip");
+        assert_eq!((status.state, status.outcome, world.get_budget().spent), (ActionState::Committed, None, 100));
+        match change {
+            "rule" => world.put_from_cloud("rule", "no trips"),
+            "time" => world.advance_time(60_000),
+            "cancel" => drop(world.get_store(LAPTOP).cancel_action("trip").unwrap()),
+            _ => {}
+        }
+        world.sync(LAPTOP);
+        assert_eq!(
+            (world.get_status(LAPTOP, "trip").outcome, world.effects.len()),
+            (Some(outcome), effect_count),
+            "{change}"
+        );
+        assert_eq!(world.get_budget().spent, 100 * effect_count as u64, "{change}");
+        assert_eq!(contract::count_free_hold_slots(&mut world.log).unwrap(), MAX_HELD_ACTIONS);
+    }
+}
+
+#[test]
+fn recall_is_logged_only_after_a_second_or_a_disconnect() {
+    for ending in ["release", "second", "disconnect"] {
+        let mut world = World::create_with_shares([0, 400, 0]);
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.connect(index));
+        if ending != "release" {
+            world.disconnect_silently(PHONE);
+        }
+        let status = world.submit(LAPTOP, build_booking("trip", 700));
+        assert!(world.log.get_item("\0holds").unwrap().versions.is_empty(), "{ending}");
+        match ending {
+            "release" => assert_committed(&status),
+            "second" => world.advance_time(1_000),
+            _ => world.disconnect(LAPTOP),
+        }
+        if ending != "release" {
+            assert_held(&get_logged_status(&mut world, get_device_id(LAPTOP), "trip"), Reason::EscrowRecall);
+            world.sync(PHONE);
+            assert_committed(&get_logged_status(&mut world, get_device_id(LAPTOP), "trip"));
+        }
+    }
+}
+
+#[test]
+fn actions_beyond_the_gates_limit_wait_on_their_device_and_follow_in_the_same_session() {
+    let mut world = World::create();
+    let build_action = |index: usize| Action { spend: None, ..build_waiting(&index.to_string()) };
+    (0..MAX_HELD_ACTIONS + 10)
+        .for_each(|index| drop(world.get_store(LAPTOP).submit_action(build_action(index)).unwrap()));
+    world.connect(LAPTOP);
+    assert_held(&world.get_status(LAPTOP, &MAX_HELD_ACTIONS.to_string()), Reason::QueueFull);
+    assert!(world.send_request(Request::SubmitAction(build_action(0))).is_err());
+    assert_committed(&world.submit(LAPTOP, Action::new("live", "book")));
+    world.connect(WATCH);
+    world.get_store(LAPTOP).list_actions().unwrap().iter().for_each(assert_committed);
+}
+
+#[test]
+fn one_sync_decides_ten_thousand_held_actions_and_a_live_one_overtakes_them() {
+    let mut world = World::create();
+    for index in [LAPTOP, PHONE] {
+        let count = if index == LAPTOP { 10_000 } else { 2_000 };
+        (0..count)
+            .for_each(|id| drop(world.get_store(index).submit_action(Action::new(id.to_string(), "book")).unwrap()));
+    }
+    let count_held = |world: &World, index| world.get_store(index).get_status().unwrap().held_actions;
+    world.open_link(PHONE);
+    (0..2).for_each(|_| _ = world.run_round_trip());
+    world.get_store(PHONE).submit_action(Action::new("live", "book")).unwrap();
+    (0..2).for_each(|_| _ = world.run_round_trip());
+    assert_committed(&world.get_status(PHONE, "live"));
+    assert!(count_held(&world, PHONE) > 1_000);
+    world.disconnect(PHONE);
+    world.sync(LAPTOP);
+    assert_eq!(count_held(&world, LAPTOP), 0);
+}
+
+#[test]
+fn pending_effect_cannot_be_reported_as_void() {
+    for executor in [Executor::Cloud, Executor::Device] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.effect_outcome = None;
+        let action = Action { executor, idempotency_key: Some("trip".into()), ..build_booking("trip", 600) };
+        assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
+        for outcome in [Outcome::Failed, Outcome::NotRun, Outcome::Unknown] {
+            assert!(world.get_store(LAPTOP).report_outcome("trip", outcome.into()).is_err());
+            assert!(world.send_request(Request::Report { request_id: "trip".into(), report: outcome.into() }).is_err());
+        }
+        assert_refused(&world.submit_and_sync(PHONE, action), Reason::Duplicate);
+        assert_eq!(world.get_budget().spent, 600);
+    }
+}
+
+#[test]
+fn cancellation_or_full_refund_stops_an_unsent_webhook() {
+    for (refund, outcome, spent) in
+        [(None, Some(Outcome::NotRun), 0), (Some(100), Some(Outcome::NotRun), 0), (Some(40), None, 60)]
+    {
+        let mut world = World::create_with_shares([0; 3]);
+        world.submit_and_sync(LAPTOP, Action { executor: Executor::Cloud, ..build_booking("trip", 100) });
+        match refund {
+            None => drop(world.get_store(LAPTOP).cancel_action("trip").unwrap()),
+            Some(amount) => {
+                send_as_service(
+                    &mut world,
+                    Request::Refund { request_id: "trip".into(), refund_id: "r".into(), amount },
+                );
+            }
+        }
+        world.sync(LAPTOP);
+        assert_eq!((world.get_status(LAPTOP, "trip").outcome, world.get_budget().spent), (outcome, spent));
+        assert_eq!(contract::get_outbox(&mut world.log).unwrap().is_empty(), outcome.is_some());
+    }
+}
+
+#[test]
+fn charge_above_the_declared_amount_is_recorded_flagged_and_refundable() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.submit_and_sync(LAPTOP, build_booking("trip", 500));
+    world.get_store(LAPTOP).report_outcome("trip", Report { charged: Some(900), ..Outcome::Succeeded.into() }).unwrap();
+    world.sync_all();
+    let status = world.get_status(PHONE, "trip");
+    assert_eq!((status.charged, status.overcharged, world.get_budget().spent), (Some(900), true, 900));
+    send_as_service(&mut world, Request::Refund { request_id: "trip".into(), refund_id: "r".into(), amount: 800 });
+    assert_eq!(world.get_budget().spent, 100);
+}

@@ -1,0 +1,79 @@
+//! The policy has no way around it.
+
+use homestate::action::{Action, Executor, Outcome, Policy, Reason};
+
+use crate::world::*;
+
+#[test]
+fn unlisted_kind_follows_the_wildcard_or_is_refused() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"book_flight": {"required_reads": ["rule/"]}}}"#);
+    assert_refused(&world.submit(LAPTOP, Action::new("offline", "book-flight")), Reason::Policy);
+    world.connect(LAPTOP);
+    let status = world.submit(LAPTOP, Action::new("online", "book-flight"));
+    assert_refused(&status, Reason::Policy);
+    assert!(status.detail.unwrap().contains("book_flight"));
+
+    world.set_policy(r#"{"kinds": {"timer": {}, "*": {"roles": ["owner"]}}}"#);
+    assert_committed(&world.submit_and_sync(LAPTOP, Action::new("owner", "other")));
+    assert_refused(&world.submit_and_sync(WATCH, Action::new("member", "other")), Reason::Policy);
+    assert_committed(&world.submit_and_sync(WATCH, Action::new("listed", "timer")));
+}
+
+#[test]
+fn entry_that_is_listed_twice_is_an_error() {
+    for text in
+        [r#"{"kinds": {"a": {"max_amount": 1}, "a": {}}}"#, r#"{"writers": {"a": {}, "a": {"roles": ["member"]}}}"#]
+    {
+        let error = serde_json::from_str::<Policy>(text).unwrap_err().to_string();
+        assert!(error.contains(r#""a" is listed twice"#), "{error}");
+    }
+}
+
+#[test]
+fn executor_of_a_kind_is_its_default_and_its_only_one() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"book": {"executor": "device"}}}"#);
+    let omitted = serde_json::from_str(r#"{"request_id": "omitted", "kind": "book"}"#).unwrap();
+    assert_eq!(world.submit_and_sync(LAPTOP, omitted).outcome, Some(Outcome::Succeeded));
+    world.connect(LAPTOP);
+    for executor in [Executor::None, Executor::Cloud] {
+        let action = Action { executor, ..Action::new(executor.to_string(), "book") };
+        assert_refused(&world.submit(LAPTOP, action), Reason::Policy);
+    }
+    assert_eq!(world.effects.len(), 1);
+}
+
+#[test]
+fn write_under_an_outdated_policy_is_kept_and_flagged_and_is_no_grant() {
+    for is_relayed in [false, true] {
+        let mut world = World::create();
+        for key in ["rule/replaced", "rule/deleted"] {
+            world.get_store(LAPTOP).put(key, "owner").unwrap();
+        }
+        if is_relayed {
+            world.sync_peers(LAPTOP, WATCH)
+        } else {
+            world.sync_all()
+        }
+        let policy = r#"{"kinds": {"book": {"grant": "rule/new"}}, "writers": {"rule/": {"roles": ["owner"]}}}"#;
+        let request = homestate::core::contract::Request::SetPolicy(serde_json::from_str(policy).unwrap());
+        world.send_request(request).unwrap();
+        let store = world.get_store(WATCH);
+        ["rule/replaced", "rule/new", "note"].into_iter().for_each(|key| _ = store.put(key, "member").unwrap());
+        store.delete("rule/deleted").unwrap();
+        [WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        for (key, expected_values, is_flagged) in [
+            ("rule/replaced", &["member", "owner"][..], true),
+            ("rule/deleted", &["owner"], true),
+            ("rule/new", &["member"], true),
+            ("note", &["member"], false),
+        ] {
+            let item = world.get_store(PHONE).get(key).unwrap().item;
+            let mut values: Vec<_> = item.iter_values().map(|value| str::from_utf8(value).unwrap()).collect();
+            values.sort_unstable();
+            assert_eq!((&values[..], item.is_conflict()), (expected_values, is_flagged), "{key}");
+        }
+        assert_refused(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::NoGrant);
+    }
+}

@@ -3,7 +3,7 @@
 //! Any node enrolls and renews devices, so every node holds the [`DeviceIssuer`]. The key that signs
 //! node certificates stays with the operator, so a node cannot issue one.
 
-use homestate_core::DeviceId;
+use homestate_core::{DeviceId, HouseholdId, membership::DeviceRecord};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType, IsCa, Issuer,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
@@ -14,6 +14,7 @@ use time::OffsetDateTime;
 use crate::{
     Credentials, DeviceIdentity, DeviceKey, Error, Identity, Result, TrustRoot,
     credentials::Anchor,
+    device_verifier::{DeviceVerifier, FIXED_TIME_S, Rule},
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
     validate_member,
 };
@@ -33,7 +34,7 @@ pub struct CertificateAuthority {
 }
 
 /// Signs device certificates only. Store it with mode 0600.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceIssuer {
     private_key: DeviceKey,
     trust_root: TrustRoot,
@@ -41,14 +42,15 @@ pub struct DeviceIssuer {
 
 impl CertificateAuthority {
     pub fn generate() -> Result<Self> {
-        let (node_key, private_key) = (DeviceKey::generate()?, DeviceKey::generate()?);
+        let node_key = DeviceKey::generate()?;
         let node_root = build_authority_parameters(NODE_ISSUER_NAME).self_signed(&node_key.parse_key_pair()?)?;
-        let device_root = build_authority_parameters(DEVICE_ISSUER_NAME).self_signed(&private_key.parse_key_pair()?)?;
-        let trust_root = TrustRoot {
-            nodes: Anchor::from_certificate(node_root.der())?,
-            devices: Anchor::from_certificate(device_root.der())?,
-        };
-        Ok(Self { node_key, certificate_pem: node_root.pem(), device_issuer: DeviceIssuer { private_key, trust_root } })
+        let device_issuer = DeviceIssuer::generate(Anchor::from_certificate(node_root.der())?)?;
+        Ok(Self { node_key, certificate_pem: node_root.pem(), device_issuer })
+    }
+
+    /// Returns this authority with a new key for device certificates. Node certificates stay valid.
+    pub fn replace_device_issuer(self) -> Result<Self> {
+        Ok(Self { device_issuer: DeviceIssuer::generate(self.trust_root().nodes.clone())?, ..self })
     }
 
     pub fn trust_root(&self) -> &TrustRoot {
@@ -85,6 +87,23 @@ impl CertificateAuthority {
 }
 
 impl DeviceIssuer {
+    fn generate(nodes: Anchor) -> Result<Self> {
+        let private_key = DeviceKey::generate()?;
+        let root = build_authority_parameters(DEVICE_ISSUER_NAME).self_signed(&private_key.parse_key_pair()?)?;
+        let devices = Anchor::from_certificate(root.der())?;
+        Ok(Self { private_key, trust_root: TrustRoot { nodes, devices, revoked_nodes: Default::default() } })
+    }
+
+    /// Fails unless this issuer belongs to the cluster of `trust_root`, and its key matches its public half.
+    pub fn validate(&self, trust_root: &TrustRoot) -> Result<()> {
+        let root = build_authority_parameters(DEVICE_ISSUER_NAME).self_signed(&self.private_key.parse_key_pair()?)?;
+        if self.trust_root.nodes != trust_root.nodes || self.trust_root.devices != Anchor::from_certificate(root.der())?
+        {
+            return Err(Error::InvalidCredentials("the device issuer belongs to another cluster".to_owned()));
+        }
+        Ok(())
+    }
+
     pub fn trust_root(&self) -> &TrustRoot {
         &self.trust_root
     }
@@ -99,8 +118,18 @@ impl DeviceIssuer {
         self.sign_device_certificate(&parse_signing_request(signing_request)?, identity, now_s)
     }
 
-    /// Reissues `certificate`, which a handshake has verified, with the same key and identity.
-    /// The caller checks that the device was not removed.
+    /// Whether a client that has the key of `certificate` may renew it. Either this issuer has signed it, or
+    /// `record`, from the device list of `household`, has its key and identity. That covers a certificate from
+    /// a replaced issuer, and one whose dates came from a wrong clock.
+    pub fn is_renewable(&self, certificate: &[u8], household: HouseholdId, record: Option<&DeviceRecord>) -> bool {
+        let is_listed = |record| parse_certificate(certificate).is_ok_and(|own| own.matches_record(household, record));
+        record.is_some_and(is_listed)
+            || DeviceVerifier::new(&self.trust_root, Rule::Renewal)
+                .is_ok_and(|verifier| verifier.verify_issuer(&certificate.into()).is_ok())
+    }
+
+    /// Reissues `certificate` with the same key and identity. The caller checks [`Self::is_renewable`], and that
+    /// the device was not removed.
     pub fn renew_device_certificate(&self, certificate: &[u8], now_s: i64) -> Result<Vec<u8>> {
         let fields = parse_certificate(certificate)?;
         let Identity::Device(identity) = fields.identity else {
@@ -121,7 +150,9 @@ impl DeviceIssuer {
         }
         let names = vec![format_household_server_name(identity.household)];
         let mut parameters = build_parameters(&Identity::Device(identity.clone()).to_string(), names)?;
-        parameters.not_after = OffsetDateTime::from_unix_timestamp(now_s.saturating_add(DEVICE_CERTIFICATE_LIFETIME_S))
+        // Signatures are verified at `FIXED_TIME_S`, so no clock may put the expiry before it.
+        let expires_at_s = now_s.max(FIXED_TIME_S).saturating_add(DEVICE_CERTIFICATE_LIFETIME_S);
+        parameters.not_after = OffsetDateTime::from_unix_timestamp(expires_at_s)
             .map_err(|error| Error::InvalidCredentials(format!("now_s {now_s}: {error}")))?;
         sign_certificate(DEVICE_ISSUER_NAME, &self.private_key, &parameters, public_key)
     }
@@ -147,7 +178,7 @@ pub(crate) fn parse_signing_request(signing_request: &[u8]) -> Result<impl Publi
     Ok(public_key)
 }
 
-/// The default validity starts in 1975, so no clock can be before it.
+/// The default validity is from 1975 to 4096.
 fn build_parameters(common_name: &str, subject_names: Vec<String>) -> Result<CertificateParams> {
     let mut parameters = CertificateParams::new(subject_names)?;
     parameters.distinguished_name = DistinguishedName::new();
@@ -174,6 +205,39 @@ mod tests {
         let (client_stream, server_stream) = tokio::io::duplex(64 << 10);
         let (connected, accepted) = tokio::join!(connector.connect(client_stream), acceptor.accept(server_stream));
         connected.is_ok() && accepted.is_ok()
+    }
+
+    #[tokio::test]
+    async fn certificate_that_expired_in_1970_is_renewable_by_its_listed_key_only() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let (issuer, private_key) = (authority.device_issuer(), DeviceKey::generate().unwrap());
+        let record = DeviceRecord {
+            device: DeviceId(7),
+            name: "phone".to_owned(),
+            member: "gisela".to_owned(),
+            role: homestate_core::Role::Member,
+            key_hash: crate::enrollment::compute_key_hash(&private_key.build_signing_request().unwrap()).unwrap(),
+            enrolled_at_ms: 0,
+            removed_at_ms: None,
+        };
+        let identity =
+            DeviceIdentity { household: HouseholdId { shard: 0, suffix: 1 }, principal: record.get_principal() };
+        let mut parameters = build_parameters(&Identity::Device(identity.clone()).to_string(), Vec::new()).unwrap();
+        parameters.not_after = OffsetDateTime::from_unix_timestamp(DEVICE_CERTIFICATE_LIFETIME_S).unwrap();
+        let key_pair = private_key.parse_key_pair().unwrap();
+        let certificate = sign_certificate(DEVICE_ISSUER_NAME, &issuer.private_key, &parameters, &key_pair).unwrap();
+        let is_renewable = |record| issuer.is_renewable(&certificate, identity.household, record);
+        let other_key = DeviceRecord { key_hash: [0; 32], ..record.clone() };
+        let other_role = DeviceRecord { role: homestate_core::Role::Owner, ..record.clone() };
+        assert_eq!(
+            [Some(&record), Some(&other_key), Some(&other_role), None].map(is_renewable),
+            [true, false, false, false]
+        );
+
+        let renewed_in_1970 = issuer.renew_device_certificate(&certificate, 0).unwrap();
+        assert!(issuer.is_renewable(&renewed_in_1970, identity.household, None));
+        let device = Credentials { trust_root: issuer.trust_root.clone(), certificate, private_key };
+        assert!(can_connect(&device, &authority.issue_node_credentials(1, &[]).unwrap(), Protocol::Enroll).await);
     }
 
     #[tokio::test]

@@ -1,6 +1,6 @@
 //! Keys and certificates as nodes and devices store them. Byte fields are base64 in JSON and TOML.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use rcgen::{CertificateParams, DistinguishedName, KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor};
@@ -34,6 +34,9 @@ pub(crate) mod base64_bytes {
 pub struct TrustRoot {
     pub(crate) nodes: Anchor,
     pub(crate) devices: Anchor,
+    /// The nodes whose certificates are no longer accepted. It is stored and sent apart from the issuers.
+    #[serde(skip)]
+    pub revoked_nodes: BTreeSet<u64>,
 }
 
 /// The name and public key of one issuer.
@@ -109,6 +112,15 @@ impl Credentials {
     pub fn is_renewal_due(&self, now_s: i64) -> bool {
         parse_certificate(&self.certificate)
             .is_ok_and(|fields| now_s > fields.expires_at_s - DEVICE_CERTIFICATE_LIFETIME_S / 2)
+    }
+
+    /// Whether an HTTPS client that connects to `host`, a DNS name or an IP address, accepts the certificate.
+    pub fn is_valid_for_host(&self, host: &str) -> bool {
+        let certificate = CertificateDer::from(self.certificate.as_slice());
+        let (Ok(parsed), Ok(name)) = (webpki::EndEntityCert::try_from(&certificate), host.try_into()) else {
+            return false;
+        };
+        parsed.verify_is_valid_for_subject_name(&name).is_ok()
     }
 
     pub(crate) fn to_rustls(&self) -> (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>) {

@@ -1,11 +1,15 @@
 //! The messages of [`Protocol::Enroll`](crate::Protocol::Enroll): one request and one response.
 
+use std::collections::BTreeSet;
+
 use homestate_core::{DeviceId, HouseholdId};
 use rcgen::PublicKeyData;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{Connector, Framed, InviteSecret, Result, authority::parse_signing_request, invite::compute_sha256};
+use crate::{
+    Connector, Framed, InviteSecret, Result, TrustRoot, authority::parse_signing_request, invite::compute_sha256,
+};
 
 /// The frame limit. The client is not authenticated yet, so it is small.
 pub const MAX_FRAME_BYTES: usize = 16 << 10;
@@ -24,6 +28,9 @@ pub type Response = Result<Issued, Refusal>;
 pub struct Issued {
     /// DER.
     pub certificate: Vec<u8>,
+    /// It changes when the operator replaces the device issuer.
+    pub trust_root: TrustRoot,
+    pub revoked_nodes: BTreeSet<u64>,
     /// The current `host:port` of nodes.
     pub addresses: Vec<String>,
     /// The node that leads the household's shard, so that the first session needs no proxy.

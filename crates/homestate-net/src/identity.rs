@@ -1,13 +1,13 @@
 //! The identity in a certificate's common name: `node/<id>` or
 //! `device/<household>/<device>/<role>/<member>`.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use homestate_core::{HouseholdId, Principal};
 use serde::{Deserialize, Serialize};
 use x509_parser::{certificate::X509CertificateParser, nom::Parser};
 
-use crate::{Error, Result};
+use crate::{Error, Result, invite::compute_sha256};
 
 pub const MAX_MEMBER_BYTES: usize = 64;
 
@@ -68,6 +68,15 @@ pub(crate) struct CertificateFields<'a> {
     pub expires_at_s: i64,
     /// The DER `SubjectPublicKeyInfo`.
     pub public_key: &'a [u8],
+    /// The point in `public_key`.
+    key_bits: Cow<'a, [u8]>,
+}
+
+impl CertificateFields<'_> {
+    /// Equals [`compute_key_hash`](crate::enrollment::compute_key_hash) of a signing request with the same key.
+    pub fn compute_key_hash(&self) -> [u8; 32] {
+        compute_sha256(&self.key_bits)
+    }
 }
 
 /// Parses a DER certificate without verifying it.
@@ -83,5 +92,6 @@ pub(crate) fn parse_certificate(certificate: &[u8]) -> Result<CertificateFields<
         identity,
         expires_at_s: parsed.validity().not_after.timestamp(),
         public_key: parsed.tbs_certificate.subject_pki.raw,
+        key_bits: parsed.tbs_certificate.subject_pki.subject_public_key.data.clone(),
     })
 }

@@ -6,6 +6,7 @@
 
 mod authority;
 mod credentials;
+mod device_verifier;
 mod dial;
 pub mod enrollment;
 mod error;
@@ -22,6 +23,7 @@ mod verifier;
 
 pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S, DeviceIssuer};
 pub use credentials::{Credentials, DeviceKey, TrustRoot};
+pub use device_verifier::ExpiryClock;
 pub use dial::{HttpProxy, MAX_DIAL_DURATION, connect_tcp, parse_host};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};

@@ -1,22 +1,22 @@
 //! Mutual TLS 1.3 over any byte stream. The caller applies timeouts.
 //!
-//! Only a node reads its clock, and only to refuse an expired certificate outside renewal. Every
-//! other verification uses [`FixedTime`], because a device's clock may be wrong by years.
+//! Every verification uses [`FixedTime`], because any one clock may be wrong by years. Only a node
+//! checks the expiry of a device's certificate, by an [`ExpiryClock`].
 
 use std::{
+    collections::BTreeSet,
     ops::RangeInclusive,
     sync::{Arc, LazyLock},
-    time::Duration,
 };
 
-use homestate_core::HouseholdId;
+use homestate_core::{HouseholdId, membership::DeviceRecord};
 use rustls::{
     ClientConfig, CommonState, ContentType, ServerConfig,
-    client::{Resumption, WebPkiServerVerifier},
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
     crypto::{CryptoProvider, ring},
     pki_types::{ServerName, UnixTime},
     server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
-    time_provider::{DefaultTimeProvider, TimeProvider},
+    time_provider::TimeProvider,
     version::TLS13,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -24,7 +24,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::{
     Credentials, Error, Identity, Priority, Protocol, Result, TlsStream, TrustRoot,
-    credentials::Anchor,
+    device_verifier::{DeviceVerifier, ExpiryClock, Rule, get_fixed_time},
     identity::{NODE_SERVER_NAME, format_household_server_name, parse_certificate},
     protocol::BACKGROUND_ALPN,
     socket::Socket,
@@ -38,7 +38,7 @@ const MAX_DEVICE_RECORD_BYTES: usize = 4 << 10;
 
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
             ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -50,13 +50,12 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-/// 1980-01-01, which is within the validity of every certificate that the authority issues.
 #[derive(Debug)]
 struct FixedTime;
 
 impl TimeProvider for FixedTime {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(315_532_800)))
+        Some(get_fixed_time())
     }
 }
 
@@ -67,6 +66,7 @@ pub struct Connector {
     protocol: Protocol,
     /// Sent as SNI. The name in a peer's certificate is not, because it would reveal the household id.
     server_name: Option<ServerName<'static>>,
+    revoked_nodes: BTreeSet<u64>,
 }
 
 pub struct Connected<S> {
@@ -79,25 +79,38 @@ pub struct Connected<S> {
 impl Connector {
     /// From a device (`Sync`, or `Enroll` for renewal) or a node (`Proxy`, `Raft`) to any node.
     pub fn for_node(credentials: &Credentials, protocol: Protocol) -> Result<Self> {
-        Self::new(&credentials.trust_root.nodes, Some(credentials), protocol, NODE_SERVER_NAME.to_owned())
+        Self::new(&credentials.trust_root, None, Some(credentials), protocol, NODE_SERVER_NAME.to_owned())
     }
 
     /// From a device that has only an invite to any node.
     pub fn for_enrollment(trust_root: &TrustRoot) -> Result<Self> {
-        Self::new(&trust_root.nodes, None, Protocol::Enroll, NODE_SERVER_NAME.to_owned())
+        Self::new(trust_root, None, None, Protocol::Enroll, NODE_SERVER_NAME.to_owned())
     }
 
-    /// From a device to another device of its household.
-    pub fn for_peer(credentials: &Credentials) -> Result<Self> {
-        let server_name = format_household_server_name(parse_household(credentials)?);
-        Self::new(&credentials.trust_root.devices, Some(credentials), Protocol::Sync, server_name)
+    /// From a device to another device of its household. `devices` is the household's device list.
+    pub fn for_peer(credentials: &Credentials, devices: Vec<DeviceRecord>) -> Result<Self> {
+        let household = parse_household(credentials)?;
+        let (rule, server_name) = (Rule::Peer(household, devices), format_household_server_name(household));
+        Self::new(&credentials.trust_root, Some(rule), Some(credentials), Protocol::Sync, server_name)
     }
 
-    fn new(root: &Anchor, credentials: Option<&Credentials>, protocol: Protocol, name: String) -> Result<Self> {
+    /// Without `peer_rule` the server must be a node.
+    fn new(
+        trust_root: &TrustRoot,
+        peer_rule: Option<Rule>,
+        credentials: Option<&Credentials>,
+        protocol: Protocol,
+        name: String,
+    ) -> Result<Self> {
         let server_name = ServerName::try_from(name).map_err(|error| Error::InvalidCredentials(error.to_string()))?;
-        let verifier =
-            WebPkiServerVerifier::builder_with_provider(Arc::new(root.build_store()), PROVIDER.clone()).build();
-        let verifier = verifier.map_err(|error| Error::InvalidCredentials(error.to_string()))?;
+        let verifier: Arc<dyn ServerCertVerifier> = match peer_rule {
+            Some(rule) => DeviceVerifier::new(trust_root, rule)?,
+            None => {
+                WebPkiServerVerifier::builder_with_provider(Arc::new(trust_root.nodes.build_store()), PROVIDER.clone())
+                    .build()
+                    .map_err(|error| Error::InvalidCredentials(error.to_string()))?
+            }
+        };
         let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
@@ -109,7 +122,12 @@ impl Connector {
         config.alpn_protocols = protocol.list_alpn_names(protocol.get_versions());
         config.max_fragment_size = (protocol == Protocol::Sync).then_some(MAX_DEVICE_RECORD_BYTES);
         config.resumption = Resumption::disabled();
-        Ok(Self { connector: Arc::new(config).into(), protocol, server_name: None })
+        Ok(Self {
+            connector: Arc::new(config).into(),
+            protocol,
+            server_name: None,
+            revoked_nodes: trust_root.revoked_nodes.clone(),
+        })
     }
 
     /// Sends the host of `address` as SNI if it is a name, so that a load balancer can route by it.
@@ -143,6 +161,9 @@ impl Connector {
         let state = stream.get_ref().1;
         let version = parse_negotiated_version(state, self.protocol)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
+        if matches!(identity, Identity::Node(node) if self.revoked_nodes.contains(&node)) {
+            return Err(Error::UntrustedCertificate(format!("{identity} was removed from the cluster")));
+        }
         Ok(Connected { stream: TlsStream::new(stream), version, identity })
     }
 }
@@ -206,31 +227,39 @@ pub struct Accepted<S> {
     /// The negotiated version of `protocol`.
     pub version: u16,
     /// A device for `Sync`, a node for `Proxy` and `Raft`, and a device or `None` for `Enroll`.
+    /// For `Enroll` it is only a claim: see [`DeviceIssuer::is_renewable`](crate::DeviceIssuer::is_renewable).
     pub identity: Option<Identity>,
 }
 
 impl<S> Accepted<S> {
-    /// The verified DER certificate of the client.
+    /// The DER certificate of the client, which has proved that it has the private key.
     pub fn get_certificate(&self) -> Option<&[u8]> {
         get_remote_certificate(self.stream.get_state())
     }
 }
 
 impl Acceptor {
-    /// Accepts every protocol on one port.
+    /// Accepts every protocol on one port, and no device certificate expires.
     pub fn for_node(credentials: &Credentials) -> Result<Self> {
+        Self::for_node_with_clock(credentials, Arc::new(|| None))
+    }
+
+    /// Accepts every protocol on one port. A device certificate that has expired by `clock` can only be renewed.
+    pub fn for_node_with_clock(credentials: &Credentials, clock: ExpiryClock) -> Result<Self> {
         let build_endpoint = |protocol| match protocol {
-            Protocol::Sync => build_endpoint(credentials, protocol, Arc::new(DefaultTimeProvider)),
-            _ => build_endpoint(credentials, protocol, Arc::new(FixedTime)),
+            Protocol::Sync => build_endpoint(credentials, protocol, Some(Rule::Session(clock.clone()))),
+            Protocol::Enroll => build_endpoint(credentials, protocol, Some(Rule::Renewal)),
+            Protocol::Proxy | Protocol::Raft => build_endpoint(credentials, protocol, None),
         };
         Ok(Self { endpoints: Protocol::ALL.into_iter().map(build_endpoint).collect::<Result<_>>()?, household: None })
     }
 
-    /// Accepts `Sync` from the devices of the same household.
-    pub fn for_peer(credentials: &Credentials) -> Result<Self> {
-        let mut endpoint = build_endpoint(credentials, Protocol::Sync, Arc::new(FixedTime))?;
+    /// Accepts `Sync` from the devices of the same household. `devices` is the household's device list.
+    pub fn for_peer(credentials: &Credentials, devices: Vec<DeviceRecord>) -> Result<Self> {
+        let household = parse_household(credentials)?;
+        let mut endpoint = build_endpoint(credentials, Protocol::Sync, Some(Rule::Peer(household, devices)))?;
         Arc::make_mut(&mut endpoint.config).max_fragment_size = Some(MAX_DEVICE_RECORD_BYTES);
-        Ok(Self { endpoints: Arc::new([endpoint]), household: Some(parse_household(credentials)?) })
+        Ok(Self { endpoints: Arc::new([endpoint]), household: Some(household) })
     }
 
     pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Accepted<S>> {
@@ -273,7 +302,7 @@ impl Acceptor {
 /// A server configuration for HTTPS with a node's certificate. Clients authenticate by token.
 pub fn build_https_config(credentials: &Credentials) -> Result<Arc<ServerConfig>> {
     let verifier = WebPkiClientVerifier::no_client_auth();
-    build_server_config(credentials, verifier, Arc::new(FixedTime), vec![b"http/1.1".to_vec()])
+    build_server_config(credentials, verifier, vec![b"http/1.1".to_vec()])
 }
 
 /// A client configuration for HTTPS that trusts only `root_pem`, or nothing without it.
@@ -287,28 +316,27 @@ pub fn build_https_client_config(root_pem: Option<&str>) -> Result<ClientConfig>
     Ok(builder.with_root_certificates(roots).with_no_client_auth())
 }
 
-fn build_endpoint(credentials: &Credentials, protocol: Protocol, clock: Arc<dyn TimeProvider>) -> Result<Endpoint> {
-    let roots = Arc::new(match protocol {
-        Protocol::Sync | Protocol::Enroll => credentials.trust_root.devices.build_store(),
-        Protocol::Proxy | Protocol::Raft => credentials.trust_root.nodes.build_store(),
-    });
-    let mut builder = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone()).clear_root_hint_subjects();
-    if protocol == Protocol::Enroll {
-        builder = builder.allow_unauthenticated();
-    }
-    let verifier = builder.build().map_err(|error| Error::InvalidCredentials(error.to_string()))?;
+/// Without `device_rule` the client must be a node.
+fn build_endpoint(credentials: &Credentials, protocol: Protocol, device_rule: Option<Rule>) -> Result<Endpoint> {
+    let verifier: Arc<dyn ClientCertVerifier> = match device_rule {
+        Some(rule) => DeviceVerifier::new(&credentials.trust_root, rule)?,
+        None => {
+            let roots = Arc::new(credentials.trust_root.nodes.build_store());
+            let builder = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone());
+            builder.clear_root_hint_subjects().build().map_err(|error| Error::InvalidCredentials(error.to_string()))?
+        }
+    };
     let alpn_names = protocol.list_alpn_names(protocol.get_versions());
-    Ok(Endpoint { protocol, config: build_server_config(credentials, verifier, clock, alpn_names)? })
+    Ok(Endpoint { protocol, config: build_server_config(credentials, verifier, alpn_names)? })
 }
 
 fn build_server_config(
     credentials: &Credentials,
     verifier: Arc<dyn ClientCertVerifier>,
-    clock: Arc<dyn TimeProvider>,
     alpn_names: Vec<Vec<u8>>,
 ) -> Result<Arc<ServerConfig>> {
     let (chain, key) = credentials.to_rustls();
-    let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), clock)
+    let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
@@ -352,7 +380,7 @@ mod tests {
         };
         let authority = CertificateAuthority::generate().unwrap();
         let credentials = authority.issue_device_credentials(&build_identity(1), 1_800_000_000).unwrap();
-        let acceptor = Acceptor::for_peer(&credentials).unwrap();
+        let acceptor = Acceptor::for_peer(&credentials, Vec::new()).unwrap();
         let is_authorized = |identity| acceptor.authorize_client(Protocol::Sync, Some(&identity)).is_ok();
         assert!(is_authorized(Identity::Device(build_identity(1))));
         assert!(!is_authorized(Identity::Device(build_identity(2))));

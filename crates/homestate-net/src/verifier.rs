@@ -4,17 +4,14 @@ use std::sync::Arc;
 
 use rustls::{
     DigitallySignedStruct, Error, SignatureScheme,
-    client::{
-        WebPkiServerVerifier,
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-    },
+    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 
 /// A certificate names its role in the cluster, so it is valid at any public address.
 #[derive(Debug)]
 pub(crate) struct FixedNameVerifier {
-    pub verifier: Arc<WebPkiServerVerifier>,
+    pub verifier: Arc<dyn ServerCertVerifier>,
     pub expected_name: ServerName<'static>,
 }
 

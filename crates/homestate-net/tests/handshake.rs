@@ -26,7 +26,8 @@ impl Cluster {
     fn new() -> Self {
         let authority = CertificateAuthority::generate().unwrap();
         let node = authority.issue_node_credentials(1, &[]).unwrap();
-        Self { acceptor: Acceptor::for_node(&node).unwrap(), authority, node }
+        let acceptor = Acceptor::for_node_with_clock(&node, std::sync::Arc::new(|| Some(get_now_s()))).unwrap();
+        Self { acceptor, authority, node }
     }
 
     fn issue_device(&self, household_suffix: u64, age_s: i64) -> Credentials {
@@ -82,10 +83,11 @@ async fn device_cannot_act_as_a_node() {
 #[tokio::test]
 async fn peers_must_share_a_household_and_ignore_expiry() {
     let cluster = Cluster::new();
-    let acceptor = Acceptor::for_peer(&cluster.issue_device(1, 2 * YEAR_S)).unwrap();
-    let (client, server) = run_handshake(Connector::for_peer(&cluster.issue_device(1, YEAR_S)), &acceptor).await;
+    let acceptor = Acceptor::for_peer(&cluster.issue_device(1, 2 * YEAR_S), Vec::new()).unwrap();
+    let (client, server) =
+        run_handshake(Connector::for_peer(&cluster.issue_device(1, YEAR_S), Vec::new()), &acceptor).await;
     assert!(client.is_ok() && server.is_ok());
-    let (client, _) = run_handshake(Connector::for_peer(&cluster.issue_device(2, 0)), &acceptor).await;
+    let (client, _) = run_handshake(Connector::for_peer(&cluster.issue_device(2, 0), Vec::new()), &acceptor).await;
     assert!(client.unwrap_err().to_string().contains("another household"));
 }
 
@@ -116,7 +118,7 @@ async fn expired_certificate_is_accepted_only_for_renewal() {
 #[tokio::test]
 async fn unsupported_protocol_is_reported_on_both_sides() {
     let cluster = Cluster::new();
-    let acceptor = Acceptor::for_peer(&cluster.issue_device(1, 0)).unwrap();
+    let acceptor = Acceptor::for_peer(&cluster.issue_device(1, 0), Vec::new()).unwrap();
     let (client, server) = run_handshake(Connector::for_node(&cluster.node, Protocol::Raft), &acceptor).await;
     assert!(matches!((client, server), (Err(Error::ProtocolMismatch), Err(Error::ProtocolMismatch))));
 }

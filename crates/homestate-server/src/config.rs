@@ -80,8 +80,16 @@ impl NodeAddresses {
 
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(self.id != 0 && self.weight != 0, "a node's id and weight must be at least 1");
-        let addresses = [&self.device_address, &self.http_address, &self.peer_address];
-        addresses.into_iter().try_for_each(|address| parse_port(address).map(drop))
+        self.list_addresses().into_iter().try_for_each(|address| parse_port(address).map(drop))
+    }
+
+    pub(crate) fn from_node_info(info: &NodeInfo) -> Self {
+        let NodeInfo { id, zone, weight, peer_address, address, http_address } = info.clone();
+        Self { id, zone, weight, device_address: address, http_address, peer_address }
+    }
+
+    pub fn list_addresses(&self) -> [&str; 3] {
+        [&self.device_address, &self.http_address, &self.peer_address]
     }
 
     pub(crate) fn to_node_info(&self) -> NodeInfo {
@@ -98,6 +106,9 @@ pub struct BootstrapConfig {
     pub replication_factor: u8,
     pub initial_shard_count: u32,
     pub initial_nodes: Vec<NodeAddresses>,
+    /// The nodes of the cluster that this one replaces. Their certificates have the same authority.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,6 +118,8 @@ pub struct AdmissionConfig {
     pub max_connection_count: usize,
     /// The TLS handshakes in progress. Further connections wait in the listen queue.
     pub max_handshake_count: usize,
+    /// The connections to the HTTP listener. Further ones wait in the listen queue.
+    pub max_http_connection_count: usize,
     /// The bulk bytes that the node holds between receiving and committing or sending them.
     pub max_bulk_bytes: usize,
     /// While this many households wait for bulk capacity, new sessions that need it are refused.
@@ -120,6 +133,7 @@ impl Default for AdmissionConfig {
         Self {
             max_connection_count: 250_000,
             max_handshake_count: 8192,
+            max_http_connection_count: 16_384,
             max_bulk_bytes: 256 << 20,
             max_bulk_waiter_count: 512,
             retry_after_ms: 2000,
@@ -147,7 +161,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = files::read_toml(path)?;
         config.validate().with_context(|| format!("{} is invalid", path.display()))?;
-        let base = path.parent().unwrap_or(Path::new("."));
+        let path = std::path::absolute(path)?;
+        let base = path.parent().unwrap_or(&path);
         let paths = [&mut config.data_directory, &mut config.credentials_directory];
         let webhooks = config.webhooks.values_mut();
         let webhook_paths = webhooks.flat_map(|webhook| webhook.ca_file.iter_mut().chain([&mut webhook.secret_file]));
@@ -179,6 +194,7 @@ impl Config {
             [
                 limits.max_connection_count,
                 limits.max_handshake_count,
+                limits.max_http_connection_count,
                 limits.max_bulk_bytes,
                 limits.max_bulk_waiter_count
             ]
@@ -189,11 +205,17 @@ impl Config {
         let mut ids: Vec<_> = self.cluster.initial_nodes.iter().map(|node| node.id).collect();
         ids.sort_unstable();
         ensure!(ids.windows(2).all(|pair| pair[0] != pair[1]), "cluster.initial_nodes repeats an id");
-        self.cluster.initial_nodes.iter().chain([&self.node]).try_for_each(NodeAddresses::validate)
+        self.cluster.initial_nodes.iter().try_for_each(NodeAddresses::validate)?;
+        crate::launcher::check_addresses(&self.node, &[])
     }
 }
 
 pub(crate) fn parse_port(address: &str) -> Result<u16> {
     let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     port.with_context(|| format!("address {address:?} is not of the form host:port"))
+}
+
+/// Returns the host of `host:port`, without the brackets of an IPv6 address.
+pub(crate) fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }

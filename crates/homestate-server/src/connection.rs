@@ -39,12 +39,16 @@ pub(crate) struct Connection {
     pub framed: SessionFrames,
     /// Present if the device is connected to this node, which then routes its next session too.
     pub direct_identity: Option<DeviceIdentity>,
+    /// Of the device issuer that authenticated `direct_identity`.
+    pub issuer_number: u32,
     _count: GaugeGuard,
 }
 
 impl Connection {
-    pub fn from_device(node: &Node, identity: DeviceIdentity, stream: Stream) -> Box<Self> {
-        Self::new(node, Either::Left(stream), Some(identity))
+    pub fn from_device(node: &Node, identity: DeviceIdentity, issuer_number: u32, stream: Stream) -> Box<Self> {
+        let mut connection = Self::new(node, Either::Left(stream), Some(identity));
+        connection.issuer_number = issuer_number;
+        connection
     }
 
     pub fn from_node(node: &Node, stream: RelayStream) -> Box<Self> {
@@ -56,7 +60,7 @@ impl Connection {
         let framed = Framed::new(stream, MAX_MESSAGE_BYTES);
         // A relaying node forwards the previews of its own connection.
         let framed = if direct_identity.is_some() { framed.with_previews() } else { framed };
-        Box::new(Self { framed, direct_identity, _count })
+        Box::new(Self { framed, direct_identity, issuer_number: 0, _count })
     }
 
     /// Sends what is queued and `reason`, and discards input until the other side closes. Closing a

@@ -1,27 +1,49 @@
 //! The secrets of a cluster and of its nodes, as files that only their owner can read.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use homestate_net::{CertificateAuthority, Credentials, DeviceIssuer, Identity};
 use ring::digest::{SHA256, digest};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use subtle::ConstantTimeEq;
 
 use crate::{NodeId, files};
 
-const AUTHORITY_FILE: &str = "authority.json";
-const DEVICE_ISSUER_FILE: &str = "device-issuer.json";
+pub(crate) const AUTHORITY_FILE: &str = "authority.json";
+pub(crate) const DEVICE_ISSUER_FILE: &str = "device-issuer.json";
 const NODE_FILE: &str = "node.json";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 pub const SERVICE_TOKEN_FILE: &str = "service.token";
 /// The root certificate for HTTPS clients. It is not secret.
 pub const ROOT_CERTIFICATE_FILE: &str = "ca.pem";
 const MIN_TOKEN_BYTES: usize = 32;
+
+/// One of the two HTTP APIs. Each has its own bearer token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Api {
+    Admin,
+    Service,
+}
+
+impl Api {
+    pub fn get_name(self) -> &'static str {
+        self.get_token_file().trim_end_matches(".token")
+    }
+
+    pub fn get_token_file(self) -> &'static str {
+        match self {
+            Self::Admin => ADMIN_TOKEN_FILE,
+            Self::Service => SERVICE_TOKEN_FILE,
+        }
+    }
+}
+
+pub(crate) fn generate_token() -> String {
+    URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())
+}
 
 /// The operator's secrets. No node holds them.
 #[derive(Clone)]
@@ -35,7 +57,6 @@ pub struct ClusterSecrets {
 
 impl ClusterSecrets {
     pub fn generate() -> Result<Self> {
-        let generate_token = || URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>());
         let authority = CertificateAuthority::generate()?;
         Ok(Self { authority, admin_token: generate_token(), service_token: generate_token() })
     }
@@ -61,49 +82,62 @@ impl ClusterSecrets {
         files::write_private_file(&directory.join(NODE_FILE), serde_json::to_vec(&credentials)?)?;
         let device_issuer = serde_json::to_vec(self.authority.device_issuer())?;
         files::write_private_file(&directory.join(DEVICE_ISSUER_FILE), device_issuer)?;
-        TokenHash::compute(self.admin_token.as_bytes()).save(directory, ADMIN_TOKEN_FILE)?;
-        TokenHash::compute(self.service_token.as_bytes()).save(directory, SERVICE_TOKEN_FILE)
+        save_token_hashes(directory, Api::Admin, &[TokenHash::compute(self.admin_token.as_bytes())])?;
+        save_token_hashes(directory, Api::Service, &[TokenHash::compute(self.service_token.as_bytes())])
     }
 }
 
 /// The SHA-256 of a bearer token, in lowercase hexadecimal.
-#[derive(Clone)]
-pub(crate) struct TokenHash(Arc<str>);
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[serde(try_from = "String")]
+pub struct TokenHash(String);
 
 impl TokenHash {
-    fn compute(token: &[u8]) -> Self {
-        Self(digest(&SHA256, token).as_ref().iter().map(|byte| format!("{byte:02x}")).collect::<String>().into())
+    pub fn compute(token: &[u8]) -> Self {
+        Self(digest(&SHA256, token).as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
     }
 
-    /// Accepts the output of `sha256sum`.
-    fn load(directory: &Path, token_file: &str) -> Result<Self> {
-        let path = Self::get_path(directory, token_file);
-        let text = files::read_text(&path)?.to_lowercase();
-        let hash = text.split_whitespace().next().unwrap_or_default();
-        let is_valid = hash.len() == 64 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
-        ensure!(is_valid, "{} does not start with a SHA-256 hash of 64 hexadecimal digits", path.display());
-        Ok(Self(hash.into()))
-    }
-
-    fn save(&self, directory: &Path, token_file: &str) -> Result<()> {
-        files::write_private_file(&Self::get_path(directory, token_file), &*self.0)
-    }
-
-    fn get_path(directory: &Path, token_file: &str) -> PathBuf {
-        directory.join(format!("{token_file}.sha256"))
-    }
-
-    pub fn matches(&self, token: &[u8]) -> bool {
+    pub(crate) fn matches(&self, token: &[u8]) -> bool {
         token.len() >= MIN_TOKEN_BYTES && bool::from(Self::compute(token).0.as_bytes().ct_eq(self.0.as_bytes()))
     }
+}
+
+impl TryFrom<String> for TokenHash {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        let is_valid = text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        ensure!(is_valid, "expected a SHA-256 hash of 64 hexadecimal digits");
+        Ok(Self(text.to_lowercase()))
+    }
+}
+
+/// Accepts the output of `sha256sum`: a hash at the start of each line.
+fn load_token_hashes(directory: &Path, api: Api) -> Result<Vec<TokenHash>> {
+    let path = get_hashes_path(directory, api);
+    let text = files::read_text(&path)?;
+    let words = text.lines().filter_map(|line| line.split_whitespace().next());
+    let hashes: Result<Vec<_>> = words.map(|word| word.to_owned().try_into()).collect();
+    let hashes = hashes.with_context(|| format!("{} is invalid", path.display()))?;
+    ensure!(!hashes.is_empty(), "{} is empty", path.display());
+    Ok(hashes)
+}
+
+pub(crate) fn save_token_hashes(directory: &Path, api: Api, hashes: &[TokenHash]) -> Result<()> {
+    let lines: Vec<_> = hashes.iter().map(|hash| hash.0.as_str()).collect();
+    files::write_private_file(&get_hashes_path(directory, api), lines.join("\n"))
+}
+
+fn get_hashes_path(directory: &Path, api: Api) -> PathBuf {
+    directory.join(format!("{}.sha256", api.get_token_file()))
 }
 
 /// The content of a node's `credentials_directory`.
 pub(crate) struct NodeSecrets {
     pub credentials: Credentials,
     pub device_issuer: DeviceIssuer,
-    pub admin_token: TokenHash,
-    pub service_token: TokenHash,
+    admin_tokens: Vec<TokenHash>,
+    service_tokens: Vec<TokenHash>,
 }
 
 impl NodeSecrets {
@@ -114,9 +148,16 @@ impl NodeSecrets {
         Ok(Self {
             credentials,
             device_issuer: read_json(&directory.join(DEVICE_ISSUER_FILE))?,
-            admin_token: TokenHash::load(directory, ADMIN_TOKEN_FILE)?,
-            service_token: TokenHash::load(directory, SERVICE_TOKEN_FILE)?,
+            admin_tokens: load_token_hashes(directory, Api::Admin)?,
+            service_tokens: load_token_hashes(directory, Api::Service)?,
         })
+    }
+
+    pub fn get_token_hashes(&self, api: Api) -> &[TokenHash] {
+        match api {
+            Api::Admin => &self.admin_tokens,
+            Api::Service => &self.service_tokens,
+        }
     }
 }
 
@@ -126,6 +167,6 @@ pub(crate) fn read_token(path: &Path) -> Result<String> {
     Ok(token)
 }
 
-fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&files::read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
 }

@@ -6,6 +6,10 @@ use std::{
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
 };
 
+use crate::config::Config;
+
+/// For the WAL, snapshots, checkpoints, other nodes and webhooks. Under a low limit it is a quarter of the limit.
+const MAX_INTERNAL_DESCRIPTORS: usize = 4096;
 /// Takes 2 MB of kernel memory.
 const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 18;
 
@@ -24,6 +28,24 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
         }
     }
     Ok(limit)
+}
+
+/// Lowers the limits in `config` until connections and read caches together leave the node the descriptors that it
+/// needs to write its log.
+pub(crate) fn fit_descriptor_limit(config: &mut Config, limit: usize) {
+    let (admission, storage) = (&mut config.admission, &mut config.storage);
+    let mut remaining = limit - (limit / 4).min(MAX_INTERNAL_DESCRIPTORS);
+    // A forwarded request has a second connection, to the leader.
+    let shares = [
+        (&mut storage.max_open_files, 1, limit / 8),
+        (&mut admission.max_handshake_count, 1, limit / 8),
+        (&mut admission.max_http_connection_count, 2, limit / 8),
+        (&mut admission.max_connection_count, 1, limit),
+    ];
+    for (count, descriptors_each, max_descriptors) in shares {
+        *count = (*count).min(max_descriptors.min(remaining) / descriptors_each).max(1);
+        remaining = remaining.saturating_sub(*count * descriptors_each);
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -1,6 +1,7 @@
 //! Issues device certificates: the first for an invite, and later ones for the previous certificate.
+//! Their expiry follows cluster time, never this node's clock.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use homestate_core::{
     Error, HouseholdId,
@@ -32,23 +33,32 @@ async fn issue_certificate(
     request: Request,
     client: Option<(Identity, Vec<u8>)>,
 ) -> NodeResult<Issued> {
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs() as i64);
-    let authority = &node.secrets.device_issuer;
+    let trust = node.get_device_trust();
     let (household, certificate) = match (request, client) {
         (Request::Enroll { household, secret, device_name, signing_request }, _) => {
             let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;
             let key_hash = enrollment::compute_key_hash(&signing_request).map_err(NodeError::from_invalid_input)?;
             let request =
                 membership::Request::Enroll { secret_hash: secret.compute_hash(), device, name: device_name, key_hash };
-            let principal = submit_device_request(node, household, request).await?.get_principal();
+            let record = submit_device_request(node, household, request).await?;
             tracing::info!(%household, %device, "enrolled a device");
-            let identity = DeviceIdentity { household, principal };
-            (household, authority.issue_device_certificate(&signing_request, &identity, now_s))
+            let identity = DeviceIdentity { household, principal: record.get_principal() };
+            (
+                household,
+                trust.issuer.issue_device_certificate(&signing_request, &identity, record.enrolled_at_ms / 1000),
+            )
         }
         (Request::Renew, Some((Identity::Device(identity), certificate))) => {
             let request = membership::Request::CheckRenewal { device: identity.principal.device };
-            node.submit_membership_request(identity.household, request).await?;
-            (identity.household, authority.renew_device_certificate(&certificate, now_s))
+            let (record, now_ms) = match node.submit_membership_request(identity.household, request).await? {
+                membership::Response::Renewal { record, now_ms } => (record, now_ms),
+                other => return Err(NodeError::from_unexpected(other)),
+            };
+            if !trust.issuer.is_renewable(&certificate, identity.household, record.as_ref()) {
+                let cause = "the certificate is not from the current issuer, and the household does not list its key";
+                return Err(Error::PermissionDenied(cause.to_owned()).into());
+            }
+            (identity.household, trust.issuer.renew_device_certificate(&certificate, now_ms / 1000))
         }
         (Request::Renew, _) => return Err(Error::PermissionDenied("renewal needs a device certificate".into()).into()),
     };
@@ -56,6 +66,8 @@ async fn issue_certificate(
     let leader = node.consensus.get_leader(household.shard).filter(|_| !node.has_public_addresses());
     Ok(Issued {
         certificate: certificate.map_err(NodeError::from_invalid_input)?,
+        trust_root: trust.issuer.trust_root().clone(),
+        revoked_nodes: node.consensus.get_cluster_map().list_revoked_nodes(),
         addresses: node.get_address_list(household).addresses,
         leader_address: leader.and_then(|leader| node.get_device_address(leader.node)),
     })

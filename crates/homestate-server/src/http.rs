@@ -8,7 +8,7 @@ use std::{
 use axum::{
     Extension, Json, Router,
     extract::{DefaultBodyLimit, FromRequest, Request, State},
-    http::header,
+    http::{Method, header},
     middleware::{Next, from_fn, from_fn_with_state},
     response::Response,
     routing::{get, post},
@@ -31,14 +31,13 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Node, NodeError, NodeResult, admin,
     connection::Stream,
-    credentials::TokenHash,
+    credentials::Api,
     forward,
     listener::{HANDSHAKE_TIMEOUT, accept_connection},
     metrics, service_api,
 };
 
 pub(crate) const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES;
-const MAX_CONNECTIONS: usize = 16_384;
 /// Also closes an idle connection. It exceeds the idle timeout of the clients' pools, so that a
 /// request is never sent on a connection that the server is closing.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -64,26 +63,27 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     }
 }
 
+/// The node that receives a request checks its token. The leader trusts that node, and does not check it again.
 fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
-    let protect = |routes: Router<Arc<Node>>, token: &TokenHash| {
+    let protect = |routes: Router<Arc<Node>>, api: Api| {
         routes
             .route_layer(from_fn_with_state(node.clone(), forward::forward_to_leader))
-            .route_layer(from_fn_with_state(token.clone(), check_token))
+            .route_layer(from_fn_with_state((node.clone(), api), check_token))
     };
     Router::new()
         .route("/healthz", get(check_health))
         .route("/metrics", get(metrics::serve_metrics))
         .route("/v1/admin/openapi.json", get(async || Json(admin::build_openapi_document())))
         .route("/openapi.json", service_api::build_openapi_route())
-        .merge(protect(admin::build_router(), &node.secrets.admin_token))
-        .merge(protect(service_api::build_router(), &node.secrets.service_token))
+        .merge(protect(admin::build_router(), Api::Admin).route_layer(from_fn(log_operation)))
+        .merge(protect(service_api::build_router(), Api::Service))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
         .layer(from_fn(homestate_api::http::announce_close))
 }
 
 pub(crate) async fn serve_clients(node: Arc<Node>, listener: TcpListener, tls: Option<TlsAcceptor>) {
+    let connections = Arc::new(Semaphore::new(node.config.admission.max_http_connection_count));
     let routes = build_routes(&node).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(node);
-    let connections = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(permit) = connections.clone().acquire_owned().await {
         let (stream, routes, tls) = (accept_connection(&listener).await, routes.clone(), tls.clone());
         tokio::spawn(async move {
@@ -120,21 +120,39 @@ async fn serve_connection(routes: Router, stream: impl AsyncRead + AsyncWrite + 
     }
 }
 
-async fn check_token(State(expected): State<TokenHash>, request: Request, next: Next) -> NodeResult<Response> {
+async fn check_token(
+    State((node, api)): State<(Arc<Node>, Api)>,
+    request: Request,
+    next: Next,
+) -> NodeResult<Response> {
+    if request.extensions().get::<FromNode>().is_some() {
+        return Ok(next.run(request).await);
+    }
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if !token.is_some_and(|token| expected.matches(token)) {
-        return Err(NodeError::Unauthenticated);
+    let token = token.ok_or(NodeError::Unauthenticated)?;
+    node.check_membership()?;
+    if !node.list_token_hashes(api).iter().any(|hash| hash.matches(token)) {
+        // A node that was down may have missed a new token.
+        let unknown = || NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster");
+        return Err(if node.check_health().await.is_ok() { NodeError::Unauthenticated } else { unknown() });
     }
     Ok(next.run(request).await)
 }
 
-/// Succeeds unless the node's consensus has stopped or none of its replicas knows a leader, so a
-/// load balancer avoids a node that is cut off.
-async fn check_health(State(node): State<Arc<Node>>) -> NodeResult<Json<serde_json::Value>> {
-    let replicas = node.consensus.get_node_report().await?.replicas;
-    if !replicas.is_empty() && replicas.iter().all(|replica| replica.leader.is_none()) {
-        return Err(NodeError::from_unavailable("no replica on this node knows a leader"));
+/// Logs each admin request that may change something, at the node that received it. Bodies may hold secrets.
+async fn log_operation(request: Request, next: Next) -> Response {
+    if request.method() == Method::GET || request.extensions().get::<FromNode>().is_some() {
+        return next.run(request).await;
     }
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let response = next.run(request).await;
+    tracing::info!(%method, path = uri.path(), status = response.status().as_u16(), "admin operation");
+    response
+}
+
+/// Fails on a node that a load balancer should avoid.
+async fn check_health(State(node): State<Arc<Node>>) -> NodeResult<Json<serde_json::Value>> {
+    node.check_health().await?;
     Ok(Json(serde_json::json!({ "node": node.get_id(), "status": "ok" })))
 }

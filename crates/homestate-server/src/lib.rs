@@ -10,6 +10,7 @@
 
 pub mod admin;
 mod admission;
+mod announcements;
 pub mod config;
 mod connection;
 pub mod credentials;
@@ -18,6 +19,7 @@ mod enrollment;
 mod error;
 mod files;
 mod forward;
+mod health;
 pub mod household;
 mod http;
 pub mod launcher;
@@ -31,6 +33,7 @@ mod service_api;
 mod settings;
 pub mod state_machine;
 pub mod test_controls;
+mod trust;
 
 pub use homestate_consensus::NodeId;
 

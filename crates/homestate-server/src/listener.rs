@@ -25,6 +25,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     configure_socket(&socket)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
@@ -53,11 +56,20 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
     }
 }
 
-pub(crate) async fn serve_devices(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) {
+/// Closes `listener` if the node is revoked, so that devices go on to other nodes at once.
+pub(crate) async fn serve_devices(node: Arc<Node>, listener: TcpListener) {
     let handshakes = Arc::new(Semaphore::new(node.config.admission.max_handshake_count));
-    while let Ok(permit) = handshakes.clone().acquire_owned().await {
-        let stream = accept_connection(&listener).await;
-        tokio::spawn(serve_connection(node.clone(), acceptor.clone(), stream, permit));
+    let accept_connections = async {
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            let stream = accept_connection(&listener).await;
+            tokio::spawn(serve_connection(node.clone(), stream, permit));
+        }
+    };
+    tokio::select! {
+        () = accept_connections => {}
+        () = node.consensus.wait_until_revoked(node.get_id()) => {
+            tracing::error!("this node was removed from the cluster and serves nothing; stop its process");
+        }
     }
 }
 
@@ -100,8 +112,9 @@ async fn wait_for_disconnect(stream: &TcpStream) {
     }
 }
 
-async fn serve_connection(node: Arc<Node>, acceptor: Acceptor, stream: TcpStream, permit: OwnedSemaphorePermit) {
-    let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &acceptor, stream)).await {
+async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemaphorePermit) {
+    let trust = node.get_device_trust();
+    let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &trust.acceptor, stream)).await {
         Ok(Ok(accepted)) => accepted,
         failure => {
             tracing::debug!(error = ?failure.map(Result::err), "handshake failed");
@@ -112,16 +125,20 @@ async fn serve_connection(node: Arc<Node>, acceptor: Acceptor, stream: TcpStream
     node.metrics.handshakes.inc();
     match (accepted.protocol, accepted.identity.clone()) {
         (Protocol::Sync, Some(Identity::Device(identity))) => {
-            drop(permit);
-            let connection = Connection::from_device(&node, identity.clone(), accepted.stream);
+            let connection = Connection::from_device(&node, identity.clone(), trust.issuer_number, accepted.stream);
+            // A refused connection keeps its permit, which bounds the descriptors of those that are closing.
             if node.metrics.connections.get() as usize > node.config.admission.max_connection_count {
                 return connection.close(Some(node.refuse_for_overload())).await;
             }
+            drop(permit);
             forward::route_session(node, identity, connection).await;
         }
         (Protocol::Proxy, Some(Identity::Node(peer))) if !node.is_peer_blocked(peer) => {
             drop(permit);
-            forward::serve_node(node, peer, accepted.stream).await;
+            tokio::select! {
+                () = forward::serve_node(node.clone(), peer, accepted.stream) => {}
+                () = node.consensus.wait_until_revoked(peer) => {}
+            }
         }
         // The client is not authenticated, so it counts as a handshake until it is done.
         (Protocol::Enroll, _) => drop(timeout(HANDSHAKE_TIMEOUT, enrollment::serve_request(&node, accepted)).await),

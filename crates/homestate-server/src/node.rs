@@ -20,16 +20,18 @@ use crate::{
     NodeError, NodeId, NodeResult,
     admission::Admission,
     config::Config,
-    credentials::NodeSecrets,
     forward::{self, HttpForwarder, SessionForwarder},
     household::{Command, Households, SendError},
     metrics::Metrics,
     test_controls::ActiveTestControls,
+    trust::Trust,
 };
 
 pub struct Node {
     pub(crate) config: Config,
-    pub(crate) secrets: NodeSecrets,
+    pub(crate) trust: Trust,
+    /// Of the settings in `config` that must be equal on all nodes.
+    pub(crate) settings_digest: homestate_consensus::SettingsDigest,
     pub(crate) consensus: Consensus,
     pub(crate) storage: Storage,
     pub(crate) households: Households,
@@ -189,7 +191,7 @@ impl Node {
     }
 
     pub(crate) fn is_peer_blocked(&self, peer: NodeId) -> bool {
-        self.test_controls.as_ref().is_some_and(|controls| controls.is_peer_blocked(peer))
+        !self.is_member(peer) || self.test_controls.as_ref().is_some_and(|controls| controls.is_peer_blocked(peer))
     }
 
     pub(crate) fn is_reply_dropped(&self) -> bool {

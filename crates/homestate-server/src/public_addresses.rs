@@ -1,6 +1,6 @@
 //! Chooses the node addresses that a device is given.
 
-use homestate_consensus::{Clock, NodeState, SystemClock};
+use homestate_consensus::NodeState;
 use homestate_core::{HouseholdId, wire::AddressList};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
@@ -16,13 +16,14 @@ impl Node {
             self.config.public_addresses.clone()
         } else {
             let map = self.consensus.get_cluster_map();
-            let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
+            let nodes =
+                map.nodes.values().filter(|record| record.state == NodeState::Active && self.is_member(record.info.id));
             choose_addresses(
                 nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str())),
                 household.suffix,
             )
         };
-        AddressList { issued_at_ms: SystemClock.get_wall_time_ms() as i64, addresses }
+        AddressList { issued_at_ms: self.consensus.get_cluster_time_ms().unwrap_or(0) as i64, addresses }
     }
 
     /// If so, devices may be unable to reach the nodes' own addresses, and get no leader hints.

@@ -1,10 +1,14 @@
 //! Starts a node, runs it until a signal or a fatal error, and shuts it down.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::{Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use homestate_consensus::{Clock, ClusterMap, Consensus, SystemClock, set_time_slice};
-use homestate_net::{Acceptor, Connector, Protocol};
+use homestate_net::{Connector, Protocol};
 use homestate_storage::{Storage, StorageOptions};
 use tokio::{
     net::TcpListener,
@@ -15,14 +19,17 @@ use tokio::{
 use crate::{
     Node,
     admission::Admission,
-    config::{Config, NodeAddresses, parse_port},
+    announcements,
+    config::{Config, NodeAddresses, get_host, parse_port},
     credentials::NodeSecrets,
+    descriptors::fit_descriptor_limit,
     forward::{HttpForwarder, SessionForwarder},
-    http, listener,
+    health, http, listener,
     metrics::Metrics,
     outbox, settings,
     state_machine::StorageStateMachine,
     test_controls::ActiveTestControls,
+    trust::{self, Trust},
 };
 
 /// A busy worker checks the sockets and the commits from the Raft thread after this many tasks.
@@ -34,9 +41,16 @@ const WORKER_TIME_SLICE: Duration = Duration::from_micros(500);
 const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
-pub fn run_server(config: Config) -> Result<()> {
+pub fn run_server(mut config: Config) -> Result<()> {
     if let Err(error) = crate::raise_descriptor_limit() {
         tracing::warn!(%error, "cannot raise the descriptor limit");
+    }
+    let (descriptor_limit, configured_count) =
+        (rlimit::Resource::NOFILE.get_soft()?, config.admission.max_connection_count);
+    fit_descriptor_limit(&mut config, usize::try_from(descriptor_limit).unwrap_or(usize::MAX));
+    let max_connection_count = config.admission.max_connection_count;
+    if max_connection_count < configured_count {
+        tracing::warn!(descriptor_limit, max_connection_count, "the descriptor limit lowers the connection limits");
     }
     let worker_count =
         config.worker_thread_count.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
@@ -83,7 +97,13 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
 fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
     let secrets = NodeSecrets::load(&config.credentials_directory, config.node.id)?;
     let outbox = outbox::Outbox::new(&config.webhooks)?;
+    let settings_digest = announcements::compute_settings_digest(&config.webhooks)?;
     let credentials = secrets.credentials.clone();
+    let (id, host) = (config.node.id, get_host(&config.node.http_address));
+    ensure!(
+        !config.http_tls || credentials.is_valid_for_host(host),
+        "the node's certificate is not valid for {host}; run `homestate cluster reissue-node --node {id} --host HOST`"
+    );
     let test_controls = config.test_controls_file.as_deref().map(ActiveTestControls::load).transpose()?.map(Arc::new);
     if test_controls.is_some() {
         tracing::warn!("test controls are enabled; this configuration is not for production");
@@ -98,23 +118,25 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     let storage = Storage::open(config.data_directory.join("storage"), storage_options)?;
 
     let bind = |address: &str| {
-        let local_address = SocketAddr::new(config.listen_ip, parse_port(address)?);
+        // 0.0.0.0 stands for every interface, and does not accept IPv6 connections.
+        let needs_ipv6 = config.listen_ip.is_unspecified() && get_host(address).parse::<Ipv6Addr>().is_ok();
+        let listen_ip = if needs_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { config.listen_ip };
+        let local_address = SocketAddr::new(listen_ip, parse_port(address)?);
         listener::bind_listener(local_address).with_context(|| format!("cannot listen on {local_address}"))
     };
     let device_listener = TcpListener::from_std(bind(&config.node.device_address)?)?;
     let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
     let initial_nodes = config.cluster.initial_nodes.iter().map(NodeAddresses::to_node_info).collect();
+    let mut initial_map =
+        ClusterMap::new(initial_nodes, config.cluster.initial_shard_count, config.cluster.replication_factor)?;
+    initial_map.revoke_nodes(config.cluster.revoked_nodes.iter().copied());
     let consensus_config = homestate_consensus::Config {
         node: config.node.id,
         wal_directory: config.data_directory.join("wal"),
         listener: bind(&config.node.peer_address)?,
         peer_address: Some(config.node.peer_address.clone()),
         credentials: credentials.clone(),
-        initial_map: ClusterMap::new(
-            initial_nodes,
-            config.cluster.initial_shard_count,
-            config.cluster.replication_factor,
-        )?,
+        initial_map,
         options: config.consensus.clone(),
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
@@ -122,8 +144,10 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     let state_machine = Arc::new(StorageStateMachine { storage: storage.clone(), backlog_bytes });
 
     let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
+    let consensus = Consensus::start(consensus_config, state_machine)?;
     let node = Arc::new(Node {
-        consensus: Consensus::start(consensus_config, state_machine)?,
+        trust: Trust::new(secrets, consensus.clone())?,
+        consensus,
         // Two permits for each worker keep it busy while some steps wait for the disk.
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
@@ -134,7 +158,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         metrics: Metrics::new(),
         outbox,
         config,
-        secrets,
+        settings_digest,
         storage,
         session_forwarder: SessionForwarder::new(proxy_connector),
         test_controls,
@@ -142,8 +166,12 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
+    tokio::spawn(announcements::report_settings(node.clone()));
+    tokio::spawn(announcements::announce_addresses(node.clone()));
+    tokio::spawn(health::log_stalled_shards(node.clone()));
+    tokio::spawn(trust::end_outdated_sessions(node.clone()));
     let mut listeners = JoinSet::new();
-    listeners.spawn(listener::serve_devices(node.clone(), device_listener, Acceptor::for_node(&credentials)?));
+    listeners.spawn(listener::serve_devices(node.clone(), device_listener));
     let tls = node.config.http_tls.then(|| homestate_net::build_https_config(&credentials)).transpose()?;
     listeners.spawn(http::serve_clients(node.clone(), http_listener, tls.map(Into::into)));
     Ok((node, listeners))

@@ -16,7 +16,7 @@ use crate::{NodeId, files};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct TestControls {
-    /// Added to the wall clock of budget periods and expiry. Certificates use the real clock.
+    /// Added to the wall clock that this node contributes to cluster time.
     pub clock_offset_ms: i64,
     /// Confirms a step of `clock_offset_ms`, as `cluster confirm-clock` does.
     pub confirms_clock: bool,

@@ -35,18 +35,11 @@ impl Deref for Device {
 
 impl Device {
     /// Redeems `invite` and creates the device's store in `directory`. It does not sync.
+    ///
+    /// After any failure or interruption, call it again with the same arguments: the result is one device.
     pub async fn join(directory: impl AsRef<Path>, name: &str, invite: &str, options: Options) -> Result<Self> {
         let invite: Invite = invite.parse().map_err(|error| Error::from_invalid_input(format!("{error}")))?;
-        let directory = directory.as_ref().to_owned();
-        // An invite works once, so a directory that cannot take the store must fail first.
-        Store::prepare_directory(&directory)?;
-        let (Enrollment { credentials, addresses }, leader_address) = network::enroll(&invite, name, &options).await?;
-        let create = move || {
-            let device = Self::create(directory, credentials, addresses, options)?;
-            leader_address.into_iter().for_each(|address| device.context.initialize_leader_address(address));
-            Ok(device)
-        };
-        network::run_blocking(create).await
+        crate::join::join_household(directory.as_ref(), name, &invite, options).await
     }
 
     /// Creates the store of a device that already has its credentials. `addresses` name cloud nodes.

@@ -22,6 +22,7 @@ mod device;
 mod environment;
 mod error;
 pub mod exchange;
+mod join;
 mod network;
 mod options;
 mod partial_messages;

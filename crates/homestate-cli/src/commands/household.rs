@@ -1,11 +1,14 @@
 //! `homestate household`: the operator's commands for one household.
 
-use std::path::{Path, PathBuf};
+use std::{
+    hash::{DefaultHasher, Hasher},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use homestate_core::{DeviceId, HouseholdId, Role};
 use homestate_server::admin::{
-    CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdReport, InviteCreated, Method,
+    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdReport, InviteCreated, Method,
 };
 use serde::de::DeserializeOwned;
 
@@ -92,7 +95,7 @@ pub fn run_command(command: Command) -> Result<Output> {
                 let policy = policy.as_deref().map(read_json).transpose()?;
                 let budgets = budgets.as_deref().map(read_json).transpose()?.unwrap_or_default();
                 let request = CreateHousehold { name, external_id, time_zone, policy, budgets };
-                let household = cluster.build_client()?.create_household(&request).await?;
+                let household = create_household(&cluster, &request).await?;
                 Ok(Output::new(&HouseholdCreated { household }, household.to_string()))
             }
             Command::Invite { target, member, role, expires_in } => {
@@ -114,6 +117,23 @@ pub fn run_command(command: Command) -> Result<Output> {
             }
         }
     })
+}
+
+/// Without an external id, the cluster directory remembers the id of an unfinished creation with the same arguments.
+/// A directory that is read-only, or in which that creation is running, remembers nothing.
+async fn create_household(cluster: &ClusterArgs, request: &CreateHousehold) -> Result<HouseholdId> {
+    let (client, mut hasher) = (cluster.build_client()?, DefaultHasher::new());
+    hasher.write(&serde_json::to_vec(request)?);
+    let (directory, name) = (cluster.open_directory()?, format!("household-create-{:016x}", hasher.finish()));
+    let Some(Ok(mut operation)) = request.external_id.is_none().then(|| directory.begin_operation(&name)) else {
+        return Ok(client.create_household(request).await?);
+    };
+    let id = operation.get_or_choose(async || Ok(client.choose_household_id().await?)).await?;
+    let result = client.create_household_with_id(id, request).await;
+    if !result.as_ref().is_err_and(AdminError::is_transient) {
+        operation.finish()?;
+    }
+    Ok(result?)
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::{
     exec::ExecArgs,
-    input::{parse_seconds, read_json},
+    input::{parse_seconds, read_json, read_text},
     local::LocalBackend,
     output::Output,
     progress::{ProgressLine, UPDATE_INTERVAL},
@@ -25,7 +25,8 @@ pub struct JoinArgs {
     /// This device's name in the household
     #[arg(long)]
     name: String,
-    /// The string from `homestate household invite`
+    /// The string from `homestate household invite`, or - to read it from standard input, which keeps it out of
+    /// the process list and the shell's history
     invite: String,
 }
 
@@ -65,7 +66,8 @@ pub enum PolicyCommand {
 }
 
 pub async fn run_join(arguments: JoinArgs, directory: &DirectoryArgs) -> Result<Output> {
-    let backend = LocalBackend::join(directory.get_path(), &arguments.invite, &arguments.name).await?;
+    let invite = if arguments.invite == "-" { read_text("-".as_ref())? } else { arguments.invite };
+    let backend = LocalBackend::join(directory.get_path(), &invite, &arguments.name).await?;
     let Status { device, household, .. } = Target::Local(backend).call(GetStatus {}).await?;
     let text = format!("Joined household {household} as device {device}. Run `homestate sync` to get its state.");
     Ok(Output::new(&json!({ "device": device, "household": household }), text))

@@ -77,7 +77,7 @@ async fn cluster_up_survives_a_lost_disk_and_resumes() {
     drop((restarted, up));
     assert!(processes.nodes.iter().all(|node| !send_signal(node.pid, 0)));
     let (exit_code, status) = run_command("cluster status", directory).await;
-    assert_eq!((exit_code, &status["healthy"]), (0, &false.into()));
+    assert_eq!((exit_code, &status["healthy"]), (1, &false.into()));
     let _up = run_cluster_up(directory).await;
     assert_eq!(run_command(creation, directory).await, (0, created));
 }

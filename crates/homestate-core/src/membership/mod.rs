@@ -37,7 +37,8 @@ pub enum Request {
     CreateHousehold { name: String, external_id: Option<String>, time_zone: String, setup: Vec<contract::Request> },
     /// Owner only.
     CreateInvite { secret_hash: Digest, member: String, role: Role, lifetime_ms: i64 },
-    /// Operator only. Redeems an invite. A retry with the same `key_hash` returns the same device.
+    /// Operator only. Redeems an invite. A retry with the same `key_hash` returns the same device, also after
+    /// the invite has expired, or with another invite for the same member and role.
     Enroll { secret_hash: Digest, device: DeviceId, name: String, key_hash: Digest },
     /// Owner only.
     RemoveDevice { device: DeviceId },
@@ -51,9 +52,17 @@ pub enum Request {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
-    Household { record: HouseholdRecord, is_new: bool },
+    Household {
+        record: HouseholdRecord,
+        is_new: bool,
+    },
     Invite(InviteRecord),
     Device(DeviceRecord),
+    /// `record` is `None` for a device that the household does not list. `now_ms` is cluster time.
+    Renewal {
+        record: Option<DeviceRecord>,
+        now_ms: i64,
+    },
     HouseholdId(HouseholdId),
     Done,
 }
@@ -93,7 +102,7 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
                 Some(record) if record.is_removed() => {
                     Err(Error::PermissionDenied(format!("device {device} was removed from the household")))
                 }
-                _ => Ok(Response::Done),
+                record => Ok(Response::Renewal { record, now_ms: context.now_ms }),
             }
         }
     }
@@ -152,14 +161,21 @@ fn enroll_device(
 ) -> Result<DeviceRecord> {
     validate_name("device name", &name)?;
     let deny = |cause: &str| Err(Error::PermissionDenied(format!("the invite {cause}")));
-    let Some(invite) = get_invite(context.transaction, secret_hash)? else {
-        return deny("is unknown or has expired");
-    };
-    if let Some(redeemer) = invite.redeemed_by {
-        return match get_device(context.transaction, redeemer)? {
-            Some(record) if record.key_hash == key_hash && !record.is_removed() => Ok(record),
-            _ => deny("has already been used"),
-        };
+    let invite = get_invite(context.transaction, secret_hash)?;
+    let is_same_key = |record: &DeviceRecord| record.key_hash == key_hash && !record.is_removed();
+    if let Some(record) = get_device(context.transaction, device)?.filter(is_same_key) {
+        if let Some(invite) = invite.filter(|invite| invite.redeemed_by.is_none()) {
+            if (&invite.member, invite.role) != (&record.member, record.role) {
+                return deny("is for another member or role than this device's key");
+            }
+            let redeemed = InviteRecord { redeemed_by: Some(device), ..invite };
+            system::write_value(context.transaction, &build_invite_key(secret_hash), &redeemed)?;
+        }
+        return Ok(record);
+    }
+    let Some(invite) = invite else { return deny("is unknown or has expired") };
+    if invite.redeemed_by.is_some() {
+        return deny("has already been used");
     }
     if invite.expires_at_ms <= context.now_ms {
         return deny("has expired");

@@ -78,7 +78,8 @@ pub async fn complete_backup(
     if keep_count == Some(0) {
         return Err(NodeError::from_invalid_input("keep_count must be at least 1"));
     }
-    let records = node.consensus.get_cluster_map().records.clone();
+    let mut records = node.consensus.get_cluster_map().records.clone();
+    records.retain(|key, _| crate::settings::BACKED_UP_RECORDS.contains(&key.as_str()));
     let state = ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records };
     let name = format!("complete {plan:?} {keep_count:?}");
     let task = async move {

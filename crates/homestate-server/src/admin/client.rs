@@ -20,7 +20,7 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::types::*;
+use super::{ClusterConfiguration, types::*};
 use crate::{NodeId, test_controls::TestControls};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,8 +43,14 @@ pub enum AdminError {
 }
 
 impl AdminError {
-    fn is_transient(&self) -> bool {
+    /// The request may or may not have taken effect.
+    pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. } | Self::Refused { status: 503, .. })
+    }
+
+    /// While token files are replaced node by node, another node may accept the token.
+    fn is_unauthenticated(&self) -> bool {
+        matches!(self, Self::Refused { status: 401, .. })
     }
 }
 
@@ -86,16 +92,43 @@ impl AdminClient {
         Self { retry_timeout, ..self }
     }
 
-    /// Asks each node in turn until one answers. If none does, every node is reported as down.
+    /// Returns a client of `nodes`, which must not be empty, with the same credentials.
+    pub fn with_nodes(&self, nodes: Vec<(NodeId, String)>) -> Self {
+        let preferred_index = Arc::new(AtomicUsize::new(rand::random_range(0..nodes.len())));
+        Self { nodes: nodes.into(), preferred_index, ..self.clone() }
+    }
+
+    /// Returns a client that never sends its token to `node`, unless it knows no other.
+    pub fn exclude_node(&self, node: NodeId) -> Self {
+        let others: Vec<_> = self.nodes.iter().filter(|(id, _)| *id != node).cloned().collect();
+        if others.is_empty() { self.clone() } else { self.with_nodes(others) }
+    }
+
+    /// Asks each node in turn until one answers that reaches most nodes, and otherwise returns the answer with the
+    /// most nodes up. If none answers, every node is reported as down.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
-        for _ in 0..self.nodes.len() {
-            match self.send_to_preferred(Method::GET, "/v1/admin/cluster", Bytes::new(), STATUS_TIMEOUT).await {
+        let count_up = |status: &ClusterStatus| status.nodes.iter().filter(|node| node.up).count();
+        let nodes = self.nodes.iter().map(|(id, _)| NodeSummary { id: *id, ..Default::default() }).collect();
+        let (mut best, mut refusal) = (ClusterStatus { nodes, ..Default::default() }, None);
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        for index in (first_index..self.nodes.len()).chain(0..first_index) {
+            match self.send(&self.nodes[index].1, Method::GET, "/v1/admin/cluster", Bytes::new(), STATUS_TIMEOUT).await
+            {
+                Ok(body) => best = std::cmp::max_by_key(decode_json(&body)?, best, count_up),
                 Err(error) if error.is_transient() => {}
-                result => return decode_json(&result?),
+                Err(error) => refusal = Some(error),
+            }
+            if count_up(&best) > best.nodes.len() / 2 {
+                self.preferred_index.store(index, Ordering::Relaxed);
+                break;
             }
         }
-        let nodes = self.nodes.iter().map(|(id, _)| NodeSummary { id: *id, ..Default::default() }).collect();
-        Ok(ClusterStatus { nodes, ..Default::default() })
+        refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
+    }
+
+    /// Fails unless the metadata group confirms it.
+    pub async fn get_configuration(&self) -> Result<ClusterConfiguration> {
+        self.call(Method::GET, "/v1/admin/cluster/configuration", &()).await
     }
 
     /// Also waits until every leader is on its preferred node.
@@ -114,9 +147,20 @@ impl AdminClient {
         }
     }
 
+    /// A retry after a lost response creates no second household.
     pub async fn create_household(&self, request: &CreateHousehold) -> Result<HouseholdId> {
-        let created: HouseholdCreated = self.call(Method::POST, "/v1/admin/households", request).await?;
-        Ok(created.household)
+        if request.external_id.is_none() {
+            return self.create_household_with_id(self.choose_household_id().await?, request).await;
+        }
+        Ok(self.call::<HouseholdCreated>(Method::POST, "/v1/admin/households", request).await?.household)
+    }
+
+    pub async fn choose_household_id(&self) -> Result<HouseholdId> {
+        Ok(self.call::<HouseholdCreated>(Method::POST, "/v1/admin/household-ids", &()).await?.household)
+    }
+
+    pub async fn create_household_with_id(&self, id: HouseholdId, request: &CreateHousehold) -> Result<HouseholdId> {
+        Ok(self.call::<HouseholdCreated>(Method::PUT, &format!("/v1/admin/households/{id}"), request).await?.household)
     }
 
     pub async fn create_invite(&self, household: HouseholdId, member: &str, role: Role) -> Result<String> {
@@ -161,14 +205,17 @@ impl AdminClient {
     /// `()` is an empty body.
     pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
         let (body, deadline) = (encode_json(body)?, Instant::now() + self.retry_timeout);
-        let mut unreachable_count = 0;
+        let (mut unreachable_count, mut unauthenticated_count) = (0, 0);
         loop {
             let error = match self.send_to_preferred(method.clone(), path, body.clone(), ATTEMPT_TIMEOUT).await {
                 Ok(response) => return decode_json(&response),
                 Err(error) => error,
             };
             unreachable_count = if matches!(error, AdminError::Unreachable { .. }) { unreachable_count + 1 } else { 0 };
-            if !error.is_transient() || unreachable_count >= 16 * self.nodes.len() || Instant::now() >= deadline {
+            unauthenticated_count += usize::from(error.is_unauthenticated());
+            let may_retry =
+                error.is_transient() || error.is_unauthenticated() && unauthenticated_count < self.nodes.len();
+            if !may_retry || unreachable_count >= 16 * self.nodes.len() || Instant::now() >= deadline {
                 return Err(error);
             }
             sleep(RETRY_INTERVAL).await;
@@ -194,7 +241,7 @@ impl AdminClient {
     async fn send_to_preferred(&self, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
         let index = self.preferred_index.load(Ordering::Relaxed);
         let result = self.send(&self.nodes[index].1, method, path, body, limit).await;
-        if result.as_ref().is_err_and(AdminError::is_transient) {
+        if result.as_ref().is_err_and(|error| error.is_transient() || error.is_unauthenticated()) {
             let next_index = (index + 1) % self.nodes.len();
             let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
         }

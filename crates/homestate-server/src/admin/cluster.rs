@@ -2,16 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{
-    Json,
-    extract::{Path, State},
-};
-use homestate_consensus::{ClusterChange, NodeState};
+use axum::{Json, extract::State};
+use homestate_consensus::NodeState;
 use homestate_core::Error;
 use tokio::task::block_in_place;
 
 use super::types::*;
-use crate::{Node, NodeError, NodeId, NodeResult, config::NodeAddresses, http::JsonBody, test_controls::TestControls};
+use crate::{Node, NodeError, NodeResult, http::JsonBody, test_controls::TestControls};
 
 /// The time for a stepped clock to reach the other replicas, and theirs to reach this node.
 const CLOCK_PROPAGATION_DELAY: Duration = Duration::from_millis(300);
@@ -26,6 +23,12 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         zone: map.get_node(status.id).map(|info| info.zone.clone()).unwrap_or_default(),
         draining: status.state == NodeState::Draining,
         safe_to_stop: status.safe_to_stop,
+        http_address: map.get_node(status.id).map(|info| info.http_address.clone()).unwrap_or_default(),
+        weight: map.get_node(status.id).map_or(0, |info| info.weight),
+        revoked: node.consensus.is_node_revoked(status.id),
+        different_settings: map.has_different_settings(status.id),
+        dependent_group_count: status.dependent_group_count,
+        clock_error_ms: status.clock_error_ms,
     };
     Ok(Json(ClusterStatus {
         healthy: status.healthy,
@@ -33,47 +36,10 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,
         escrow_revoked: node.get_directive().is_some_and(|directive| directive.is_escrow_revoked),
-        outbox_paused: node.is_outbox_paused(),
+        outbox_paused: node.is_outbox_paused_by_operator(),
         stalled_shards: status.stalled_shards,
         degraded_shards: status.degraded_shards,
     }))
-}
-
-pub async fn add_node(
-    State(node): State<Arc<Node>>,
-    JsonBody(added): JsonBody<NodeAddresses>,
-) -> NodeResult<Json<Done>> {
-    added.validate().map_err(NodeError::from_invalid_input)?;
-    change_cluster(&node, ClusterChange::AddNode(added.to_node_info())).await
-}
-
-pub async fn drain_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
-    change_cluster(&node, ClusterChange::DrainNode(id)).await
-}
-
-/// Refuses while a shard still counts on the node, because its address is forgotten too.
-pub async fn remove_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
-    let status = node.consensus.get_cluster_status().await?;
-    let unsettled_count = status.stalled_shards.len() + status.degraded_shards.len();
-    if unsettled_count > 0 && status.nodes.iter().any(|other| other.id == id) {
-        return Err(NodeError::Conflict(format!(
-            "{unsettled_count} shards are stalled or degraded; remove node {id} once its replicas have moved"
-        )));
-    }
-    change_cluster(&node, ClusterChange::RemoveNode(id)).await
-}
-
-pub async fn set_shard_count(
-    State(node): State<Arc<Node>>,
-    JsonBody(body): JsonBody<ShardCount>,
-) -> NodeResult<Json<Done>> {
-    change_cluster(&node, ClusterChange::SetShardCount(body.shard_count)).await
-}
-
-async fn change_cluster(node: &Node, change: ClusterChange) -> NodeResult<Json<Done>> {
-    node.consensus.change_cluster(change.clone()).await?;
-    tracing::info!(?change, "changed the cluster");
-    Ok(Json(Done {}))
 }
 
 pub async fn set_escrow(
@@ -111,6 +77,15 @@ pub async fn confirm_disk(State(node): State<Arc<Node>>) -> NodeResult<Json<Disk
     let shards = node.consensus.confirm_disk().await?;
     tracing::warn!(?shards, "the operator confirmed this node's disk");
     Ok(Json(DiskConfirmed { shards }))
+}
+
+pub async fn confirm_clock(
+    State(node): State<Arc<Node>>,
+    JsonBody(ConfirmClock { time_ms }): JsonBody<ConfirmClock>,
+) -> NodeResult<Json<Done>> {
+    node.consensus.confirm_time(time_ms).await?;
+    tracing::warn!(time_ms, "the operator confirmed the time");
+    Ok(Json(Done {}))
 }
 
 pub async fn set_test_controls(

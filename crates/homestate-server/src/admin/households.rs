@@ -21,6 +21,8 @@ use super::types::*;
 use crate::{Node, NodeError, NodeResult, http::JsonBody, node::build_not_found, state_machine::Entry};
 
 const DEFAULT_INVITE_LIFETIME_S: u32 = 7 * 86_400;
+const SHARD_DRAW_COUNT: usize = 20;
+const LEADER_LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(200);
 const DIGEST_PAGE_ITEMS: usize = 25_000;
 /// One read of a digest decompresses most of the log, so reads are large. The first read's values
 /// give the number of items that later reads can hold in `DIGEST_READ_BYTES`.
@@ -30,6 +32,41 @@ const DIGEST_READ_BYTES: usize = 32 << 20;
 pub async fn create_household(
     State(node): State<Arc<Node>>,
     JsonBody(body): JsonBody<CreateHousehold>,
+) -> NodeResult<Json<HouseholdCreated>> {
+    let household = choose_household_id(State(node.clone())).await.household;
+    submit_creation(&node, household, body).await
+}
+
+pub async fn create_household_with_id(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+    JsonBody(body): JsonBody<CreateHousehold>,
+) -> NodeResult<Json<HouseholdCreated>> {
+    if body.external_id.is_some() {
+        return Err(NodeError::from_invalid_input("a household with an `external_id` is created by POST"));
+    }
+    submit_creation(&node, household, body).await
+}
+
+/// Draws shards until one has a leader. If none of them has, the creation waits for the last one.
+pub async fn choose_household_id(State(node): State<Arc<Node>>) -> Json<HouseholdCreated> {
+    let (consensus, mut shard) = (&node.consensus, 0);
+    for _ in 0..SHARD_DRAW_COUNT {
+        shard = rand::random_range(0..consensus.get_cluster_map().shard_count);
+        if consensus.get_leader(shard).is_some()
+            || matches!(tokio::time::timeout(LEADER_LOOKUP_TIMEOUT, consensus.find_leader(shard)).await, Ok(Ok(_)))
+        {
+            break;
+        }
+    }
+    Json(HouseholdCreated { household: HouseholdId { shard, suffix: rand::random_range(1..=u64::MAX) } })
+}
+
+/// An `external_id` that is already reserved replaces `household`.
+async fn submit_creation(
+    node: &Arc<Node>,
+    mut household: HouseholdId,
+    body: CreateHousehold,
 ) -> NodeResult<Json<HouseholdCreated>> {
     let CreateHousehold { name, external_id, time_zone, policy, budgets } = body;
     let time_zone = time_zone.unwrap_or_else(|| "UTC".to_owned());
@@ -44,10 +81,8 @@ pub async fn create_household(
         setup.push(contract::Request::SetPolicy(policy.map_err(NodeError::from_invalid_input)?));
     }
 
-    let shard = rand::random_range(0..node.consensus.get_cluster_map().shard_count);
-    let mut household = HouseholdId { shard, suffix: rand::random_range(1..=u64::MAX) };
     if let Some(external_id) = external_id.clone() {
-        let directory = find_directory(&node, &external_id);
+        let directory = find_directory(node, &external_id);
         let request = membership::Request::ReserveExternalId { external_id, candidate: household };
         household = match node.submit_membership_request(directory, request).await? {
             membership::Response::HouseholdId(reserved) => reserved,
@@ -100,7 +135,7 @@ pub async fn create_invite(
         membership::Response::Invite(record) => record.expires_at_ms,
         other => return Err(NodeError::from_unexpected(other)),
     };
-    let trust_root = node.secrets.device_issuer.trust_root().clone();
+    let trust_root = node.get_device_trust().issuer.trust_root().clone();
     let invite = Invite { addresses: node.get_address_list(household).addresses, trust_root, household, secret };
     Ok(Json(InviteCreated { invite: invite.to_string(), expires_at_ms }))
 }

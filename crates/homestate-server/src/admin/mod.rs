@@ -4,6 +4,7 @@ mod backup;
 mod backup_tasks;
 mod client;
 mod cluster;
+mod configuration;
 mod households;
 mod routes;
 mod types;
@@ -18,6 +19,7 @@ pub(crate) use self::backup_tasks::BackupTasks;
 use self::routes::{Binary, Routes};
 pub use self::{
     client::{AdminClient, AdminError},
+    configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
     types::*,
 };
 use crate::{Node, config::NodeAddresses, test_controls::TestControls};
@@ -27,18 +29,29 @@ use crate::{Node, config::NodeAddresses, test_controls::TestControls};
 fn build_routes() -> Routes {
     use backup::*;
     use cluster::*;
+    use configuration::*;
     use households::*;
     Routes::new()
         .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
             "Report the cluster's health, its stalled shards, and which nodes are safe to stop.")
+        .add::<(), ClusterConfiguration, _>(Method::GET, "/cluster/configuration", get_configuration,
+            "Report the nodes, the revoked ids and the tokens' hashes, as the metadata group confirms them.")
+        .add::<(), WebhookTargets, _>(Method::GET, "/cluster/webhooks", get_webhook_targets,
+            "Report the webhook targets that a new node needs. A node that has other ones answers 503.")
+        .add::<AcceptedTokens, Done, _>(Method::PUT, "/cluster/tokens/{api}", set_tokens,
+            "Replace the tokens that every node accepts for the API `admin` or `service`.")
+        .add::<NewDeviceIssuer, Done, _>(Method::PUT, "/cluster/device-issuer", set_device_issuer,
+            "Replace the key that signs device certificates. Each device renews when it next connects.")
         .add::<NodeAddresses, Done, _>(Method::POST, "/cluster/nodes", add_node,
-            "Add a node, or update and reactivate one.")
+            "Add a node, or update and reactivate the one with the same id and peer address.")
         .add::<(), Done, _>(Method::POST, "/cluster/nodes/{node}/drain", drain_node,
             "Move a node's replicas to the other nodes.")
         .add::<(), Done, _>(Method::DELETE, "/cluster/nodes/{node}", remove_node,
-            "Forget a drained node.")
+            "Forget and revoke a drained node.")
+        .add::<RevokeNode, Done, _>(Method::POST, "/cluster/nodes/{node}/revoke", revoke_node,
+            "Make every node refuse this one now, before its replicas have moved.")
         .add::<ShardCount, Done, _>(Method::PUT, "/cluster/shards", set_shard_count,
-            "Raise the shard count.")
+            "Raise the shard count. Refused while an active node is down.")
         .add::<EscrowSetting, Done, _>(Method::PUT, "/cluster/escrow", set_escrow,
             "Revoke or resume escrow in every household.")
         .add::<OutboxSetting, Done, _>(Method::PUT, "/cluster/outbox", set_outbox,
@@ -47,12 +60,18 @@ fn build_routes() -> Routes {
             "Report the state of the node that receives the request.")
         .add::<(), DiskConfirmed, _>(Method::POST, "/node/confirm-disk", confirm_disk,
             "Assert that this node's disk is neither old nor empty. A wrong assertion can lose confirmed data.")
+        .add::<ConfirmClock, Done, _>(Method::POST, "/node/confirm-clock", confirm_clock,
+            "Let cluster time jump ahead to the given time. It cannot be undone.")
         .add::<TestControls, Done, _>(Method::PUT, "/node/test-controls", set_test_controls,
             "Replace this node's injected faults. Refused unless its configuration enables them.")
         .add::<ReplicaQuery, Binary, _>(Method::POST, "/node/replicas/{replica}", get_replica_digest,
             "List the keys, versions and value checksums in this node's own copy of the household `replica`.")
         .add::<CreateHousehold, HouseholdCreated, _>(Method::POST, "/households", create_household,
             "Create a household with its first policy and budgets. Idempotent by `external_id`.")
+        .add::<(), HouseholdCreated, _>(Method::POST, "/household-ids", choose_household_id,
+            "Choose an id for a new household, on a shard that has a leader. It creates nothing.")
+        .add::<CreateHousehold, HouseholdCreated, _>(Method::PUT, "/households/{household}", create_household_with_id,
+            "Create a household that has no `external_id`, with a chosen id. Idempotent.")
         .add::<(), HouseholdReport, _>(Method::GET, "/households/{household}", inspect_household,
             "Report a household's devices, budgets and size, without its items.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}", delete_household,

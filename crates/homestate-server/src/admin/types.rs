@@ -38,8 +38,18 @@ pub struct NodeSummary {
     pub replica_count: usize,
     pub zone: String,
     pub draining: bool,
-    /// Every shard of the node keeps a quorum of caught-up voters without it.
+    /// Every shard of the node is known to keep a quorum of caught-up voters without it.
     pub safe_to_stop: bool,
+    pub weight: u32,
+    pub http_address: String,
+    /// Every other node refuses it.
+    pub revoked: bool,
+    /// Its webhook targets differ from the cluster's, so it takes no leadership and sends no webhook.
+    pub different_settings: bool,
+    /// The Raft groups that list the node as a member, or that have no leader to say otherwise.
+    pub dependent_group_count: usize,
+    /// The median wall clock minus cluster time, while cluster time does not follow it.
+    pub clock_error_ms: Option<i64>,
 }
 
 /// What one node knows about itself.
@@ -60,6 +70,13 @@ pub struct NodeStatus {
 #[serde(deny_unknown_fields)]
 pub struct ShardCount {
     pub shard_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmClock {
+    /// The current Unix time. Cluster time follows a median wall clock that is within 10 minutes of it.
+    pub time_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

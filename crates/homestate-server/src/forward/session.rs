@@ -33,6 +33,9 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
     let _ = connection.framed.queue(&Message::Addresses(node.get_address_list(identity.household)));
     let mut search = LeaderSearch::new(&node, shard);
     while let Ok(leader) = search.find_next().await {
+        if connection.issuer_number != node.get_device_trust().issuer_number {
+            break;
+        }
         if leader.node == node.get_id() {
             let Some(returned) = open_session(&node, identity.clone(), connection) else { return };
             connection = returned;

@@ -60,7 +60,11 @@ impl LocalCluster {
     /// Starts every node without waiting.
     pub fn spawn(directory: ClusterDirectory, program: &Path) -> Result<Self> {
         let mut cluster = Self { directory, program: std::path::absolute(program)?, children: BTreeMap::new() };
-        for node in cluster.directory.get_nodes().to_vec() {
+        // A member that another copy of the directory has added runs elsewhere.
+        let mut nodes = cluster.directory.get_nodes().to_vec();
+        nodes.retain(|node| cluster.directory.get_config_path(node.id).exists());
+        ensure!(!nodes.is_empty(), "{} has no node's configuration", cluster.directory.get_path().display());
+        for node in nodes {
             cluster.start_node(node.id)?;
         }
         Ok(cluster)

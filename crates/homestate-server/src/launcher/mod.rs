@@ -8,25 +8,38 @@
 //! nodes/<id>/credentials/
 //! nodes/<id>/data/
 //! nodes/<id>/node.log       written by `LocalCluster`
+//! *.pending                 what an interrupted command has chosen
 //! cluster.json              written by `homestate cluster up`
 //! ```
 
+mod addresses;
 mod local;
+mod nodes;
+mod pending;
+mod rotation;
 
 use std::{
-    net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket},
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use parking_lot::Mutex;
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use self::local::{LocalCluster, ProcessList, ProcessRecord};
+use self::addresses::{build_loopback_node, find_free_base_port, parse_address};
+pub use self::{
+    addresses::{check_addresses, choose_loopback_addresses, parse_node_addresses},
+    local::{LocalCluster, ProcessList, ProcessRecord},
+    pending::PendingOperation,
+};
 use crate::{
     NodeId,
     admin::AdminClient,
-    config::{AdmissionConfig, BootstrapConfig, CONFIG_FORMAT_VERSION, Config, NodeAddresses, PORTS_PER_NODE},
+    config::{
+        AdmissionConfig, BootstrapConfig, CONFIG_FORMAT_VERSION, Config, NodeAddresses, PORTS_PER_NODE, WebhookConfig,
+        get_host,
+    },
     credentials::{self, ClusterSecrets},
     files,
     test_controls::TestControls,
@@ -35,10 +48,6 @@ use crate::{
 const MANIFEST_FILE: &str = "cluster.toml";
 const TEST_CONTROLS_FILE: &str = "test-controls.json";
 const SHARDS_PER_NODE: u32 = 8;
-const LOOPBACK_HOST: &str = "127.0.0.1";
-/// Below the ports that the kernel assigns to outgoing connections, so that a stopped node's ports
-/// are still free when it starts again.
-const AUTOMATIC_PORTS: std::ops::Range<u16> = 10_000..32_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -96,32 +105,14 @@ impl ClusterOptions {
     }
 }
 
-fn build_loopback_node(id: NodeId, base_port: u16) -> NodeAddresses {
-    NodeAddresses::from_base_port(id, format!("zone-{}", (id - 1) % 3 + 1), LOOPBACK_HOST, base_port)
-}
-
-/// Reserves a block of ports until this process exits, by binding the last one, which no node uses.
-/// So concurrent launchers never choose the same block, even while its node is stopped.
-fn find_free_base_port(nodes: &[NodeAddresses]) -> Result<u16> {
-    static RESERVATIONS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
-    for _ in 0..1000 {
-        let port = rand::random_range(AUTOMATIC_PORTS) / PORTS_PER_NODE * PORTS_PER_NODE;
-        if let Ok(reservation) = UdpSocket::bind((LOOPBACK_HOST, port + PORTS_PER_NODE - 1))
-            && nodes.iter().all(|node| node.device_address != format!("{LOOPBACK_HOST}:{port}"))
-            && (0..3).all(|offset| TcpListener::bind((LOOPBACK_HOST, port + offset)).is_ok())
-        {
-            RESERVATIONS.lock().push(reservation);
-            return Ok(port);
-        }
-    }
-    bail!("no free port in {AUTOMATIC_PORTS:?}")
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Manifest {
     format_version: u32,
-    /// Its `nodes` are the current ones.
+    /// Of the nodes that have left `options.nodes` too.
+    #[serde(default)]
+    highest_node_id: NodeId,
+    /// Its `nodes` are the members when a command last asked the cluster. They only say where to ask.
     options: ClusterOptions,
     bootstrap: BootstrapConfig,
 }
@@ -140,19 +131,36 @@ impl ClusterDirectory {
 
     /// Generates new credentials and one configuration for each node.
     pub fn create(path: &Path, options: ClusterOptions) -> Result<Self> {
+        Self::create_with(path, options, Vec::new(), &ClusterSecrets::generate()?, &Default::default())
+    }
+
+    /// The manifest is written last, so an interrupted call leaves no cluster and may be repeated.
+    fn create_with(
+        path: &Path,
+        options: ClusterOptions,
+        revoked_nodes: Vec<NodeId>,
+        secrets: &ClusterSecrets,
+        webhooks: &BTreeMap<String, WebhookConfig>,
+    ) -> Result<Self> {
         ensure!(!Self::exists(path), "{} already holds a cluster", path.display());
         ensure!(!options.nodes.is_empty(), "a cluster needs at least one node");
+        options.public_addresses.iter().try_for_each(|address| parse_address(address).map(drop))?;
         let bootstrap = BootstrapConfig {
             replication_factor: options.replication_factor.unwrap_or(options.nodes.len().min(3) as u8),
             initial_shard_count: options.shard_count.unwrap_or(SHARDS_PER_NODE * options.nodes.len() as u32),
             initial_nodes: options.nodes.clone(),
+            revoked_nodes,
         };
-        let manifest = Manifest { format_version: CONFIG_FORMAT_VERSION, options, bootstrap };
+        let manifest = Manifest { format_version: CONFIG_FORMAT_VERSION, highest_node_id: 0, options, bootstrap };
         let directory = Self { path: std::path::absolute(path)?, manifest };
-        directory.get_nodes().iter().try_for_each(|node| directory.build_config(node).validate())?;
-        let secrets = ClusterSecrets::generate()?;
+        for node in directory.get_nodes() {
+            check_addresses(node, directory.get_nodes())?;
+        }
+        directory.build_config(&directory.get_nodes()[0]).validate()?;
         secrets.save(path)?;
-        directory.get_nodes().iter().try_for_each(|node| directory.write_node(&secrets, node))?;
+        for node in directory.get_nodes() {
+            directory.write_node(secrets, &Config { webhooks: webhooks.clone(), ..directory.build_config(node) })?;
+        }
         directory.save_manifest()?;
         Ok(directory)
     }
@@ -166,30 +174,8 @@ impl ClusterDirectory {
         Ok(Self { path: std::path::absolute(path)?, manifest })
     }
 
-    /// Writes the configuration of a further node. The admin API makes it a member.
-    pub fn add_node(&mut self, node: NodeAddresses) -> Result<()> {
-        ensure!(!self.get_config_path(node.id).exists(), "node id {} is already in use", node.id);
-        self.build_config(&node).validate()?;
-        let is_taken = self.get_nodes().iter().any(|other| other.device_address == node.device_address);
-        ensure!(!is_taken, "another node has the address {}", node.device_address);
-        self.write_node(&ClusterSecrets::load(&self.path)?, &node)?;
-        self.manifest.options.nodes.push(node);
-        self.save_manifest()
-    }
-
-    /// Returns an unused id and free loopback ports for [`Self::add_node`].
-    pub fn build_next_loopback_node(&self) -> Result<NodeAddresses> {
-        Ok(build_loopback_node(self.find_unused_id(), find_free_base_port(self.get_nodes())?))
-    }
-
-    pub fn find_unused_id(&self) -> NodeId {
-        (1..).find(|id| !self.get_config_path(*id).exists()).expect("the range is unbounded")
-    }
-
-    /// Takes a node out of the list. Its directory stays, so its id is never reused.
-    pub fn remove_node(&mut self, node: NodeId) -> Result<()> {
-        self.manifest.options.nodes.retain(|addresses| addresses.id != node);
-        self.save_manifest()
+    pub fn get_options(&self) -> &ClusterOptions {
+        &self.manifest.options
     }
 
     pub fn get_path(&self) -> &Path {
@@ -261,10 +247,15 @@ impl ClusterDirectory {
         }
     }
 
-    fn write_node(&self, secrets: &ClusterSecrets, node: &NodeAddresses) -> Result<()> {
-        let host = node.http_address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
-        secrets.issue_node(node.id, host.as_slice(), &self.get_node_directory(node.id).join("credentials"))?;
-        self.build_config(node).save(&self.get_config_path(node.id))
+    fn get_credentials_directory(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join("credentials")
+    }
+
+    /// Issues a certificate for the node's host, and then writes `config`.
+    fn write_node(&self, secrets: &ClusterSecrets, config: &Config) -> Result<()> {
+        let (id, host) = (config.node.id, get_host(&config.node.http_address).to_owned());
+        secrets.issue_node(id, &[host], &self.get_credentials_directory(id))?;
+        config.save(&self.get_config_path(id))
     }
 
     fn save_manifest(&self) -> Result<()> {

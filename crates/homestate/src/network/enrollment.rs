@@ -20,6 +20,7 @@ use crate::{Error, Options, Result, Store};
 
 /// How long a node may be silent before the request also goes to the next one.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const REVOKED_NODES_DOCUMENT: &str = "revoked_nodes";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Enrollment {
@@ -32,9 +33,22 @@ impl Enrollment {
     pub const DOCUMENT: &str = "enrollment";
 
     pub(super) fn load(store: &Store) -> Result<Self> {
-        let enrollment = store.read(|transaction| transaction.read_document(Self::DOCUMENT))?;
-        enrollment
-            .ok_or_else(|| Error::NotJoined { directory: store.get_directory().map(Into::into).unwrap_or_default() })
+        let (enrollment, revoked_nodes): (Option<Self>, _) = store.read(|transaction| {
+            Ok((transaction.read_document(Self::DOCUMENT)?, transaction.read_document(REVOKED_NODES_DOCUMENT)?))
+        })?;
+        let mut enrollment = enrollment
+            .ok_or_else(|| Error::NotJoined { directory: store.get_directory().map(Into::into).unwrap_or_default() })?;
+        enrollment.credentials.trust_root.revoked_nodes = revoked_nodes.unwrap_or_default();
+        Ok(enrollment)
+    }
+
+    /// Makes this the enrollment of the device.
+    pub fn save(self, context: &Context) -> Result<()> {
+        *context.enrollment.lock() = self.clone();
+        context.store.write(|transaction| {
+            transaction.write_document(REVOKED_NODES_DOCUMENT, &self.credentials.trust_root.revoked_nodes)?;
+            transaction.write_document(Self::DOCUMENT, &self)
+        })
     }
 
     pub fn parse_identity(&self) -> Result<DeviceIdentity> {
@@ -46,24 +60,25 @@ impl Enrollment {
 
     fn accept_issued(&mut self, issued: Issued) {
         self.credentials.certificate = issued.certificate;
+        self.credentials.trust_root = issued.trust_root;
+        self.credentials.trust_root.revoked_nodes = issued.revoked_nodes;
         if !issued.addresses.is_empty() {
             self.addresses = issued.addresses;
         }
     }
 }
 
-pub(super) fn build_credentials_error(error: homestate_net::Error) -> Error {
+pub(crate) fn build_credentials_error(error: homestate_net::Error) -> Error {
     Error::from_invalid_input(error.to_string())
 }
 
-/// Redeems `invite`, and also returns the leader's address. Every retry uses the same key, so a lost response does not
-/// waste the invite.
+/// Redeems `invite`, and also returns the leader's address. It may be repeated with the same `private_key`.
 pub(crate) async fn enroll(
     invite: &Invite,
     device_name: &str,
+    private_key: DeviceKey,
     options: &Options,
 ) -> Result<(Enrollment, Option<String>)> {
-    let private_key = DeviceKey::generate().map_err(build_credentials_error)?;
     let request = Request::Enroll {
         household: invite.household,
         secret: invite.secret,
@@ -100,11 +115,7 @@ pub(super) async fn renew_certificate(context: &Arc<Context>) -> Result<()> {
     let addresses = context.list_addresses();
     enrollment.accept_issued(send_request(&connector, &addresses, &Request::Renew, &context.options).await?);
     enrollment.parse_identity()?;
-    let save = context.spawn_blocking(move |context| {
-        *context.enrollment.lock() = enrollment.clone();
-        context.store.write(|transaction| transaction.write_document(Enrollment::DOCUMENT, &enrollment))
-    });
-    save.await
+    context.spawn_blocking(move |context| enrollment.save(context)).await
 }
 
 /// Tries `addresses` in order, until one issues a certificate or rejects the request.

@@ -38,7 +38,7 @@ pub use self::{
 };
 pub(crate) use self::{
     demand::{send_request, set_background_sync},
-    enrollment::{Enrollment, enroll},
+    enrollment::{Enrollment, build_credentials_error, enroll},
 };
 use crate::{Options, Result, Store};
 

@@ -3,6 +3,7 @@
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 
 use futures::FutureExt;
+use homestate_core::membership::{self, DeviceRecord};
 use homestate_net::{Acceptor, Connector, Identity, TlsStream};
 use tokio::{
     net::TcpListener,
@@ -125,8 +126,15 @@ async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     }
 }
 
+/// The list identifies the peers whose certificates have another issuer than this device's.
+async fn list_devices(context: &Arc<Context>) -> Result<Vec<DeviceRecord>> {
+    context.spawn_blocking(|context| context.store.read(|transaction| Ok(membership::list_devices(transaction)?))).await
+}
+
 async fn connect_peer(context: &Arc<Context>, address: &str, stream: Option<BoxedStream>) -> Result<Link> {
-    let connector = Connector::for_peer(&context.enrollment.lock().credentials).map_err(build_credentials_error)?;
+    let devices = list_devices(context).await?;
+    let connector =
+        Connector::for_peer(&context.enrollment.lock().credentials, devices).map_err(build_credentials_error)?;
     let (start, dialer) = (Instant::now(), &*context.options.dialer);
     let stream = match stream {
         Some(stream) => stream,
@@ -137,7 +145,9 @@ async fn connect_peer(context: &Arc<Context>, address: &str, stream: Option<Boxe
 }
 
 async fn serve_stream(context: &Arc<Context>, address: &str, stream: BoxedStream) -> Result<()> {
-    let acceptor = Acceptor::for_peer(&context.enrollment.lock().credentials).map_err(build_credentials_error)?;
+    let devices = list_devices(context).await?;
+    let acceptor =
+        Acceptor::for_peer(&context.enrollment.lock().credentials, devices).map_err(build_credentials_error)?;
     let start = Instant::now();
     let accepted = run_handshake(address, acceptor.accept(stream).boxed()).await?;
     let link = build_link(context, address, accepted.stream, accepted.identity, start.elapsed())?;

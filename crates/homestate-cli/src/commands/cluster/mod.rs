@@ -1,6 +1,7 @@
 //! `homestate cluster`: creates, runs and operates a cluster.
 
 mod backup;
+mod maintenance;
 mod nodes;
 mod status;
 mod up;
@@ -10,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use homestate_server::{
     NodeId,
-    admin::{AdminClient, DiskConfirmed, Done, EscrowSetting, Method, OutboxSetting, ShardCount},
+    admin::{AdminClient, Done, EscrowSetting, Method, OutboxSetting},
     launcher::ClusterDirectory,
 };
 
@@ -22,7 +23,7 @@ pub enum Command {
     Up(up::Args),
     /// Write the credentials and configuration of a cluster on other hosts
     Init(nodes::InitArgs),
-    /// Show the nodes, and the shards that are stalled or degraded
+    /// Show the nodes, and the shards that are stalled or degraded. Exit 1 if one is stalled or no node answers
     Status(ClusterArgs),
     /// Exit 0 if every shard keeps a quorum without the node, and 1 otherwise
     SafeToStop(status::SafeToStopArgs),
@@ -30,10 +31,20 @@ pub enum Command {
     AddNode(nodes::AddArgs),
     /// Move a node's replicas to the other nodes
     DrainNode(NodeArgs),
-    /// Drain a node, wait until its replicas have moved, and forget it
+    /// Drain a node, wait until its replicas have moved, and make every node refuse it
     RemoveNode(nodes::RemoveArgs),
     /// Add a node with the zone and weight of another, and drain that one
     ReplaceNode(nodes::ReplaceArgs),
+    /// Write a new certificate and configuration for a node, optionally with a new address
+    ReissueNode(nodes::ReissueArgs),
+    /// Make every node refuse a stolen node now, before its replicas have moved
+    RevokeNode(nodes::RevokeArgs),
+    /// Accept a new token beside the old one, and with --finish refuse the old one. No node restarts
+    RotateToken(maintenance::RotateTokenArgs),
+    /// Replace the key that signs device certificates. Offline devices renew when they return
+    ReplaceDeviceIssuer(ClusterArgs),
+    /// Assert that this machine's clock is right, so that cluster time jumps ahead to it. It cannot be undone
+    ConfirmClock(ClusterArgs),
     /// Raise the number of shards on which new households are placed
     AddShards {
         #[command(flatten)]
@@ -107,16 +118,13 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::DrainNode(args) => nodes::drain_node(args).await,
             Command::RemoveNode(args) => nodes::remove_node(args).await,
             Command::ReplaceNode(args) => nodes::replace_node(args).await,
-            Command::AddShards { cluster, total } => {
-                let text = format!("The cluster has {total} shards.");
-                cluster.put_setting("shards", &ShardCount { shard_count: total }, &text).await
-            }
-            Command::ConfirmDisk(NodeArgs { cluster, node }) => {
-                let client = cluster.build_client()?;
-                let confirmed: DiskConfirmed =
-                    client.call_node(node, Method::POST, "/v1/admin/node/confirm-disk", &()).await?;
-                Ok(Output::new(&confirmed, format!("Node {node} may now vote in {} shards.", confirmed.shards.len())))
-            }
+            Command::ReissueNode(args) => nodes::reissue_node(args).await,
+            Command::RevokeNode(args) => nodes::revoke_node(args).await,
+            Command::RotateToken(args) => maintenance::rotate_token(args).await,
+            Command::ReplaceDeviceIssuer(cluster) => maintenance::replace_device_issuer(cluster).await,
+            Command::ConfirmClock(cluster) => maintenance::confirm_clock(cluster).await,
+            Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
+            Command::ConfirmDisk(args) => maintenance::confirm_disk(args).await,
             Command::Backup(args) => backup::back_up_cluster(args).await,
             Command::ListBackups(args) => backup::list_backups(args).await,
             Command::Restore(args) => backup::restore_cluster(args).await,

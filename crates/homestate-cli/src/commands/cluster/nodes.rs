@@ -6,34 +6,38 @@ use anyhow::{Context, Result, ensure};
 use homestate_server::{
     NodeId,
     admin::{AdminClient, Done, Method},
-    config::NodeAddresses,
-    launcher::{ClusterDirectory, ClusterOptions},
+    config::{Config, NodeAddresses},
+    launcher::{ClusterDirectory, ClusterOptions, choose_loopback_addresses, parse_node_addresses},
 };
 use serde_json::json;
 
 use super::{ClusterArgs, NodeArgs, status::wait_for_status};
 use crate::output::Output;
 
-const DEFAULT_BASE_PORT: u16 = 7400;
 const NODES_PATH: &str = "/v1/admin/cluster/nodes";
+const STRANDING_WARNING: &str = "No node has an address with which the cluster started, and there is no public address. \
+    A device that has not connected since the current nodes were added needs `homestate cloud set ADDRESS`.";
 
 #[derive(clap::Args)]
 pub struct InitArgs {
     /// The directory to create. Copy `nodes/<id>` in it to each host
     #[arg(long)]
     dir: PathBuf,
-    /// One node, which uses three ports from PORT [default: 7400]. Repeat it for each node
+    /// One node, which uses three ports from PORT [default: 7400]. An IPv6 HOST is in brackets. Repeat it for each node
     #[arg(long = "node", required = true, value_name = "ZONE=HOST[:PORT]")]
     nodes: Vec<String>,
     /// [default: 8 per node]
     #[arg(long)]
     shards: Option<u32>,
-    /// The local address on which the nodes listen
-    #[arg(long, default_value = "0.0.0.0")]
-    listen_ip: IpAddr,
+    /// The local address on which the nodes listen [default: every interface]
+    #[arg(long)]
+    listen_ip: Option<IpAddr>,
     /// The HOST:PORT to put in invites, such as a load balancer's [default: the nodes' own]
     #[arg(long = "public-address")]
     public_addresses: Vec<String>,
+    /// The directory of a lost cluster. The new one gets its authority, tokens and settings, for `cluster restore`
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "shards")]
+    from: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -66,15 +70,51 @@ pub struct ReplaceArgs {
     host: Option<String>,
 }
 
+#[derive(clap::Args)]
+pub struct ReissueArgs {
+    #[command(flatten)]
+    target: NodeArgs,
+    /// The node's new address [default: its current one]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    host: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[command(flatten)]
+    target: NodeArgs,
+    /// Revoke the node even if a shard loses its quorum
+    #[arg(long)]
+    force: bool,
+}
+
 pub fn init_cluster(args: InitArgs) -> Result<Output> {
-    let nodes = (1..).zip(&args.nodes).map(|(id, text)| parse_node(id, text)).collect::<Result<_>>()?;
-    let options = ClusterOptions {
-        shard_count: args.shards,
-        listen_ip: args.listen_ip,
-        public_addresses: args.public_addresses,
-        ..ClusterOptions::for_hosts(nodes)
+    let nodes = (1..).zip(&args.nodes).map(|(id, text)| parse_node(id, text)).collect::<Result<Vec<_>>>()?;
+    let predecessor = args.from.as_deref().map(ClusterDirectory::open).transpose()?;
+    let mut options = match &predecessor {
+        Some(predecessor) => ClusterOptions { nodes, ..predecessor.get_options().clone() },
+        None => ClusterOptions { shard_count: args.shards, ..ClusterOptions::for_hosts(nodes) },
     };
-    let directory = ClusterDirectory::create(&args.dir, options)?;
+    options.listen_ip = args.listen_ip.unwrap_or(options.listen_ip);
+    if !args.public_addresses.is_empty() {
+        options.public_addresses = args.public_addresses;
+    }
+    // A repeated command keeps the credentials that the first run may have shown.
+    let existing = ClusterDirectory::open(&args.dir).ok().filter(|existing| {
+        let renumber =
+            |(node, stored): (&NodeAddresses, &NodeAddresses)| NodeAddresses { id: stored.id, ..node.clone() };
+        let nodes = options.nodes.iter().zip(existing.get_nodes()).map(renumber).collect();
+        let stored = existing.get_options();
+        let (shard_count, replication_factor) = (args.shards.or(stored.shard_count), stored.replication_factor);
+        options.nodes.len() == stored.nodes.len()
+            && predecessor.as_ref().is_none_or(|predecessor| predecessor.is_succeeded_by(existing))
+            && *stored == ClusterOptions { nodes, shard_count, replication_factor, ..options.clone() }
+    });
+    let directory = match (existing, predecessor) {
+        (Some(existing), _) => existing,
+        (None, Some(predecessor)) => predecessor.create_successor(&args.dir, options)?,
+        (None, None) => ClusterDirectory::create(&args.dir, options)?,
+    };
     let (nodes, lines): (Vec<_>, Vec<_>) =
         directory.get_nodes().iter().map(|node| describe_node(&directory, node)).collect::<Result<_>>()?;
     Ok(Output::new(&json!({ "nodes": nodes }), lines.join("\n")))
@@ -82,8 +122,21 @@ pub fn init_cluster(args: InitArgs) -> Result<Output> {
 
 pub async fn add_node(args: AddArgs) -> Result<Output> {
     let mut directory = args.cluster.open_directory()?;
-    let node = NodeAddresses { weight: args.weight, ..build_node(&directory, args.node.as_deref())? };
-    register_node(&mut directory, node).await
+    let configuration = directory.refresh_nodes(&directory.build_admin_client()?).await?;
+    let id = configuration.get_highest_node_id() + 1;
+    let (node, operation) = match &args.node {
+        Some(text) => (parse_node(id, text)?, None),
+        None => {
+            let mut operation = directory.begin_operation("add-node")?;
+            (
+                operation.get_or_choose(async || choose_loopback_addresses(id, &configuration.nodes)).await?,
+                Some(operation),
+            )
+        }
+    };
+    let node = directory.add_node(NodeAddresses { weight: args.weight, ..node }).await?;
+    operation.map(|operation| operation.finish()).transpose()?;
+    build_node_output(&directory, &node)
 }
 
 pub async fn drain_node(NodeArgs { cluster, node }: NodeArgs) -> Result<Output> {
@@ -92,66 +145,99 @@ pub async fn drain_node(NodeArgs { cluster, node }: NodeArgs) -> Result<Output> 
 }
 
 pub async fn remove_node(RemoveArgs { target: NodeArgs { cluster, node }, wait }: RemoveArgs) -> Result<Output> {
-    let (mut directory, client) = (cluster.open_directory()?, cluster.build_client()?);
-    start_drain(&client, node).await?;
+    let mut directory = cluster.open_directory()?;
+    directory.refresh_nodes(&directory.build_admin_client()?.exclude_node(node)).await?;
+    let client = directory.build_admin_client()?.exclude_node(node);
+    if client.get_cluster_status().await?.nodes.iter().any(|member| member.id == node) {
+        start_drain(&client, node).await?;
+    }
     wait_for_status(&client, wait, |status| {
-        let replica_count = status.nodes.iter().find(|other| other.id == node).map_or(0, |other| other.replica_count);
-        let moving_count = replica_count.max(status.stalled_shards.len() + status.degraded_shards.len());
-        Ok((moving_count > 0).then(|| format!("node {node} is draining, and {moving_count} shards have not settled")))
+        let count =
+            status.nodes.iter().find(|member| member.id == node).map_or(0, |member| member.dependent_group_count);
+        Ok((count > 0).then(|| format!("node {node} is draining; {count} shards have a replica on it or no leader")))
     })
     .await?;
     client.call::<Done>(Method::DELETE, &format!("{NODES_PATH}/{node}"), &()).await?;
-    directory.remove_node(node)?;
-    Ok(Output::new(&json!({ "node": node }), format!("Node {node} is removed. Stop its process.")))
+    let configuration = directory.refresh_nodes(&client).await?;
+    let may_strand_devices = configuration.public_addresses.is_empty() && !directory.has_initial_address();
+    if may_strand_devices {
+        eprintln!("warning: {STRANDING_WARNING}");
+    }
+    let text = format!("Node {node} is removed, and every node refuses it. Stop its process.");
+    Ok(Output::new(&json!({ "node": node, "may_strand_devices": may_strand_devices }), text))
 }
 
-pub async fn replace_node(ReplaceArgs { target, host }: ReplaceArgs) -> Result<Output> {
+pub async fn replace_node(
+    ReplaceArgs { target: NodeArgs { cluster, node: old_id }, host }: ReplaceArgs,
+) -> Result<Output> {
+    let mut directory = cluster.open_directory()?;
+    let configuration = directory.refresh_nodes(&directory.build_admin_client()?).await?;
+    let (client, id) = (directory.build_admin_client()?, configuration.get_highest_node_id() + 1);
+    let old =
+        client.get_cluster_status().await?.nodes.into_iter().find(|member| member.id == old_id && member.weight > 0);
+    let old = old.with_context(|| format!("there is no node {old_id}"))?;
+    let node = match host {
+        Some(host) => parse_node_addresses(id, &old.zone, &host)?,
+        // The choice is kept, because a node has one replacement however often the command runs.
+        None => {
+            let mut operation = directory.begin_operation(&format!("replace-node-{old_id}"))?;
+            operation.get_or_choose(async || choose_loopback_addresses(id, &configuration.nodes)).await?
+        }
+    };
+    ensure!(
+        node.http_address != old.http_address,
+        "node {old_id} has this address; for a new disk it needs no command"
+    );
+    let node = directory.add_node(NodeAddresses { zone: old.zone, weight: old.weight, ..node }).await?;
+    start_drain(&client, old_id).await?;
+    build_node_output(&directory, &node)
+}
+
+pub async fn reissue_node(ReissueArgs { target, host }: ReissueArgs) -> Result<Output> {
     let mut directory = target.cluster.open_directory()?;
-    let old = directory.get_nodes().iter().find(|node| node.id == target.node).cloned();
-    let old = old.with_context(|| format!("there is no node {}", target.node))?;
-    let node = build_node(&directory, host.map(|host| format!("{}={host}", old.zone)).as_deref())?;
-    let output = register_node(&mut directory, NodeAddresses { zone: old.zone, weight: old.weight, ..node }).await?;
-    start_drain(&directory.build_admin_client()?, old.id).await?;
-    Ok(output)
+    let choose_addresses = |current: &NodeAddresses| match &host {
+        Some(host) => {
+            Ok(NodeAddresses { weight: current.weight, ..parse_node_addresses(current.id, &current.zone, host)? })
+        }
+        None => Ok(current.clone()),
+    };
+    let node = directory.reissue_node(target.node, choose_addresses).await?;
+    build_node_output(&directory, &node)
+}
+
+pub async fn revoke_node(RevokeArgs { target: NodeArgs { cluster, node }, force }: RevokeArgs) -> Result<Output> {
+    cluster.open_directory()?.revoke_node(node, force).await?;
+    let text = format!(
+        "Every node refuses node {node}. If it was stolen, run `replace-device-issuer`, rotate both tokens and change \
+         the webhook secrets. Then replace or remove it."
+    );
+    Ok(Output::new(&json!({ "node": node }), text))
 }
 
 async fn start_drain(client: &AdminClient, node: NodeId) -> Result<Done> {
     Ok(client.call(Method::POST, &format!("{NODES_PATH}/{node}/drain"), &()).await?)
 }
 
-async fn register_node(directory: &mut ClusterDirectory, node: NodeAddresses) -> Result<Output> {
-    let client = directory.build_admin_client()?;
-    directory.add_node(node.clone())?;
-    if let Err(error) = client.call::<Done>(Method::POST, NODES_PATH, &node).await {
-        directory.remove_node(node.id)?;
-        return Err(error.into());
-    }
-    describe_node(directory, &node).map(|(document, text)| Output::new(&document, text))
-}
-
-fn build_node(directory: &ClusterDirectory, text: Option<&str>) -> Result<NodeAddresses> {
-    text.map_or_else(|| directory.build_next_loopback_node(), |text| parse_node(directory.find_unused_id(), text))
-}
-
 fn parse_node(id: NodeId, text: &str) -> Result<NodeAddresses> {
     let (zone, address) = text.split_once('=').with_context(|| format!("{text:?} is not ZONE=HOST[:PORT]"))?;
-    let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
-        Some((host, port)) => (host, port.parse().with_context(|| format!("{text:?} has an invalid port"))?),
-        None => (address, DEFAULT_BASE_PORT),
-    };
-    ensure!(!zone.is_empty() && !host.is_empty(), "{text:?} has an empty zone or host");
-    ensure!((1..u16::MAX - 1).contains(&port), "{text:?} leaves no room for three ports");
-    Ok(NodeAddresses::from_base_port(id, zone, host, port))
+    parse_node_addresses(id, zone, address)
+}
+
+fn build_node_output(directory: &ClusterDirectory, node: &NodeAddresses) -> Result<Output> {
+    describe_node(directory, node).map(|(document, text)| Output::new(&document, text))
 }
 
 fn describe_node(directory: &ClusterDirectory, node: &NodeAddresses) -> Result<(serde_json::Value, String)> {
     let (path, command) =
         (directory.get_node_directory(node.id), directory.build_command(&std::env::current_exe()?, node.id));
+    let has_webhooks =
+        Config::load(&directory.get_config_path(node.id)).is_ok_and(|config| !config.webhooks.is_empty());
     let text = format!(
-        "node {} ({}): copy {} to its host and run `homestate server --config node.toml` there",
+        "node {} ({}): copy {}{} to its host and run `homestate server --config node.toml` there",
         node.id,
         node.device_address,
-        path.display()
+        path.display(),
+        if has_webhooks { " and the files that its [webhooks] names" } else { "" },
     );
     let (id, address, http_address) = (node.id, &node.device_address, &node.http_address);
     let document =

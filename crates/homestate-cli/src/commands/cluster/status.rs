@@ -9,6 +9,9 @@ use super::{ClusterArgs, NodeArgs};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A shard that has no leader for less than this may be in an election.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const NO_NODE_ERROR: &str = "no node of the cluster answers";
 const MAX_LISTED_SHARDS: usize = 32;
 
 #[derive(clap::Args)]
@@ -21,13 +24,19 @@ pub struct SafeToStopArgs {
 }
 
 pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
-    let status = cluster.build_client()?.get_cluster_status().await?;
+    let (client, deadline) = (cluster.build_client()?, Instant::now() + ELECTION_TIMEOUT);
+    let mut status = client.get_cluster_status().await?;
+    while !status.stalled_shards.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        status = client.get_cluster_status().await?;
+    }
     let mut lines = vec![
         format!("{}, {} shards", if status.healthy { "healthy" } else { "NOT HEALTHY" }, status.shard_count),
         format!("{:>5}  {:<12} {:<9} {:>7} {:>8}  safe to stop", "node", "zone", "state", "leaders", "replicas"),
     ];
     for node in &status.nodes {
         let state = match (node.up, node.draining) {
+            _ if node.revoked => "revoked",
             (false, _) => "down",
             (true, true) => "draining",
             (true, false) => "up",
@@ -40,7 +49,27 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     lines.extend(format_shards("degraded", &status.degraded_shards));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
-    Ok(Output::new(&status, lines.join("\n")))
+    for node in &status.nodes {
+        let id = node.id;
+        lines.extend(
+            node.different_settings
+                .then(|| format!("node {id} has other [webhooks] than the cluster, and leads nothing")),
+        );
+        lines.extend(node.clock_error_ms.map(|error_ms| {
+            format!("the clocks around node {id} are {} s from cluster time; see `confirm-clock`", error_ms / 1000)
+        }));
+    }
+    let mut output = Output::new(&status, lines.join("\n"));
+    let no_node_error = (!has_answer(&status)).then(|| NO_NODE_ERROR.to_owned());
+    if let Some(cause) = no_node_error.or_else(|| format_shards("stalled", &status.stalled_shards)) {
+        eprintln!("error: {cause}");
+        output.exit_code = 1;
+    }
+    Ok(output)
+}
+
+fn has_answer(status: &ClusterStatus) -> bool {
+    status.nodes.iter().any(|node| node.up)
 }
 
 fn format_shards(description: &str, shards: &[u32]) -> Option<String> {
@@ -54,24 +83,27 @@ pub async fn check_safe_to_stop(SafeToStopArgs { target, wait }: SafeToStopArgs)
     let id = target.node;
     wait_for_status(&target.cluster.build_client()?, wait, |status| {
         let node = status.nodes.iter().find(|node| node.id == id).with_context(|| format!("there is no node {id}"))?;
-        Ok((!node.safe_to_stop).then(|| format!("a shard would have no quorum of caught-up voters without node {id}")))
+        Ok((!node.safe_to_stop)
+            .then(|| format!("a shard has no leader, or would have no quorum of caught-up voters without node {id}")))
     })
     .await?;
     Ok(Output::new(&serde_json::json!({ "node": id, "safe_to_stop": true }), format!("Node {id} is safe to stop.")))
 }
 
-/// Polls until `find_obstacle` returns `None`. After `timeout_s`, the obstacle is the error.
+/// Polls until `find_obstacle` returns `None`. After `timeout_s`, the obstacle is the error. A status that
+/// no node has given is an obstacle.
 pub async fn wait_for_status(
     client: &AdminClient,
     timeout_s: u32,
     find_obstacle: impl Fn(&ClusterStatus) -> Result<Option<String>>,
-) -> Result<()> {
+) -> Result<ClusterStatus> {
     let deadline = Instant::now() + Duration::from_secs(timeout_s.into());
-    while let Some(obstacle) = find_obstacle(&client.get_cluster_status().await?)? {
-        if Instant::now() >= deadline {
-            bail!(obstacle);
+    loop {
+        let status = client.get_cluster_status().await?;
+        match if has_answer(&status) { find_obstacle(&status)? } else { Some(NO_NODE_ERROR.to_owned()) } {
+            None => return Ok(status),
+            Some(obstacle) if Instant::now() >= deadline => bail!(obstacle),
+            Some(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }

@@ -1,0 +1,94 @@
+//! The commands that add shards, confirm a disk or the clock, and replace secrets.
+
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use homestate_server::{
+    admin::{AdminClient, ClusterStatus, ConfirmClock, DiskConfirmed, Done, Method, ShardCount},
+    credentials::Api,
+};
+use serde_json::json;
+
+use super::{ClusterArgs, NodeArgs, status::wait_for_status};
+use crate::output::Output;
+
+const SHARD_START_TIMEOUT_S: u32 = 60;
+const CLOCK_TIMEOUT_S: u32 = 5;
+
+#[derive(clap::Args)]
+pub struct RotateTokenArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The API whose token changes
+    #[arg(value_parser = ["admin", "service"])]
+    api: String,
+    /// Refuse the old token. Run it once every client has the new one
+    #[arg(long)]
+    finish: bool,
+}
+
+pub async fn add_shards(cluster: ClusterArgs, total: u32) -> Result<Output> {
+    let (client, body) = (cluster.build_client()?, ShardCount { shard_count: total });
+    let previous_count = client.get_cluster_status().await?.shard_count;
+    client.call::<Done>(Method::PUT, "/v1/admin/cluster/shards", &body).await?;
+    // A repeated command does not know which shards are new.
+    let new_shards = if previous_count < total { previous_count..total } else { 0..total };
+    wait_for_status(&client, SHARD_START_TIMEOUT_S, |status| {
+        let count = status.stalled_shards.iter().filter(|shard| new_shards.contains(shard)).count();
+        Ok((count > 0).then(|| format!("the shards are added, and {count} have no leader; see `cluster status`")))
+    })
+    .await?;
+    Ok(Output::new(&body, format!("The cluster has {total} shards.")))
+}
+
+/// Returns a client with the addresses that the cluster has for its nodes, which the directory may not know.
+async fn locate_nodes(cluster: &ClusterArgs) -> Result<(AdminClient, ClusterStatus)> {
+    let client = cluster.build_client()?;
+    let status = wait_for_status(&client, 0, |_| Ok(None)).await?;
+    let members = status.nodes.iter().filter(|node| !node.revoked);
+    Ok((client.with_nodes(members.map(|node| (node.id, node.http_address.clone())).collect()), status))
+}
+
+pub async fn confirm_disk(NodeArgs { cluster, node }: NodeArgs) -> Result<Output> {
+    let (client, _) = locate_nodes(&cluster).await?;
+    let confirmed: DiskConfirmed = client.call_node(node, Method::POST, "/v1/admin/node/confirm-disk", &()).await?;
+    Ok(Output::new(&confirmed, format!("Node {node} may now vote in {} shards.", confirmed.shards.len())))
+}
+
+pub async fn confirm_clock(cluster: ClusterArgs) -> Result<Output> {
+    let (client, status) = locate_nodes(&cluster).await?;
+    let errors_ms: Vec<_> = status.nodes.iter().filter_map(|node| node.clock_error_ms).collect();
+    ensure!(
+        errors_ms.iter().all(|error_ms| *error_ms > 0),
+        "the clocks are behind cluster time, which never moves back"
+    );
+    for node in status.nodes.iter().filter(|node| node.up && !errors_ms.is_empty()) {
+        let body = ConfirmClock { time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 };
+        client.call_node::<Done>(node.id, Method::POST, "/v1/admin/node/confirm-clock", &body).await?;
+    }
+    let find_error = |status: &ClusterStatus| {
+        let node = status.nodes.iter().find(|node| node.clock_error_ms.is_some());
+        Ok(node.map(|node| format!("the clocks around node {} are more than 10 minutes from this machine's", node.id)))
+    };
+    wait_for_status(&client, CLOCK_TIMEOUT_S, find_error).await.context("cluster time has not changed")?;
+    Ok(Output::new(&json!({ "stepped": !errors_ms.is_empty() }), "Cluster time follows the nodes' clocks."))
+}
+
+pub async fn rotate_token(RotateTokenArgs { cluster, api, finish }: RotateTokenArgs) -> Result<Output> {
+    let (directory, api) = (cluster.open_directory()?, serde_json::from_value::<Api>(api.into())?);
+    let path = directory.get_path().join(api.get_token_file());
+    let text = if finish {
+        directory.finish_token_rotation(api).await?;
+        format!("Only the token in {} is accepted.", path.display())
+    } else {
+        directory.start_token_rotation(api).await?;
+        format!("The new token is in {}. Give it to its clients, then repeat this with --finish.", path.display())
+    };
+    Ok(Output::new(&json!({ "token_file": path, "old_token_accepted": !finish }), text))
+}
+
+pub async fn replace_device_issuer(cluster: ClusterArgs) -> Result<Output> {
+    cluster.open_directory()?.replace_device_issuer().await?;
+    let text = "The device issuer is replaced. Each device renews when it next connects. Copy authority.json again.";
+    Ok(Output::new(&Done {}, text))
+}

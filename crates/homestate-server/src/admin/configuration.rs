@@ -1,0 +1,197 @@
+//! The documents and handlers for what the operator configures in the cluster: its nodes, tokens and device issuer.
+//! Each precondition is checked against a map that the metadata group has just confirmed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use homestate_consensus::{ClusterChange, ClusterMap, NodeState};
+use homestate_core::Error;
+use homestate_net::DeviceIssuer;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::types::{Done, ShardCount};
+use crate::{
+    Node, NodeError, NodeId, NodeResult,
+    config::{NodeAddresses, WebhookConfig},
+    credentials::{Api, TokenHash},
+    http::JsonBody,
+    launcher::check_addresses,
+};
+
+const MAX_TOKEN_COUNT: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ClusterConfiguration {
+    /// Without the revoked ones.
+    pub nodes: Vec<NodeAddresses>,
+    /// Their ids are never used again.
+    pub revoked_nodes: Vec<NodeId>,
+    /// The SHA-256 hashes of the accepted tokens, the oldest first.
+    pub admin_tokens: Vec<TokenHash>,
+    pub service_tokens: Vec<TokenHash>,
+    /// Those of the node that answers. Empty: devices get the nodes' own addresses.
+    pub public_addresses: Vec<String>,
+}
+
+impl ClusterConfiguration {
+    pub fn get_token_hashes(&self, api: Api) -> &[TokenHash] {
+        match api {
+            Api::Admin => &self.admin_tokens,
+            Api::Service => &self.service_tokens,
+        }
+    }
+
+    pub fn get_highest_node_id(&self) -> NodeId {
+        self.nodes.iter().map(|node| node.id).chain(self.revoked_nodes.iter().copied()).max().unwrap_or(0)
+    }
+}
+
+/// The `[webhooks]` table that the cluster agrees on. It names the files of the secrets, and holds no secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct WebhookTargets {
+    #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
+    pub webhooks: BTreeMap<String, WebhookConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptedTokens {
+    /// One SHA-256 hash, or during a rotation the old and the new one.
+    pub hashes: Vec<TokenHash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewDeviceIssuer {
+    /// The content of a `device-issuer.json`.
+    #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
+    pub issuer: DeviceIssuer,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeNode {
+    /// Revokes the node even if a shard loses its quorum.
+    #[serde(default)]
+    pub force: bool,
+}
+
+async fn read_map(node: &Node) -> NodeResult<Arc<ClusterMap>> {
+    Ok(node.consensus.change_cluster(ClusterChange::Read).await?)
+}
+
+async fn change_nodes(node: &Node, change: ClusterChange) -> NodeResult<Json<Done>> {
+    node.change_cluster(change.clone()).await?;
+    tracing::info!(?change, "changed the cluster");
+    Ok(Json(Done {}))
+}
+
+pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json<ClusterConfiguration>> {
+    let map = read_map(&node).await?;
+    let revoked_nodes = map.list_revoked_nodes();
+    let members = map.nodes.values().filter(|record| !revoked_nodes.contains(&record.info.id));
+    Ok(Json(ClusterConfiguration {
+        nodes: members.map(|record| NodeAddresses::from_node_info(&record.info)).collect(),
+        revoked_nodes: revoked_nodes.into_iter().collect(),
+        admin_tokens: node.list_token_hashes(Api::Admin),
+        service_tokens: node.list_token_hashes(Api::Service),
+        public_addresses: node.config.public_addresses.clone(),
+    }))
+}
+
+pub async fn get_webhook_targets(State(node): State<Arc<Node>>) -> NodeResult<Json<WebhookTargets>> {
+    read_map(&node).await?;
+    if node.has_different_settings() {
+        return Err(NodeError::Unavailable(format!("node {} does not have the cluster's webhooks", node.get_id())));
+    }
+    Ok(Json(WebhookTargets { webhooks: node.config.webhooks.clone() }))
+}
+
+pub async fn add_node(
+    State(node): State<Arc<Node>>,
+    JsonBody(added): JsonBody<NodeAddresses>,
+) -> NodeResult<Json<Done>> {
+    let members = get_configuration(State(node.clone())).await?.0.nodes;
+    check_addresses(&added, &members).map_err(NodeError::from_invalid_input)?;
+    change_nodes(&node, ClusterChange::AddNode(added.to_node_info())).await
+}
+
+pub async fn drain_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
+    change_nodes(&node, ClusterChange::DrainNode(id)).await
+}
+
+/// Returns the status of node `id`, or `None` if it has left the map.
+async fn find_node_to_revoke(node: &Node, id: NodeId) -> NodeResult<Option<homestate_consensus::NodeStatus>> {
+    if id == node.get_id() {
+        return Err(NodeError::Unavailable(format!("node {id} does not revoke itself; ask another node")));
+    }
+    let map = read_map(node).await?;
+    if id == 0 || map.nodes.keys().chain(&map.list_revoked_nodes()).all(|other| *other < id) {
+        return Err(Error::NotFound(format!("node {id}")).into());
+    }
+    Ok(node.consensus.get_cluster_status().await?.nodes.into_iter().find(|status| status.id == id))
+}
+
+/// Refuses while a group may still count on the node, because its address is forgotten too.
+pub async fn remove_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
+    let group_count = find_node_to_revoke(&node, id).await?.map_or(0, |status| status.dependent_group_count);
+    if group_count > 0 {
+        return Err(NodeError::Conflict(format!(
+            "{group_count} shards have a replica on node {id} or have no leader; remove it once its replicas have moved"
+        )));
+    }
+    change_nodes(&node, ClusterChange::RemoveNode(id)).await
+}
+
+pub async fn revoke_node(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<NodeId>,
+    JsonBody(RevokeNode { force }): JsonBody<RevokeNode>,
+) -> NodeResult<Json<Done>> {
+    let is_safe = find_node_to_revoke(&node, id).await?.is_none_or(|status| status.safe_to_stop);
+    if !is_safe && !force && node.is_member(id) {
+        return Err(NodeError::Conflict(format!(
+            "a shard would have no quorum without node {id}; `force` accepts that"
+        )));
+    }
+    change_nodes(&node, ClusterChange::RevokeNode(id)).await
+}
+
+/// A group starts only when all its first voters have answered, so each node that may be chosen must be up.
+pub async fn set_shard_count(
+    State(node): State<Arc<Node>>,
+    JsonBody(ShardCount { shard_count }): JsonBody<ShardCount>,
+) -> NodeResult<Json<Done>> {
+    if shard_count > read_map(&node).await?.shard_count {
+        let nodes = node.consensus.get_cluster_status().await?.nodes;
+        if let Some(down) = nodes.iter().find(|status| !status.up && status.state == NodeState::Active) {
+            return Err(NodeError::Conflict(format!(
+                "node {} is down, and new shards on it could not start; bring it back, or drain or replace it",
+                down.id
+            )));
+        }
+    }
+    change_nodes(&node, ClusterChange::SetShardCount(shard_count)).await
+}
+
+pub async fn set_tokens(
+    State(node): State<Arc<Node>>,
+    Path(api): Path<Api>,
+    JsonBody(AcceptedTokens { hashes }): JsonBody<AcceptedTokens>,
+) -> NodeResult<Json<Done>> {
+    if !(1..=MAX_TOKEN_COUNT).contains(&hashes.len()) {
+        return Err(NodeError::from_invalid_input(format!("`hashes` must have 1 to {MAX_TOKEN_COUNT} elements")));
+    }
+    node.set_token_hashes(api, hashes).await.map(|()| Json(Done {}))
+}
+
+pub async fn set_device_issuer(
+    State(node): State<Arc<Node>>,
+    JsonBody(NewDeviceIssuer { issuer }): JsonBody<NewDeviceIssuer>,
+) -> NodeResult<Json<Done>> {
+    node.set_device_issuer(issuer).await.map(|()| Json(Done {}))
+}

@@ -1,0 +1,62 @@
+//! What a node tells the cluster about its own configuration: its addresses, and the settings that must agree.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use homestate_consensus::{ClusterChange, NodeInfo, SettingsDigest};
+use ring::digest::{SHA256, digest};
+
+use crate::{Node, config::WebhookConfig, files};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Covers what decides where an effect goes, whether the target accepts it, and whether it may be sent again.
+/// File paths and timeouts may differ between nodes.
+pub(crate) fn compute_settings_digest(webhooks: &BTreeMap<String, WebhookConfig>) -> Result<SettingsDigest> {
+    let mut targets = Vec::new();
+    for (kind, webhook) in webhooks {
+        let secret = files::read_text(&webhook.secret_file)?.trim().to_owned();
+        targets.push((kind, &webhook.url, webhook.idempotency_window_s, secret));
+    }
+    let hash = digest(&SHA256, &postcard::to_stdvec(&targets)?);
+    let prefix = hash.as_ref().first_chunk().expect("SHA-256 is 32 bytes");
+    Ok(if targets.is_empty() { 0 } else { SettingsDigest::from_le_bytes(*prefix) })
+}
+
+impl Node {
+    pub(crate) fn has_different_settings(&self) -> bool {
+        self.consensus.get_cluster_map().get_settings_digest() != self.settings_digest
+    }
+}
+
+/// Keeps the map's view of this node's settings current.
+pub(crate) async fn report_settings(node: Arc<Node>) {
+    let (mut maps, id, digest) = (node.consensus.watch_cluster_map(), node.get_id(), node.settings_digest);
+    while maps.wait_for(|map| map.nodes.contains_key(&id) && map.needs_settings_report(id, digest)).await.is_ok() {
+        match node.consensus.change_cluster(ClusterChange::ReportSettings(id, digest)).await {
+            Ok(_) if node.has_different_settings() => {
+                tracing::warn!("[webhooks] differs from the cluster's; this node leads no shard and sends no webhook");
+            }
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
+/// Puts the configured addresses into the map, if they have changed. It does so once in each process, so that two
+/// processes with one id cannot alternate.
+pub(crate) async fn announce_addresses(node: Arc<Node>) {
+    let (mut maps, configured) = (node.consensus.watch_cluster_map(), node.config.node.to_node_info());
+    let list_addresses = |info: &NodeInfo| [&info.address, &info.http_address, &info.peer_address].map(String::clone);
+    let is_outdated = |info: &NodeInfo| list_addresses(info) != list_addresses(&configured);
+    while maps.wait_for(|map| map.get_node(configured.id).is_some_and(is_outdated)).await.is_ok() {
+        match node.consensus.change_cluster(ClusterChange::MoveNode(configured.clone())).await {
+            Ok(_) => return tracing::info!(address = configured.address, "the cluster has this node's new addresses"),
+            Err(error) => tracing::warn!(
+                %error,
+                "cannot announce this node's new addresses; it must reach a node whose address has not changed"
+            ),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}

@@ -1,0 +1,58 @@
+//! Whether this node can serve, for load balancers and for the log.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use homestate_consensus::METADATA_SHARD;
+use tokio::time::{sleep, timeout};
+
+use crate::{Node, NodeError, NodeResult};
+
+const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that has no leader at two checks in a row is logged as stalled.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Fails if this node is no member, its consensus has stopped, or it can reach no household.
+    pub(crate) async fn check_health(&self) -> NodeResult<()> {
+        self.check_membership()?;
+        let mut replicas = self.consensus.get_node_report().await?.replicas;
+        replicas.retain(|replica| replica.shard != METADATA_SHARD);
+        // A node with no replica only relays.
+        let knows_leader = replicas.iter().any(|replica| replica.leader.is_some())
+            || replicas.is_empty() && (self.knows_any_leader() || self.find_any_leader().await);
+        knows_leader.then_some(()).ok_or_else(|| NodeError::from_unavailable("this node knows no shard's leader"))
+    }
+
+    pub(crate) fn check_membership(&self) -> NodeResult<()> {
+        let id = self.get_id();
+        let describe =
+            || NodeError::Unavailable(format!("node {id} was removed from the cluster, or has not joined it"));
+        self.is_member(id).then_some(()).ok_or_else(describe)
+    }
+
+    /// While it is false, this node's map may be out of date.
+    pub(crate) fn knows_any_leader(&self) -> bool {
+        (0..self.consensus.get_cluster_map().shard_count).any(|shard| self.consensus.get_leader(shard).is_some())
+    }
+
+    async fn find_any_leader(&self) -> bool {
+        let shard = rand::random_range(0..self.consensus.get_cluster_map().shard_count);
+        matches!(timeout(LEADER_LOOKUP_TIMEOUT, self.consensus.find_leader(shard)).await, Ok(Ok(_)))
+    }
+}
+
+pub(crate) async fn log_stalled_shards(node: Arc<Node>) {
+    let (mut previous, mut logged) = (BTreeSet::new(), Vec::new());
+    while let Ok(report) = node.consensus.get_node_report().await {
+        let leaderless = report.replicas.iter().filter(|replica| replica.leader.is_none());
+        let leaderless: BTreeSet<_> = leaderless.map(|replica| replica.shard).collect();
+        let stalled: Vec<_> = leaderless.intersection(&previous).copied().collect();
+        if stalled != logged && stalled.is_empty() {
+            tracing::info!("every shard on this node has a leader again");
+        } else if stalled != logged {
+            tracing::warn!(shards = ?stalled, "shards are stalled: their replicas on this node know no leader");
+        }
+        (previous, logged) = (leaderless, stalled);
+        sleep(STALL_CHECK_INTERVAL).await;
+    }
+}

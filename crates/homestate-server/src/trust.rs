@@ -1,0 +1,114 @@
+//! Whom a node trusts: the API tokens, the issuer of device certificates, and the other nodes.
+//!
+//! A node starts with the values in its `credentials_directory`. Once the operator has replaced one, the cluster map
+//! is its only source, so all nodes change together and without a restart.
+
+use std::sync::Arc;
+
+use homestate_consensus::Consensus;
+use homestate_core::system::SystemValue;
+use homestate_net::{Acceptor, Credentials, DeviceIssuer, ExpiryClock};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Node, NodeError, NodeId, NodeResult,
+    credentials::{Api, NodeSecrets, TokenHash},
+};
+
+const DEVICE_ISSUER_RECORD: &str = "device_issuer";
+
+#[derive(Serialize, Deserialize)]
+struct IssuerRecord(DeviceIssuer);
+
+impl SystemValue for IssuerRecord {}
+
+#[derive(Serialize, Deserialize)]
+struct TokensRecord(Vec<TokenHash>);
+
+impl SystemValue for TokensRecord {}
+
+/// One device issuer, and the TLS configuration that accepts its certificates.
+pub(crate) struct DeviceTrust {
+    pub issuer: DeviceIssuer,
+    pub acceptor: Acceptor,
+    /// Counts the issuers that this process has had.
+    pub issuer_number: u32,
+    /// The map's record from which this was built.
+    record: Option<Vec<u8>>,
+}
+
+pub(crate) struct Trust {
+    secrets: NodeSecrets,
+    clock: ExpiryClock,
+    devices: Mutex<Arc<DeviceTrust>>,
+}
+
+impl Trust {
+    pub fn new(secrets: NodeSecrets, consensus: Consensus) -> homestate_net::Result<Self> {
+        let clock: ExpiryClock = Arc::new(move || Some(consensus.get_cluster_time_ms()? as i64 / 1000));
+        let (issuer, acceptor) =
+            (secrets.device_issuer.clone(), build_acceptor(&secrets, &secrets.device_issuer, &clock)?);
+        let devices = Mutex::new(Arc::new(DeviceTrust { issuer, acceptor, issuer_number: 0, record: None }));
+        Ok(Self { secrets, clock, devices })
+    }
+}
+
+fn build_acceptor(
+    secrets: &NodeSecrets,
+    issuer: &DeviceIssuer,
+    clock: &ExpiryClock,
+) -> homestate_net::Result<Acceptor> {
+    let credentials = Credentials { trust_root: issuer.trust_root().clone(), ..secrets.credentials.clone() };
+    Acceptor::for_node_with_clock(&credentials, clock.clone())
+}
+
+impl Node {
+    pub(crate) fn get_device_trust(&self) -> Arc<DeviceTrust> {
+        let mut current = self.trust.devices.lock();
+        let map = self.consensus.get_cluster_map();
+        let record = map.records.get(DEVICE_ISSUER_RECORD);
+        if record != current.record.as_ref()
+            && let Some(IssuerRecord(issuer)) = self.get_setting(DEVICE_ISSUER_RECORD)
+        {
+            let acceptor = build_acceptor(&self.trust.secrets, &issuer, &self.trust.clock)
+                .expect("the node's credentials were accepted at its start");
+            let issuer_number = current.issuer_number + u32::from(issuer != current.issuer);
+            *current = Arc::new(DeviceTrust { issuer, acceptor, issuer_number, record: record.cloned() });
+        }
+        current.clone()
+    }
+
+    pub(crate) async fn set_device_issuer(&self, issuer: DeviceIssuer) -> NodeResult<()> {
+        issuer.validate(&self.trust.secrets.credentials.trust_root).map_err(NodeError::from_invalid_input)?;
+        self.set_setting(DEVICE_ISSUER_RECORD, &IssuerRecord(issuer)).await
+    }
+
+    pub(crate) fn list_token_hashes(&self, api: Api) -> Vec<TokenHash> {
+        let record = self.get_setting::<TokensRecord>(api.get_token_file());
+        record.map_or_else(|| self.trust.secrets.get_token_hashes(api).to_vec(), |record| record.0)
+    }
+
+    pub(crate) async fn set_token_hashes(&self, api: Api, hashes: Vec<TokenHash>) -> NodeResult<()> {
+        self.set_setting(api.get_token_file(), &TokensRecord(hashes)).await
+    }
+
+    /// Whether `node` is in this node's map, and is not revoked.
+    pub(crate) fn is_member(&self, node: NodeId) -> bool {
+        self.consensus.get_cluster_map().nodes.contains_key(&node) && !self.consensus.is_node_revoked(node)
+    }
+}
+
+/// Ends the sessions that a replaced issuer has authenticated. Their devices renew and reconnect.
+pub(crate) async fn end_outdated_sessions(node: Arc<Node>) {
+    /// The nodes that relay sessions check them, so those need the new map first.
+    const MAP_PROPAGATION_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+    let (mut maps, mut issuer_number) = (node.consensus.watch_cluster_map(), node.get_device_trust().issuer_number);
+    while maps.changed().await.is_ok() {
+        if std::mem::replace(&mut issuer_number, node.get_device_trust().issuer_number) != issuer_number {
+            tracing::info!("the device issuer was replaced");
+            tokio::time::sleep(MAP_PROPAGATION_DELAY).await;
+            node.households.retain_shards(&tokio::sync::watch::channel(Default::default()).1);
+        }
+    }
+}

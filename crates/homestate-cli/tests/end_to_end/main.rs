@@ -11,6 +11,7 @@ mod failures;
 mod formats;
 mod http;
 mod items;
+mod join;
 mod latency;
 mod life_cycle;
 mod mcp;

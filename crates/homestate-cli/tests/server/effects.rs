@@ -34,7 +34,7 @@ pub async fn join_device(admin: &AdminClient, household: HouseholdId, directory:
 }
 
 /// Makes every node post to a receiver that reports each request id, and never answers `stalled`.
-async fn start_receiver(cluster: &mut Cluster) -> mpsc::Receiver<String> {
+pub async fn start_receiver(cluster: &mut Cluster) -> mpsc::Receiver<String> {
     let (sender, requests) = mpsc::channel(16);
     let handle_request = async move |Json(body): Json<Value>| {
         let request_id = body["data"]["request_id"].as_str().unwrap();

@@ -12,5 +12,6 @@ mod isolation;
 mod limits;
 mod measurements;
 mod operations;
+mod procedures;
 mod revocation;
 mod sessions;

@@ -1,0 +1,105 @@
+//! Creating a cluster on other addresses, and moving a node.
+
+use homestate_server::{
+    config::Config,
+    launcher::{LocalCluster, parse_node_addresses},
+};
+
+use super::{load::Load, *};
+
+/// Returns the exit code and stdout of `cluster init`.
+fn init_cluster(directory: &Path, hosts: &[String], options: &[&str]) -> (i32, String) {
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(["cluster", "init", "--json", "--dir"]).arg(directory).args(options);
+    let nodes = hosts.iter().zip('a'..).map(|(host, zone)| format!("--node={zone}={host}"));
+    let output = command.args(nodes).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+}
+
+async fn start_cluster(directory: &Path) -> LocalCluster {
+    LocalCluster::start(ClusterDirectory::open(directory).unwrap(), Path::new(PROGRAM)).await.unwrap()
+}
+
+#[test]
+fn init_refuses_ambiguous_and_overlapping_addresses_and_may_be_repeated() {
+    let root = tempfile::tempdir().unwrap();
+    let init = |hosts: [&str; 2]| init_cluster(root.path(), &hosts.map(str::to_owned), &[]);
+    for (hosts, cause) in [(["127.0.0.1", "2001:db8::20"], "brackets"), (["127.0.0.1", "127.0.0.1:7402"], "both have")]
+    {
+        let (exit_code, output) = init(hosts);
+        assert!(exit_code == 1 && output.contains(cause), "{output}");
+        assert_eq!(std::fs::read_dir(root.path()).unwrap().count(), 0);
+    }
+    let read_authority = || std::fs::read(root.path().join("authority.json")).unwrap();
+    let first = (init(["127.0.0.1", "127.0.0.2"]), read_authority());
+    assert_eq!(first.0.0, 0);
+    assert_eq!((init(["127.0.0.1", "127.0.0.2"]), read_authority()), first);
+    assert!(init(["127.0.0.1", "127.0.0.3"]).1.contains("already holds"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_with_an_ipv6_address_serves_with_the_default_listen_ip() {
+    if std::net::TcpListener::bind("[::1]:0").is_err() {
+        return eprintln!("skipped: this machine has no IPv6 loopback address");
+    }
+    let root = tempfile::tempdir().unwrap();
+    assert_eq!(init_cluster(root.path(), &["[::1]", "127.0.0.1", "[::1]"].map(choose_host), &["--shards=2"]).0, 0);
+    let cluster = start_cluster(root.path()).await;
+    let client = cluster.build_admin_client().unwrap();
+    client.get_node_status(1).await.unwrap();
+    Load::start(&client).await.finish(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_rejoins_at_a_new_address_once_its_certificate_is_reissued() {
+    let mut cluster = Cluster::start_with(|options| options.http_tls = true).await;
+    let (load, host) = (Load::start(&cluster.admin).await, choose_host("localhost"));
+    cluster.processes.kill_node(2).unwrap();
+    let (path, moved) =
+        (cluster.processes.get_directory().get_config_path(2), parse_node_addresses(2, "zone-2", &host).unwrap());
+    Config { node: moved.clone(), ..Config::load(&path).unwrap() }.save(&path).unwrap();
+    cluster.processes.start_node(2).unwrap();
+    let error = cluster.processes.wait_until_healthy().await.unwrap_err().to_string();
+    assert!(error.contains("reissue-node"), "{error}");
+
+    run_interrupted(&format!("cluster reissue-node --node 2 --host {host}"), cluster.get_path()).await;
+    cluster.processes.start_node(2).unwrap();
+    wait_until("the map has the address", async || cluster.admin.get_configuration().await.unwrap().nodes[1] == moved)
+        .await;
+    reload_directory(&mut cluster);
+    cluster.processes.wait_until_healthy().await.unwrap();
+    cluster.admin.get_node_status(2).await.unwrap();
+    cluster.processes.kill_node(1).unwrap();
+    load.finish(&cluster.admin).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_is_restored_on_hosts_with_new_addresses() {
+    let mut cluster = Cluster::start_with(|options| options.http_tls = true).await;
+    let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);
+    let device = crate::effects::join_device(&cluster.admin, household, &root.path().join("device")).await;
+    device.put("before", "value").unwrap();
+    device.sync().await.unwrap();
+    expect_success("cluster replace-device-issuer", cluster.get_path()).await;
+    std::fs::create_dir(root.path().join("backups")).unwrap();
+    let location = format!("--location {}", root.path().join("backups").display());
+    expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+
+    let (directory, hosts) = (root.path().join("successor"), ["localhost"; 3].map(choose_host));
+    let old_copy = copy_operator_files(&cluster);
+    for _ in 0..2 {
+        let (exit_code, output) = init_cluster(&directory, &hosts, &["--from", old_copy.path().to_str().unwrap()]);
+        assert_eq!(exit_code, 0, "{output}");
+    }
+    let successor = start_cluster(&directory).await;
+    expect_success(&format!("cluster restore {location}"), &directory).await;
+    let admin = successor.build_admin_client().unwrap();
+    assert_eq!(admin.get_configuration().await.unwrap().revoked_nodes, [1, 2, 3]);
+    device.set_cloud_addresses(hosts.to_vec()).unwrap();
+    device.put("after", "value").unwrap();
+    device.sync().await.unwrap();
+    let reader = crate::effects::join_device(&admin, household, &root.path().join("reader")).await;
+    reader.sync().await.unwrap();
+    assert!(["before", "after"].iter().all(|key| !reader.get(key).unwrap().item.is_absent()));
+}

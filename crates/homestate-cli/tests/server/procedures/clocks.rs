@@ -1,0 +1,119 @@
+//! Certificates and invites follow cluster time, whatever a node's own clock says.
+
+use std::time::SystemTime;
+
+use homestate::{Device, HouseholdId, Options, Role, action::MemoryGuard};
+use homestate_net::Invite;
+use homestate_server::{
+    admin::{CreateInvite, InviteCreated, Method},
+    test_controls::TestControls,
+};
+
+use super::{
+    load::{Load, TIME_LIMIT},
+    *,
+};
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn get_now_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
+}
+
+async fn set_clock_offset(cluster: &Cluster, nodes: &[NodeId], clock_offset_ms: i64) {
+    for node in nodes {
+        cluster.admin.set_test_controls(*node, &TestControls { clock_offset_ms, ..Default::default() }).await.unwrap();
+    }
+}
+
+async fn wait_for_clock_error(cluster: &Cluster, expected: bool) {
+    wait_until("the nodes compare their clocks", async || {
+        let status = cluster.admin.get_cluster_status().await.unwrap();
+        status.nodes.iter().all(|node| node.up && node.clock_error_ms.is_some() == expected)
+    })
+    .await;
+}
+
+/// Joins through `node` alone.
+async fn join_at_node(cluster: &Cluster, node: NodeId, invite: &str, directory: &Path) -> homestate::Result<Device> {
+    let invite = Invite { addresses: vec![cluster.get_node(node).device_address.clone()], ..invite.parse().unwrap() };
+    let options = Options {
+        guard: std::sync::Arc::new(MemoryGuard::default()),
+        request_timeout: TIME_LIMIT,
+        ..Options::default()
+    };
+    Device::join(directory, "device", &invite.to_string(), options).await
+}
+
+async fn create_short_invite(cluster: &Cluster, household: HouseholdId) -> InviteCreated {
+    let request = CreateInvite { member: "gisela".to_owned(), role: Role::Owner, expires_in_s: Some(1) };
+    cluster.admin.call(Method::POST, &format!("/v1/admin/households/{household}/invites"), &request).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_in_1970_or_years_ahead_issues_and_accepts_normal_certificates() {
+    let cluster = Cluster::start().await;
+    let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);
+    for (index, offset_ms) in [-get_now_ms(), 5 * YEAR_MS].into_iter().enumerate() {
+        set_clock_offset(&cluster, &[1], offset_ms).await;
+        let invite = cluster.admin.create_invite(household, "gisela", Role::Owner).await.unwrap();
+        join_at_node(&cluster, 1, &invite, &root.path().join(index.to_string())).await.unwrap().sync().await.unwrap();
+        let mut expired = cluster.issue_credentials(household, homestate::DeviceId(1), 100);
+        let address = &cluster.get_node(1).device_address;
+        assert!(crate::fixture::Client::connect(address, &expired).await.put("key", "value").await.is_err());
+        expired.certificate = super::secrets::request_renewal(address, &expired).await.unwrap().certificate;
+        let is_due = |age_days: i64| expired.is_renewal_due(get_now_ms() / 1000 + age_days * 86_400);
+        assert_eq!([is_due(44), is_due(46)], [false, true]);
+        crate::fixture::Client::connect(address, &expired).await.put("key", "value").await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_invite_never_enrolls_whatever_two_clocks_say() {
+    let cluster = Cluster::start().await;
+    let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);
+    set_clock_offset(&cluster, &[1, 2], YEAR_MS).await;
+    wait_for_clock_error(&cluster, true).await;
+    expect_refusal("cluster confirm-clock", cluster.get_path(), "10 minutes").await;
+    let created = create_short_invite(&cluster, household).await;
+    assert!(created.expires_at_ms < get_now_ms() + 60_000);
+    wait_until("the invite has expired", async || cluster.inspect_household(household).await.open_invite_count == 0)
+        .await;
+    for offset_ms in [YEAR_MS, 0, -YEAR_MS] {
+        set_clock_offset(&cluster, &[1, 2], offset_ms).await;
+        wait_for_clock_error(&cluster, offset_ms != 0).await;
+        let error = join_at_node(&cluster, 1, &created.invite, root.path()).await.err().unwrap();
+        assert!(error.to_string().contains("expired"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirm_clock_ends_the_lag_of_a_cluster_that_started_in_the_past() {
+    let root = tempfile::tempdir().unwrap();
+    let options = ClusterOptions {
+        enable_test_controls: true,
+        shard_count: Some(3),
+        ..ClusterOptions::for_loopback(3, None).unwrap()
+    };
+    let directory = ClusterDirectory::create(root.path(), options).unwrap();
+    let past = TestControls { clock_offset_ms: -YEAR_MS, ..Default::default() };
+    (1..=3).for_each(|node| directory.write_test_controls(node, &past).unwrap());
+    let mut cluster = homestate_server::launcher::LocalCluster::start(directory, Path::new(PROGRAM)).await.unwrap();
+    let admin = cluster.build_admin_client().unwrap();
+    for node in 1..=3 {
+        admin.set_test_controls(node, &TestControls::default()).await.unwrap();
+    }
+    let list_errors = async || {
+        admin.get_cluster_status().await.unwrap().nodes.iter().filter(|node| node.clock_error_ms.is_some()).count()
+    };
+    wait_until("the nodes see the step", async || list_errors().await == 3).await;
+    cluster.kill_node(3).unwrap();
+    let device_root = tempfile::tempdir().unwrap();
+    let creation = homestate_server::admin::CreateHousehold { name: "early".to_owned(), ..Default::default() };
+    let device =
+        crate::effects::join_device(&admin, admin.create_household(&creation).await.unwrap(), device_root.path()).await;
+    run_interrupted("cluster confirm-clock", root.path()).await;
+    assert_eq!(list_errors().await, 0);
+    device.sync().await.unwrap();
+    Load::start(&admin).await.finish(&admin).await;
+}

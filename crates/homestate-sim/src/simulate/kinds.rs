@@ -50,9 +50,8 @@ impl Kinds {
         ];
         let mut kinds =
             Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect());
-        // A restore keeps its promises only beside these.
         if kinds.contains(CloudRestore) {
-            kinds.0.retain(|kind| [Households, CloudRestore].contains(kind));
+            kinds.0.remove(&Service);
         }
         kinds
     }

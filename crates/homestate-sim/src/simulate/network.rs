@@ -177,6 +177,10 @@ impl Endpoint {
                 context.history.count_event("sync.refused_for_overload");
                 Ok(false)
             }
+            Some(homestate::Error::Closed(CloseReason::StaleGeneration)) if self.is_old_cluster => {
+                context.history.count_event("sync.old_cluster_rejected");
+                Ok(false)
+            }
             // The sessions of a copy count against the same limit.
             Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
             Some(error) if context.generation > 0 && is_divergence(&error) => {

@@ -215,6 +215,11 @@ impl Household {
                     self.history.record_since(request.start_ns, Operation::DeviceRemoved { device });
                 }
             }
+            (Purpose::Removal(_), Err(Error::PermissionDenied(text)))
+                if cloud.was_restored() && text.contains("hold") =>
+            {
+                self.requests.push(request);
+            }
             (Purpose::Refund { action, .. }, Ok(_)) => {
                 self.history.count_event("gate.refund");
                 self.history.outcomes.confirm_refund(action);

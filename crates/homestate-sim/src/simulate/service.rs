@@ -52,6 +52,8 @@ struct Answer {
 struct ServiceOperation {
     task: Task,
     start_ns: u64,
+    /// Of the cluster at `start_ns`.
+    generation: u64,
     request: OperatorRequest,
     answer: Option<Answer>,
 }
@@ -82,7 +84,13 @@ impl Service {
         if self.0.len() < MAX_OPERATION_COUNT {
             let request = OperatorRequest::send(household, Request::Contract(contract::Request::GetOutbox), cloud)?;
             let task = Task::Read { key: workload.choose_key(random) };
-            self.0.push(ServiceOperation { task, start_ns: history.read_clock_ns(), request, answer: None });
+            self.0.push(ServiceOperation {
+                task,
+                start_ns: history.read_clock_ns(),
+                generation: cloud.cluster.generation,
+                request,
+                answer: None,
+            });
         }
         Ok(())
     }
@@ -132,7 +140,13 @@ impl Service {
                         (Task::Action(id), Request::Contract(contract::Request::SubmitAction(action)))
                     };
                     let request = OperatorRequest::send_as(Role::Member, household, request, cloud)?;
-                    self.0.push(ServiceOperation { task, start_ns, request, answer: None });
+                    self.0.push(ServiceOperation {
+                        task,
+                        start_ns,
+                        generation: cloud.cluster.generation,
+                        request,
+                        answer: None,
+                    });
                 }
                 (Task::Write(write), Response::Written(versions), _) => {
                     history.count_event("service.write");
@@ -162,6 +176,9 @@ impl ServiceOperation {
         cloud: &mut Cloud,
         history: &mut History,
     ) -> Result<Option<Answer>> {
+        if matches!(self.task, Task::Read { .. }) && self.generation < cloud.cluster.generation {
+            (self.start_ns, self.generation) = (history.read_clock_ns(), cloud.cluster.generation);
+        }
         let Some(answer) = &self.answer else {
             let Some(response) = self.request.poll_response(cloud)? else { return Ok(None) };
             let mut read = None;
@@ -187,9 +204,6 @@ impl ServiceOperation {
         if is_lost || (is_held && cloud.now_ms >= answer.time_ms + RESUBMIT_INTERVAL_MS) {
             if is_lost {
                 history.count_event("service.retry_after_restore");
-            }
-            if matches!(self.task, Task::Read { .. }) {
-                self.start_ns = history.read_clock_ns();
             }
             self.answer = None;
             return self.request.repeat(cloud).map(|()| None);

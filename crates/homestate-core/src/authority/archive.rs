@@ -110,7 +110,16 @@ impl Authority {
 
     /// Returns the lowest position for whose archiving a session, a reply or a grant waits.
     pub fn get_awaited_archive_position(&self) -> Option<Position> {
-        self.sessions.values().filter_map(|session| session.get_awaited_position(self.archive_progress)).min()
+        let sessions = self.sessions.values().filter_map(|session| session.get_awaited_position(self.archive_progress));
+        sessions.chain(self.get_pending_grant_position()).min()
+    }
+
+    fn get_pending_grant_position(&self) -> Option<Position> {
+        self.household.as_ref()?.pending_grant_position
+    }
+
+    pub(super) fn has_archived_grant(&self) -> bool {
+        self.get_pending_grant_position().is_some_and(|position| position <= self.archive_progress.get_position())
     }
 
     /// Replaces [`crate::restore::DEFAULT_STORE_IDLE_TIMEOUT_MS`].

@@ -38,7 +38,7 @@ use self::{
     session::{Phase, Session},
 };
 use crate::{
-    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract,
+    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract, escrow,
     log::HouseholdLog,
     membership,
     record::Append,
@@ -72,6 +72,8 @@ struct Household {
     restore: RestoreState,
     /// Loaded by the first round with an archive.
     activations: Option<Activations>,
+    /// When the archive reaches it, a timer event makes a grant spendable.
+    pending_grant_position: Option<Position>,
     /// A restore from backup can fill an empty log between two rounds.
     was_log_empty: bool,
 }
@@ -81,6 +83,7 @@ impl Household {
         Ok(Self {
             restore: generation::load_restore_state(view)?,
             activations: None,
+            pending_grant_position: escrow::find_pending_grant(view, 0)?,
             marker_rules: MarkerRules {
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
@@ -268,6 +271,9 @@ impl Authority {
         for session in sessions {
             session.acknowledge_writes(&mut overlay, household.restore.is_held())?;
         }
+        if is_timer_due || (progress != ArchiveProgress::Disabled && overlay.has_system_writes()) {
+            household.pending_grant_position = escrow::find_pending_grant(&mut overlay, progress.get_position())?;
+        }
         // A decision can only postpone the deadline, and a timer that is early does no harm.
         if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
@@ -336,7 +342,9 @@ impl Authority {
 
     fn is_timer_due(&self, now_ms: i64) -> bool {
         let deadline_ms = self.household.as_ref().and_then(Household::get_deadline_ms);
-        self.is_evaluation_requested || deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms)
+        self.is_evaluation_requested
+            || self.has_archived_grant()
+            || deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms)
     }
 
     fn list_connected_devices(&self) -> Vec<DeviceId> {

@@ -222,9 +222,6 @@ impl<'a> Evaluator<'a> {
                 Ok(Response::Membership(response))
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
-            Request::Contract(contract::Request::HoldForRestore) if principal.device == DeviceId::CLOUD => {
-                self.detect_rollback(self.household.restore.id, true).map(|()| Response::Done)
-            }
             Request::Contract(contract::Request::OverrideRestoreHold) => {
                 return self.evaluate_request(session, id, Request::Restore(restore::Request::OverrideHold));
             }

@@ -132,6 +132,10 @@ impl Dispatcher {
             (Phase::Connecting, Input::Timer) if now_ms < self.not_before_ms => Phase::Checking,
             (phase, Input::Timer) => phase,
             (_, Input::Response(Some(Response::Effect(EffectState::Ended(outcome))))) => return Command::Stop(outcome),
+            (_, Input::Response(Some(Response::Effect(EffectState::AwaitingArchive { retry_after_ms })))) => {
+                self.phase = Phase::Checking;
+                return Command::Sleep { duration_ms: retry_after_ms };
+            }
 
             (Phase::Checking, Input::Response(Some(Response::Effect(EffectState::Pending { remaining_ms })))) => {
                 if now_ms < self.not_before_ms {

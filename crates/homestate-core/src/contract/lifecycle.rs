@@ -62,6 +62,8 @@ pub struct Commit {
     /// Makes a repeated report, and so its writes, apply once.
     pub report_hash: Option<ContentHash>,
     pub is_contested: bool,
+    /// The webhook has waited unusually long for the archive.
+    pub is_awaiting_archive: bool,
 }
 
 /// The money side of a committed action.
@@ -99,6 +101,8 @@ pub enum Transition {
     /// The ledger now reflects this value of [`Charge::credited`].
     Credit(i64),
     Contest,
+    /// Sets [`Commit::is_awaiting_archive`].
+    AwaitArchive(bool),
 }
 
 impl Decision {
@@ -141,6 +145,7 @@ impl Decision {
                 commit.charge.iter_mut().for_each(|charge| charge.credited = credited);
             }
             (Self::Committed(commit), Transition::Contest) => commit.is_contested = true,
+            (Self::Committed(commit), Transition::AwaitArchive(is_waiting)) => commit.is_awaiting_archive = is_waiting,
         }
         Ok(())
     }
@@ -207,6 +212,7 @@ impl Commit {
         self.result = self.result.take().or(other.result);
         self.report_hash = self.report_hash.or(other.report_hash);
         self.is_contested |= other.is_contested;
+        self.is_awaiting_archive |= other.is_awaiting_archive;
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);

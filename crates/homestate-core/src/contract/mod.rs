@@ -154,8 +154,7 @@ pub enum Request {
     },
     OverrideRestoreHold,
 
-    /// Operator only, like the rest. Follows a restore from backup.
-    HoldForRestore,
+    /// Operator only, like the rest.
     ApplyDirective(Directive),
     /// Rechecks an effect. `retry_window_ms` is present for an idempotent target. Answered, like
     /// [`Self::StartAttempt`], by [`Response::Effect`].
@@ -315,14 +314,6 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
         Request::WriteOffShare { name, device } => begin_write_off(context, &name, device),
         Request::OverrideRestoreHold => crate::restore::handle_request(context, crate::restore::Request::OverrideHold),
-        Request::HoldForRestore => {
-            let id = crate::restore::get_restore_id(context.transaction)?.add_rollback();
-            let (source, position) = (crate::restore::RestoreSource::Snapshot, 0);
-            crate::restore::apply_input(
-                context,
-                crate::restore::Input::Begin { id, source, position, now_ms, active_stores: Vec::new() },
-            )
-        }
         Request::ApplyDirective(directive) => escrow::apply_directive(context, directive),
         Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
         Request::SkipEffect { id } => {
@@ -354,8 +345,7 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         | Request::RevokeShare { .. }
         | Request::WriteOffShare { .. } => (is_owner, "only an owner may change a budget"),
         Request::OverrideRestoreHold => (is_owner, "only an owner may override the restore hold"),
-        Request::HoldForRestore
-        | Request::ApplyDirective(_)
+        Request::ApplyDirective(_)
         | Request::CheckEffect { .. }
         | Request::ReleaseEffect { .. }
         | Request::StartAttempt { .. }

@@ -8,18 +8,20 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Cause, EffectResult, JsonText, Outcome, Spend, Submission,
+    ActionId, Cause, EffectResult, JsonText, Outcome, Spend, Submission, Transition, apply_transition,
     checks::recheck_commit,
-    get_record, get_restore_hold,
+    get_record,
     outcome::{credit_action, record_not_run, record_outcome},
     restore::build_removal_cause,
 };
-use crate::{DeviceId, Result, request::Context, system, token::ReadSet, view::ItemView};
+use crate::{DeviceId, Result, request::Context, restore, system, token::ReadSet, view::ItemView};
 
 pub const OUTBOX_KEY: &str = "\0outbox";
 const EFFECT_PREFIX: &str = "\0effect/";
 /// No attempt has this id, so none can take the start record back.
 const SEVERAL_ATTEMPTS: u64 = 0;
+/// An effect that has waited this long for the archive says so in its status, which costs a write.
+const VISIBLE_ARCHIVE_WAIT_MS: u64 = 5_000;
 const MAX_PENDING_EFFECTS: usize = 256;
 
 /// What an executor is told about a committed action.
@@ -95,6 +97,10 @@ pub enum EffectState {
     Pending {
         remaining_ms: u64,
     },
+    /// A restore could still lose the commit, and the action would then commit again.
+    AwaitingArchive {
+        retry_after_ms: u64,
+    },
     Started(Box<Dispatch>),
     /// The outbox no longer has the effect. It has the outcome if this request ended it.
     Ended(Option<Outcome>),
@@ -152,11 +158,12 @@ pub(super) fn advance_effect(
 ) -> Result<EffectState> {
     let mut outbox = get_outbox(context.transaction)?;
     let Some(entry) = outbox.get_mut(id) else { return Ok(EffectState::Ended(None)) };
-    let stored: Option<StoredEffect> =
-        system::read_value(context.transaction, &id.build_key(EFFECT_PREFIX), |left, _| left)?;
+    let item = context.transaction.get_item(&id.build_key(EFFECT_PREFIX))?;
+    let stored: Option<StoredEffect> = system::decode_item(&item, |left, _| left)?;
     let record = get_record(context.transaction, id)?;
     let commit = record.as_ref().and_then(|record| record.get_commit()).filter(|commit| commit.outcome.is_none());
-    let (Some(stored), Some(commit), None) = (stored, commit, get_restore_hold(context.transaction)?) else {
+    let (Some(stored), Some(commit), None) = (stored, commit, restore::get_awaited_devices(context.transaction)?)
+    else {
         return abandon_effect(context, id);
     };
     let elapsed_ms = entry.start.map_or(0, |(_, started_at_ms)| get_duration_ms(started_at_ms, context.now_ms));
@@ -171,6 +178,15 @@ pub(super) fn advance_effect(
     // A repeated start may be a delayed copy of one that was sent since, so any start record means `unknown`.
     if let Some(cause) = cause {
         return skip_effect(context, id, cause);
+    }
+    // A start record shows that an earlier leader knew the commit to be archived.
+    let is_archived =
+        entry.start.is_some() || item.versions.iter().any(|live| live.position <= Some(context.archived_position));
+    let wait_ms = get_duration_ms(stored.committed_at_ms, context.now_ms);
+    let transition = Transition::AwaitArchive(!is_archived && wait_ms >= VISIBLE_ARCHIVE_WAIT_MS);
+    record.map(|record| apply_transition(context.transaction, id, record, transition)).transpose()?;
+    if !is_archived {
+        return Ok(EffectState::AwaitingArchive { retry_after_ms: (wait_ms / 4).clamp(100, VISIBLE_ARCHIVE_WAIT_MS) });
     }
     let Some(attempt) = attempt else {
         let remaining_ms = get_duration_ms(context.now_ms, stored.expires_at_ms).min(remaining_window_ms);

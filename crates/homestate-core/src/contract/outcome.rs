@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionRecord, ActionWrite, Cause, JsonText, Outcome, Transition,
     action::{prepare_writes, validate_name},
-    apply_transition, check_write_permission, get_record, get_restore_hold,
+    apply_transition, check_write_permission, get_record,
     permit::skip_stopped_effect,
     record::apply_writes,
     version_1::hash_report,
@@ -127,7 +127,7 @@ pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<
     let (Some(net_charge), Some(charge)) = (commit.get_net_charge(), &commit.charge) else { return Ok(()) };
     // Both are at most `escrow::MAX_AMOUNT`.
     let due = charge.spend.amount as i64 - net_charge as i64;
-    if due == charge.credited || get_restore_hold(context.transaction)?.is_some() {
+    if due == charge.credited || crate::restore::get_awaited_devices(context.transaction)?.is_some() {
         return Ok(());
     }
     let credit = i128::from(due) - i128::from(charge.credited);

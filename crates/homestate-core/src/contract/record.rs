@@ -163,6 +163,10 @@ impl ActionRecord {
         };
         match &commit.stop_cause {
             Some(cause) if commit.outcome == Some(Outcome::NotRun) => status.with_cause(cause.clone()),
+            _ if commit.is_awaiting_archive && commit.outcome.is_none() => status.with_cause(super::Cause::new(
+                super::Reason::AwaitingArchive,
+                "the webhook is sent once the cloud has archived the commit",
+            )),
             _ => status,
         }
     }

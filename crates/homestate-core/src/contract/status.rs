@@ -60,6 +60,8 @@ pub enum Reason {
     Cancelling,
     /// Refused: the policy names a budget or a largest amount, and the action declares no spend.
     MissingSpend,
+    /// Committed: the webhook waits until the cloud's archive has the commit.
+    AwaitingArchive,
 }
 
 /// What became of a committed action's effect. A later variant wins a merge.

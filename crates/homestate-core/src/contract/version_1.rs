@@ -83,6 +83,7 @@ impl From<ActionRecordV1> for ActionRecord {
         let decision = match decision {
             DecisionV1::Refused(cause) => Decision::Refused(cause),
             DecisionV1::Committed(commit) => Decision::Committed(Box::new(Commit {
+                is_awaiting_archive: false,
                 class: commit.class,
                 executor: commit.executor,
                 process: commit.process,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{HolderId, Ledger, holders::Holders};
+use super::{HolderId, Ledger, archive::PendingGrant, holders::Holders};
 use crate::{
     DeviceId, Result, system,
     view::{ItemView, Transaction},
@@ -21,6 +21,7 @@ pub struct Account {
     pub device: DeviceId,
     /// Cumulative.
     pub granted: u64,
+    pub pending_grant: PendingGrant,
     /// Taken from the holder by a write-off, and charged then.
     pub written_off: u64,
     /// The part of `written_off` that was charged to earlier periods.
@@ -52,6 +53,7 @@ impl Account {
             holder,
             device,
             granted: 0,
+            pending_grant: PendingGrant::default(),
             written_off: 0,
             written_off_before_period: 0,
             share: 0,
@@ -77,7 +79,9 @@ impl Account {
 
     /// Combines versions that a cloud restore made concurrent.
     pub(super) fn merge(mut self, other: Self) -> Self {
+        let spendable = (self.granted - self.pending_grant.amount).max(other.granted - other.pending_grant.amount);
         self.granted = self.granted.max(other.granted);
+        self.pending_grant = PendingGrant::new_unlogged(self.granted - spendable);
         self.written_off = self.written_off.max(other.written_off);
         self.written_off_before_period = self.written_off_before_period.max(other.written_off_before_period);
         self.share = self.share.max(other.share);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     BudgetDefinition, Funding, HolderId, Ledger, Period,
     account::{Account, close_accounts, find_account, reopen_accounts},
+    archive::{PendingGrant, advance_grants},
     holders::{Holders, clamp_amount},
     ledger::{
         Reservation, StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers,
@@ -18,10 +19,10 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, Charge, Spend, find_records, get_restore_hold},
+    contract::{ActionId, Charge, Spend, find_records},
     membership,
     request::Context,
-    system,
+    restore, system,
     view::ItemView,
 };
 
@@ -73,6 +74,9 @@ fn update_ledger<T>(
     ledger.absorb_counters(&holders);
     ledger.absorb_demand(&holders, context.now_ms);
     if stored.is_forked {
+        for pending in ledger.accounts.iter_mut().map(|account| &mut account.pending_grant) {
+            *pending = PendingGrant::new_unlogged(pending.amount);
+        }
         audit_charges(context.transaction, &mut ledger)?;
     }
     let output = change(&mut ledger)?;
@@ -86,6 +90,7 @@ fn update_ledger<T>(
         holders: &holders,
     };
     rebalance_shares(&mut ledger, &inputs);
+    advance_grants(&mut ledger, context.transaction.get_knowledge()?.cursor.position + 1, context.archived_position);
     if stored.is_forked || ledger != stored.ledger {
         store_ledger(context, &ledger)?;
     }
@@ -121,7 +126,7 @@ fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger) -> Result<()> {
 /// first gives that holder of the principal's device an account. Does nothing in a restore hold.
 pub(crate) fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<HolderId>) -> Result<()> {
     let ledgers = list_stored_ledgers(context.transaction)?;
-    if ledgers.is_empty() || get_restore_hold(context.transaction)?.is_some() {
+    if ledgers.is_empty() || restore::get_awaited_devices(context.transaction)?.is_some() {
         return Ok(());
     }
     let device = context.principal.device;
@@ -194,10 +199,10 @@ pub(crate) fn credit_budget(context: &mut Context<'_>, name: &str, funding: Fund
 }
 
 fn check_not_held(context: &mut Context<'_>) -> Result<()> {
-    match get_restore_hold(context.transaction)? {
+    match restore::get_awaited_devices(context.transaction)? {
         None => Ok(()),
         Some(devices) => Err(Error::PermissionDenied(format!(
-            "budgets are held after a cloud restore until devices {devices:?} synchronize or an owner overrides the hold"
+            "budgets are held after a cloud restore until devices {devices:?} synchronize or the operator overrides the hold"
         ))),
     }
 }

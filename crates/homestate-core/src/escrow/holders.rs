@@ -87,7 +87,7 @@ impl Holders {
     /// later period, so it counts only after the authority has seen the transfer.
     pub fn get_usable_share(&self, view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<u64> {
         let Some(account) = ledger.get_account(holder) else { return Ok(0) };
-        let mut balance = self.get_balance(account, &ledger.name);
+        let mut balance = self.get_balance(account, &ledger.name) - i128::from(account.pending_grant.amount);
         for &donor in self.records.keys() {
             let transferred = self.get(donor, &ledger.name).and_then(|counters| counters.transferred.get(&holder));
             let Some(&transferred) = transferred else { continue };

@@ -13,6 +13,7 @@
 //! if afterwards `outstanding <= escrow`. Money returns only with the holder's release.
 
 mod account;
+mod archive;
 mod authority;
 mod budget;
 mod guard;
@@ -38,6 +39,7 @@ pub use self::{
     status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses, list_stranded_shares},
 };
 pub(crate) use self::{
+    archive::find_pending_grant,
     authority::{
         Debit, apply_directive, credit_budget, debit_budget, find_lost_holders, get_deadline_ms, rebuild_ledgers,
         reconcile_ledgers, revoke_share, set_budget, set_budget_limit, split_budget, write_off_share,

@@ -67,6 +67,7 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
         let grant = target.saturating_sub(account.share).min(grantable);
         if let Some(granted) = account.granted.checked_add(grant).filter(|_| !is_in_debt) {
             account.granted = granted;
+            account.pending_grant.amount += grant;
             account.share += grant;
             grantable -= grant;
         }

@@ -48,6 +48,8 @@ pub struct ShareStatus {
     pub is_stranded: bool,
     /// The part of `share` that the holder has been asked to release.
     pub recalled: u64,
+    /// The part of `share` that the holder cannot spend until the cloud has archived its grant.
+    pub awaiting_archive: u64,
     /// The explicit target, or `None` under the automatic split.
     pub target: Option<u64>,
 }
@@ -97,6 +99,7 @@ fn build_status(
         share: account.share,
         is_stranded: account.share > 0 && !ledger.is_current_holder(account, &enrolled),
         recalled: account.recall_to.map_or(0, |kept| account.share.saturating_sub(kept)),
+        awaiting_archive: account.pending_grant.amount.min(account.share),
         target: get_target(account.device),
     });
     Ok(BudgetStatus {

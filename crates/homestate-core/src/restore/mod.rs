@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     activation::{ACTIVATIONS_KEY, Activation, Activations, Observation},
-    state::{Input, RestoreState},
+    state::RestoreState,
 };
 pub use self::{
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
-    state::{Generation, RestoreId, RestoreSource, StoreId},
+    state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };
 use crate::{
     DeviceId, Error, Position, Result, Role,
@@ -114,7 +114,7 @@ pub(crate) fn check_owner_request(context: &mut Context<'_>, request: &request::
 }
 
 /// Stores the state that follows `input`, and raises the contract events of the transition.
-pub(crate) fn apply_input(context: &mut Context<'_>, input: Input) -> Result<()> {
+pub fn apply_input(context: &mut Context<'_>, input: Input) -> Result<()> {
     let previous = get_state(context.transaction)?;
     let is_beginning = matches!(input, Input::Begin { .. });
     if previous.id == RestoreId::default() && !is_beginning {

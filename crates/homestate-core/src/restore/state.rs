@@ -66,7 +66,7 @@ pub(crate) struct RestoreState {
 impl SystemValue for RestoreState {}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Input {
+pub enum Input {
     /// The log was cut back to `position`, where it shows `active_stores`.
     Begin {
         id: RestoreId,

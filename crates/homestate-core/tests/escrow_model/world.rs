@@ -12,6 +12,7 @@ use homestate_core::{
     item::{Item, PreparedWrite},
     membership,
     request::Context,
+    restore::{self, Generation, Input, RestoreId, RestoreSource},
     system,
     token::ReadToken,
     view::{ItemView, Transaction},
@@ -78,7 +79,10 @@ impl World {
         let definition =
             BudgetDefinition { limit: LIMIT, currency: "EUR".into(), period: PeriodLength::Day, escrow: 3 };
         let setup = vec![
-            Request::SetPolicy(Policy { kinds: [("buy".to_owned(), kind)].into(), ..Policy::default() }),
+            Request::SetPolicy(Policy {
+                kinds: [("buy".to_owned(), kind), ("*".to_owned(), KindPolicy::default())].into(),
+                ..Policy::default()
+            }),
             Request::SetBudget { name: BUDGET.into(), definition },
         ];
         let creation = membership::Request::CreateHousehold {
@@ -152,6 +156,12 @@ impl World {
     pub fn settle(&mut self, index: usize) -> Result<()> {
         let mut replica = self.devices[index].store.replica.clone();
         self.deliver_to_cloud(Some(index), &replica)?;
+        let (device, holder) = (DEVICES[index], get_holder(index));
+        if let Some(id) = restore::find_due_report(&mut replica, device, holder)? {
+            self.run_authority(Some(index), |context| {
+                restore::apply_input(context, Input::Report { id, device, holder })
+            })?;
+        }
         let tickets = contract::list_tickets(&mut replica, DEVICES[index])?;
         self.send_request(Some(index), Request::Settle { holder: get_holder(index), tickets }).map(drop)
     }
@@ -303,7 +313,12 @@ impl World {
         self.cloud = self.cloud_backup.clone();
         Arc::make_mut(&mut self.cloud).actor.0 += 100;
         self.has_restored = true;
-        if holds_gate { self.send_request(None, Request::HoldForRestore).map(drop) } else { Ok(()) }
+        self.run_authority(None, |context| {
+            let id = RestoreId { generation: Generation(1), rollback_count: 0 };
+            let (source, now_ms) = (RestoreSource::Snapshot, context.now_ms);
+            let begin = Input::Begin { id, source, position: 0, now_ms, active_stores: Vec::new() };
+            if holds_gate { restore::apply_input(context, begin) } else { Ok(()) }
+        })
     }
 
     /// The seeded bug: the authority takes back a silent holder's share without its release.

@@ -2,7 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
-use homestate_core::{contract::Reason, item::PreparedWrite, request};
+use homestate_core::{
+    EpochId,
+    authority::begin_generation,
+    contract::Reason,
+    item::PreparedWrite,
+    request,
+    restore::{Generation, RestoreSource},
+};
 use serde_json::{Value, json};
 
 use super::{fixture::*, *};
@@ -128,7 +135,9 @@ async fn kind_without_a_target_is_not_run() {
 #[tokio::test]
 async fn restored_cloud_does_not_send_a_pending_effect() {
     let (receiver, household) = (Receiver::start(&[], Some(3600)).await, Household::create());
-    household.evaluate(request::Request::Contract(Request::HoldForRestore));
+    let restored =
+        begin_generation(&mut *household.log.lock(), Generation(1), RestoreSource::ArchiveEnd, EpochId(2), 0);
+    assert!(household.log.lock().apply(&restored.unwrap().unwrap()).unwrap());
     run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
     assert_eq!((receiver.get_request_count(), household.get_status().outcome), (0, Some(Outcome::Unknown)));
 }

@@ -238,6 +238,7 @@ impl Driver<'_> {
         let is_removed = matches!(error, Error::Closed(CloseReason::DeviceRemoved));
         self.context.update_sync_state(|state| {
             state.phase = if is_removed { ConnectionPhase::Removed } else { ConnectionPhase::Connecting };
+            state.is_awaiting_archive = false;
             (state.address, state.last_error) = (None, Some(describe_cloud_error(&error)));
         });
         self.failure_count += 1;

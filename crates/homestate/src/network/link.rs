@@ -163,6 +163,12 @@ impl Link {
     }
 
     /// Writes queued frames and reads into the inbox, as far as the socket allows.
+    fn set_archive_wait(&mut self, is_waiting: bool) {
+        if self.is_cloud && self.context.sync_state.borrow().is_awaiting_archive != is_waiting {
+            self.context.update_sync_state(|state| state.is_awaiting_archive = is_waiting);
+        }
+    }
+
     fn poll_socket(&mut self, task_context: &mut task::Context<'_>) {
         // After a failed write, the input still has the reason for the close.
         if !self.is_write_failed {
@@ -177,7 +183,13 @@ impl Link {
         let initial_bytes = self.get_received_bytes();
         while self.failure.is_none() && !self.is_restart_requested && self.inbox.has_room(task_context.waker()) {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
-            match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
+            let decoded = frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len())));
+            if let Ok((message @ (Message::AwaitingArchive | Message::Welcome(_) | Message::Response { .. }), _)) =
+                &decoded
+            {
+                self.set_archive_wait(matches!(message, Message::AwaitingArchive));
+            }
+            match decoded {
                 Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
                 Ok((message, _)) if self.is_cloud && message.is_keepalive() => {
                     self.liveness.record_keepalive(Instant::now());

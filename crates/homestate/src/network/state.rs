@@ -33,6 +33,8 @@ pub struct SyncState {
     pub last_error: Option<String>,
     /// The same for the peers that this device connects to.
     pub last_peer_error: Option<String>,
+    /// The session waits until the cloud has archived the activation of this store, or a removal.
+    pub is_awaiting_archive: bool,
     /// The open sessions with other devices.
     pub peer_count: usize,
 }

@@ -36,7 +36,7 @@ fn count_held_contents(world: &mut World) -> usize {
 #[test]
 fn service_action_keeps_its_expiry_and_its_cancellation_through_a_restore_hold() {
     let mut world = World::create_with_shares([0; 3]);
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(world.log.clone());
     let brief = Action { expires_in_s: Some(1), ..build_booking("brief", 1) };
     for action in [brief.clone(), build_booking("cancelled", 10), build_booking("kept", 100)] {
         assert_held(&send_as_service(&mut world, Request::SubmitAction(action)), Reason::CloudRestored);

@@ -125,7 +125,7 @@ fn restored_store_does_not_refuse_an_action_that_the_gate_has_committed() {
     world.set_policy(r#"{"kinds": {"book": {"consistency": "gated", "max_amount": 10}}}"#);
     world.sync(LAPTOP);
     let backup = world.take_backup(LAPTOP);
-    world.set_policy("{}");
+    world.set_policy(r#"{"kinds": {"*": {}}}"#);
     world.sync(LAPTOP);
     let immediate = Action { on_unavailable: OnUnavailable::Refuse, ..build_trip("immediate", 10) };
     for action in [build_trip("cancelled", 10), build_trip("large", 20), immediate.clone()] {
@@ -293,10 +293,10 @@ fn restored_cloud_holds_the_gate_until_every_device_has_uploaded() {
         world.split_budget([0, 0, 300]);
         world.sync(WATCH);
         world.submit(WATCH, build_purchase("milk", 100));
-        world.restore_cloud(backup);
         if is_announced {
-            world.send_request(Request::HoldForRestore).unwrap();
+            world.restore_snapshot(backup);
         } else {
+            world.restore_cloud(backup);
             world.sync(LAPTOP);
         }
 
@@ -325,9 +325,8 @@ fn decision_that_only_its_submitter_received_survives_a_cloud_restore() {
     let mut messages = world.take_cloud_messages(LAPTOP);
     messages.retain(|message| matches!(message, Message::Response { .. }));
     world.step_device(LAPTOP, messages);
-    world.restore_cloud(backup);
-    world.send_request(Request::HoldForRestore).unwrap();
-    // The submitter writes the lost values again once no other device can have them.
+    world.restore_snapshot(backup);
+    // The authority writes the lost values again once no other device can have them.
     (0..2).for_each(|_| world.sync_all());
     assert_eq!((world.effects.len(), world.get_budget().spent), (1, 500));
     assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions.len(), 1);
@@ -337,8 +336,7 @@ fn decision_that_only_its_submitter_received_survives_a_cloud_restore() {
 fn decision_that_follows_the_hold_is_not_mistaken_for_a_lost_one() {
     let mut world = World::create();
     let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("booked".into()) }];
-    world.restore_cloud(world.log.clone());
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(world.log.clone());
     world.submit(WATCH, Action { writes, ..Action::new("trip", "book") });
     world.sync_all();
     assert_eq!(world.get_store(WATCH).get("trip/17").unwrap().item.versions.len(), 1);
@@ -349,8 +347,7 @@ fn override_ends_the_hold_and_a_late_device_adds_its_charges() {
     let mut world = World::create_with_shares([0; 3]);
     let backup = world.log.clone();
     world.submit_and_sync(WATCH, build_booking("lost", 300));
-    world.restore_cloud(backup);
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(backup);
     assert_held(&world.submit_and_sync(LAPTOP, build_booking("new", 200)), Reason::CloudRestored);
     world.send_request(Request::OverrideRestoreHold).unwrap();
     world.sync(LAPTOP);
@@ -367,8 +364,7 @@ fn pending_device_effect_becomes_unknown_after_a_cloud_restore() {
     world.effect_outcome = None;
     world.connect(LAPTOP);
     world.submit(LAPTOP, build_trip("trip", 300));
-    world.restore_cloud(world.log.clone());
-    world.send_request(Request::HoldForRestore).unwrap();
+    world.restore_snapshot(world.log.clone());
     world.send_request(Request::OverrideRestoreHold).unwrap();
     world.sync(PHONE);
     assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));

@@ -20,6 +20,7 @@ const REASONS = {
   fresh_from: "It waits for another device to synchronize.",
   escrow_recall: "It waits for other devices to return their offline money.",
   cloud_restored: "The cloud was restored and waits for the devices to upload what it lost.",
+  awaiting_archive: "It runs once the cloud has archived it.",
   queue_full: "Too many actions are waiting.",
   cancelling: "It waits for the cloud to confirm its cancellation.",
 };

@@ -130,6 +130,8 @@ define_operations! {
     Post "write" Write -> WrittenTransaction, DeviceAndCloud, "Write several keys in one transaction.";
     Get "status" GetStatus -> Status, Device, "Report what this device has not yet synchronized.";
     Post "sync" Synchronize -> SyncReport, Device, "Exchange history with the cloud or a peer, and get held actions decided.";
+    Get "cloud/show" ShowCloud -> CloudAddresses, Device, "List the addresses at which this device looks for its cloud.";
+    Post "cloud/set" SetCloud -> CloudAddresses, Device, "Replace the cloud's addresses. It works offline.";
     Post "compact" Compact -> Status, Device, "Compact the local store now.";
     Get "device/list" ListDevices -> DeviceList, DeviceAndCloud, "List the household's devices.";
     Post "device/remove" RemoveDevice -> DeviceList, Device, "Remove a device. Online, owner only.";
@@ -153,6 +155,6 @@ define_operations! {
 }
 
 define_responses! {
-    ActionList, ActionStatus, BudgetList, BudgetStatus, ChangePage, DeviceList, Empty, Item, ItemPage, Policy, Status,
-    SyncReport, UnsyncedItems, Written, WrittenTransaction,
+    ActionList, ActionStatus, BudgetList, BudgetStatus, ChangePage, CloudAddresses, DeviceList, Empty, Item, ItemPage,
+    Policy, Status, SyncReport, UnsyncedItems, Written, WrittenTransaction,
 }

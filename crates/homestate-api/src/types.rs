@@ -49,6 +49,16 @@ define_requests! {
         pub peer: Option<String>,
         /// By default 60.
         pub timeout_s: Option<f64>,
+        /// At the timeout, return the report with `complete: false` instead of an error.
+        #[serde(default)]
+        pub allow_incomplete: bool,
+    }
+
+    pub struct ShowCloud {}
+
+    pub struct SetCloud {
+        /// Each is `host:port`.
+        pub addresses: Vec<String>,
     }
 
     pub struct RemoveDevice {
@@ -186,6 +196,14 @@ pub struct Status {
     pub held_actions: u64,
     pub conflict_count: u64,
     pub stored_bytes: u64,
+    /// Why the latest connection failed, if it did.
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct CloudAddresses {
+    /// Where the device looks for its cloud.
+    pub addresses: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -194,6 +212,20 @@ pub struct SyncReport {
     pub received_writes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    pub complete: bool,
+    /// Why the exchange is not complete.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    pub remaining: RemainingWork,
+}
+
+/// What a later sync has to do.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RemainingWork {
+    pub unsynced_writes: u64,
+    pub held_actions: u64,
+    /// At most this many writes of the other side's log are missing. Null if it did not answer.
+    pub unreceived_writes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

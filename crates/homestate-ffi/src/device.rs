@@ -129,6 +129,27 @@ impl Device {
         report.map(Into::into)
     }
 
+    /// As `sync`, for an application that the system wakes briefly: reaching `duration_ms` is no error.
+    /// Decisions come before the download, and the next sync continues where this one stopped.
+    #[uniffi::method(default(peer = None))]
+    pub fn sync_for(&self, duration_ms: u64, peer: Option<String>) -> Result<SyncOutcome> {
+        let duration = Duration::from_millis(duration_ms);
+        let outcome = self.run_online(async |device| match peer {
+            Some(address) => device.sync_peer_for(&address, duration).await,
+            None => device.sync_for(duration).await,
+        });
+        outcome.map(Into::into)
+    }
+
+    pub fn list_cloud_addresses(&self) -> Result<Vec<String>> {
+        Ok(self.get_handle()?.list_cloud_addresses())
+    }
+
+    /// Replaces the cloud's addresses, offline too. Each is `host:port`.
+    pub fn set_cloud_addresses(&self, addresses: Vec<String>) -> Result<()> {
+        Ok(self.get_handle()?.set_cloud_addresses(addresses)?)
+    }
+
     /// While enabled, the device stays connected and reconnects by itself.
     pub fn set_background_sync(&self, enabled: bool) -> Result<()> {
         let (device, _context) = (self.get_handle()?, RUNTIME.enter());
@@ -160,6 +181,7 @@ impl Device {
             stored_bytes,
             guard_problem: guard.problem,
             stranded_shares: guard.stranded_shares.into_iter().map(|share| (share.budget, share.amount)).collect(),
+            last_error: device.get_sync_state().get_last_error().map(str::to_owned),
         })
     }
 

@@ -93,6 +93,8 @@ pub struct Status {
     pub guard_problem: Option<String>,
     /// By budget, what this device had when it lost its guard, or what a copy of its store has.
     pub stranded_shares: std::collections::HashMap<String, u64>,
+    /// Why the latest connection failed, if it did.
+    pub last_error: Option<String>,
 }
 
 #[derive(uniffi::Record)]
@@ -101,6 +103,26 @@ pub struct SyncReport {
     pub received_writes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+}
+
+/// How a sync with a deadline ended, and what a later one has to do.
+#[derive(uniffi::Record)]
+pub struct SyncOutcome {
+    pub report: SyncReport,
+    pub complete: bool,
+    pub incomplete_cause: Option<String>,
+    pub unsynced_writes: u64,
+    pub held_actions: u64,
+    /// At most this many writes of the other side's log are missing. Null if it did not answer.
+    pub unreceived_writes: Option<u64>,
+}
+
+impl From<homestate::SyncOutcome> for SyncOutcome {
+    fn from(homestate::SyncOutcome { report, incomplete_cause, remaining }: homestate::SyncOutcome) -> Self {
+        let homestate::RemainingWork { unsynced_writes, held_actions, unreceived_writes } = remaining;
+        let complete = incomplete_cause.is_none();
+        Self { report: report.into(), complete, incomplete_cause, unsynced_writes, held_actions, unreceived_writes }
+    }
 }
 
 impl From<homestate::SyncReport> for SyncReport {

@@ -45,6 +45,8 @@ pub enum DeviceCommand {
     Mcp(InStore<mcp::McpArgs>),
     /// Show what this device has not yet synchronized
     Status(DirectoryArgs),
+    /// Show or replace the cloud's addresses
+    Cloud(InStore<Group<store::CloudCommand>>),
     /// Compact the local store now
     Compact(DirectoryArgs),
     /// Submit, inspect and settle actions
@@ -68,6 +70,9 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Console(directory) => daemon::describe_console(directory.get_path()),
         DeviceCommand::Mcp(server) => mcp::run_server(server.arguments, server.directory).await,
         DeviceCommand::Status(directory) => store::run_status(&Target::open(&directory)?).await,
+        DeviceCommand::Cloud(group) => {
+            store::run_cloud_command(group.arguments.command, &Target::open(&group.directory)?).await
+        }
         DeviceCommand::Compact(directory) => store::run_compact(&Target::open(&directory)?).await,
         DeviceCommand::Action(group) => action::run_command(group.arguments.command, &group.directory).await,
         DeviceCommand::Budget(group) => {

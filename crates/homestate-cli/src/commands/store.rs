@@ -1,12 +1,12 @@
-//! `join`, `sync`, `status`, `compact`, `device ...` and `policy ...`.
+//! `join`, `sync`, `status`, `compact`, `cloud ...`, `device ...` and `policy ...`.
 
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use homestate_api::{
-    Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetPolicy, ShowPolicy, Status, StreamEffects,
-    Synchronize,
+    Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetCloud, SetPolicy, ShowCloud, ShowPolicy, Status,
+    StreamEffects, Synchronize,
 };
 use serde_json::json;
 
@@ -14,7 +14,7 @@ use crate::{
     exec::ExecArgs,
     input::{parse_seconds, read_json, read_text},
     local::LocalBackend,
-    output::Output,
+    output::{Output, escape_controls},
     progress::{ProgressLine, UPDATE_INTERVAL},
     target::{DirectoryArgs, Target},
 };
@@ -36,11 +36,22 @@ pub struct SyncArgs {
     /// Synchronize with the device that listens at this address, and not with the cloud
     #[arg(long, value_name = "ADDRESS")]
     peer: Option<String>,
-    /// Fail if the exchange is not complete in this time [default: 60]
+    /// Stop after this time, and report what remains. The next sync continues there [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
     #[command(flatten)]
     exec: ExecArgs,
+}
+
+#[derive(Subcommand)]
+pub enum CloudCommand {
+    /// List the addresses at which this device looks for its cloud
+    Show,
+    /// Replace the cloud's addresses. It works offline. HOMESTATE_PROXY names an HTTP proxy for them
+    Set {
+        #[arg(required = true, value_name = "HOST:PORT")]
+        addresses: Vec<String>,
+    },
 }
 
 #[derive(Subcommand)]
@@ -74,8 +85,11 @@ pub async fn run_join(arguments: JoinArgs, directory: &DirectoryArgs) -> Result<
 }
 
 pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
-    let request =
-        Synchronize { peer: arguments.peer, timeout_s: arguments.timeout.map(|timeout| timeout.as_secs_f64()) };
+    let request = Synchronize {
+        peer: arguments.peer,
+        timeout_s: arguments.timeout.map(|timeout| timeout.as_secs_f64()),
+        allow_incomplete: true,
+    };
     let report = tokio::select! {
         report = target.call_with_handler(request, arguments.exec.build_command(), StreamEffects::default()) => report?,
         never = show_sync_progress(target) => match never {},
@@ -84,7 +98,20 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
         "Sent {} writes ({} bytes) and received {} writes ({} bytes).",
         report.sent_writes, report.sent_bytes, report.received_writes, report.received_bytes
     );
-    Ok(Output::new(&report, text))
+    let mut output = Output::new(&report, text);
+    if let Some(error) = &report.error {
+        eprintln!("error: {error}");
+        output.exit_code = 1;
+    }
+    Ok(output)
+}
+
+pub async fn run_cloud_command(command: CloudCommand, target: &Target) -> Result<Output> {
+    let cloud = match command {
+        CloudCommand::Show => target.call(ShowCloud {}).await?,
+        CloudCommand::Set { addresses } => target.call(SetCloud { addresses }).await?,
+    };
+    Ok(Output::new(&cloud, cloud.addresses.join("\n")))
 }
 
 async fn show_sync_progress(target: &Target) -> std::convert::Infallible {
@@ -111,7 +138,8 @@ pub async fn run_status(target: &Target) -> Result<Output> {
         status.conflict_count,
         status.stored_bytes
     );
-    Ok(Output::new(&status, text))
+    let error_line = status.last_error.as_ref().map(|error| format!("\n  last error       {}", escape_controls(error)));
+    Ok(Output::new(&status, text + &error_line.unwrap_or_default()))
 }
 
 pub async fn run_compact(target: &Target) -> Result<Output> {

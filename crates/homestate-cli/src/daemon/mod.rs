@@ -26,6 +26,9 @@ use crate::{exec::ExecArgs, local::LocalBackend, output::Output, target::Target}
 
 /// After SIGTERM, how long a client of the effect stream has to finish its effect.
 const EFFECT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// An error that ends sooner, as in a failover, is not logged.
+const ERROR_LOG_DELAY: Duration = Duration::from_secs(1);
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 #[command(after_help = "Examples:\n  homestate serve --http 127.0.0.1:7401 --exec ./handler.sh\n  \
@@ -109,10 +112,27 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         () = record_sync_times(&backend) => {}
         // The API stays up meanwhile, because a client finishes its effect through it.
         () = async { shutdown_signal.await; backend.stop_effects(EFFECT_GRACE_PERIOD).await } => {}
+        () = log_connection_errors(&device) => {}
     }
     drop(publication);
     device.close().await;
     Ok(Output::default())
+}
+
+/// Logs the last error when it changes, at most once in [`ERROR_LOG_INTERVAL`].
+async fn log_connection_errors(device: &homestate::Device) {
+    let (mut states, mut logged_error) = (device.watch_sync_state(), None);
+    while states.wait_for(|state| state.get_last_error() != logged_error.as_deref()).await.is_ok() {
+        tokio::time::sleep(ERROR_LOG_DELAY).await;
+        let error = states.borrow().get_last_error().map(str::to_owned);
+        match &error {
+            _ if error == logged_error => continue,
+            Some(error) => tracing::warn!("cannot sync: {error}"),
+            None => tracing::warn!("syncing again"),
+        }
+        logged_error = error;
+        tokio::time::sleep(ERROR_LOG_INTERVAL).await;
+    }
 }
 
 async fn record_sync_times(backend: &LocalBackend) {

@@ -172,6 +172,11 @@ impl LocalBackend {
             }
             Request::ListUnsynced(_) => device.read(list_unsynced_items)?.into(),
             Request::GetStatus(_) => self.get_status()?.into(),
+            Request::ShowCloud(_) => CloudAddresses { addresses: device.list_cloud_addresses() }.into(),
+            Request::SetCloud(request) => {
+                device.set_cloud_addresses(request.addresses)?;
+                CloudAddresses { addresses: device.list_cloud_addresses() }.into()
+            }
             Request::Compact(_) => device.compact().and_then(|()| self.get_status())?.into(),
             Request::ShowBudget(ShowBudget { name }) => device.get_budget(&name)?.into(),
             Request::ListBudgets(_) => BudgetList { budgets: device.list_budgets()? }.into(),
@@ -211,27 +216,37 @@ impl LocalBackend {
             held_actions,
             conflict_count,
             stored_bytes,
+            last_error: self.device.get_sync_state().get_last_error().map(str::to_owned),
         })
     }
 
     async fn synchronize(&self, request: Synchronize) -> Result<SyncReport, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S))?;
-        let homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes, .. } = match request.peer
-        {
-            Some(address) => self.device.sync_peer_with_timeout(&address, timeout).await?,
-            None => {
-                let device = self.require_cloud()?;
-                // The sync starts the connection, so that its report counts every write.
-                let (report, _connection) =
-                    tokio::join!(biased; device.sync_with_timeout(timeout), async { device.hold_connection() });
-                let report = report?;
-                if self.record_sync_time()? {
-                    self.try_sync().await;
-                }
-                report
-            }
+        let outcome = match request.peer {
+            Some(address) => self.device.sync_peer_for(&address, timeout).await?,
+            None => self.sync_cloud(timeout).await?,
         };
-        Ok(SyncReport { sent_writes, received_writes, sent_bytes, received_bytes })
+        let homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes } = outcome.report;
+        let homestate::RemainingWork { unsynced_writes, held_actions, unreceived_writes } = outcome.remaining;
+        let error = match outcome.require_complete(timeout) {
+            Err(error) if !request.allow_incomplete => return Err(error.into()),
+            result => result.err().map(|error| error.to_string()),
+        };
+        let (complete, remaining) =
+            (error.is_none(), RemainingWork { unsynced_writes, held_actions, unreceived_writes });
+        Ok(SyncReport { sent_writes, received_writes, sent_bytes, received_bytes, complete, error, remaining })
+    }
+
+    async fn sync_cloud(&self, timeout: Duration) -> Result<homestate::SyncOutcome, Failure> {
+        let (device, start) = (self.require_cloud()?, std::time::Instant::now());
+        // The sync starts the connection, so that its report counts every write.
+        let (outcome, _connection) = tokio::join!(biased; device.sync_for(timeout), async { device.hold_connection() });
+        let outcome = outcome?;
+        if outcome.is_complete() && self.record_sync_time()? {
+            // A later sync sends the record if this one cannot.
+            let _ = device.sync_for(timeout.saturating_sub(start.elapsed()).min(OPTIONAL_SYNC_TIMEOUT)).await;
+        }
+        Ok(outcome)
     }
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {

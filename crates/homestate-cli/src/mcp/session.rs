@@ -91,7 +91,7 @@ impl Session {
 
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
         ensure!(!self.is_offline, "this server was started with --offline");
-        let request = Synchronize { peer: None, timeout_s: Some(DEFAULT_ACTION_TIMEOUT_S) };
+        let request = Synchronize { peer: None, timeout_s: Some(DEFAULT_ACTION_TIMEOUT_S), allow_incomplete: false };
         Ok(json!(target.call_with_handler(request, self.effect_command.clone(), StreamEffects::default()).await?))
     }
 

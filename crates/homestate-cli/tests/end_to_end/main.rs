@@ -2,6 +2,7 @@
 
 mod actions;
 mod bad_input;
+mod connections;
 mod console;
 mod contracts;
 mod daemon;

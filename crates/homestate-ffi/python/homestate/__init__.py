@@ -24,6 +24,7 @@ from ._ffi.homestate_ffi import (
     Executor,
     Outcome,
     Status,
+    SyncOutcome,
     SyncReport,
 )
 from ._types import Action, Effect, Item, ItemList, ItemVersion, Spend
@@ -32,5 +33,5 @@ __all__ = [
     "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "Device", "Effect",
     "EffectFailed", "Executor", "HomestateError", "InternalError", "InvalidInputError", "Item", "ItemList",
     "ItemVersion", "LockedError", "NotFoundError", "Outcome", "PermissionDeniedError", "Plan", "ResetError",
-    "Spend", "Status", "SyncReport", "Transaction", "UnavailableError",
+    "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction", "UnavailableError",
 ]  # fmt: skip

@@ -187,6 +187,20 @@ class Device:
         return self._device.sync(peer, round(timeout_s * 1000))
 
     @translate_errors
+    def sync_for(self, duration_s: float, *, peer: str | None = None) -> ffi.SyncOutcome:
+        """Syncs for at most `duration_s`, decisions first, and reports what remains."""
+        return self._device.sync_for(round(duration_s * 1000), peer)
+
+    @translate_errors
+    def list_cloud_addresses(self) -> list[str]:
+        return self._device.list_cloud_addresses()
+
+    @translate_errors
+    def set_cloud_addresses(self, addresses: list[str]) -> None:
+        """Replaces the cloud's addresses, offline too. Each is `host:port`."""
+        self._device.set_cloud_addresses(addresses)
+
+    @translate_errors
     def set_background_sync(self, enabled: bool) -> None:
         """While enabled, the device stays connected and reconnects by itself."""
         self._device.set_background_sync(enabled)

@@ -31,7 +31,8 @@ function getDeviceName(state, device) {
 
 export function renderConnection({ status, ...state }) {
   const badge = createElement("span", `badge ${status.connected ? "good" : "warning"}`, status.connected ? "Connected" : "Offline");
-  return [createElement("span", "muted", `on ${getDeviceName(state, status.device)} `), badge];
+  const cause = status.last_error ? [createElement("span", "muted", ` ${status.last_error}`)] : [];
+  return [createElement("span", "muted", `on ${getDeviceName(state, status.device)} `), badge, ...cause];
 }
 
 export function renderConflicts(state) {

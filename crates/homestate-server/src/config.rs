@@ -29,9 +29,12 @@ pub struct Config {
     pub listen_ip: IpAddr,
     /// Serves HTTPS with the node's certificate. Without it, API tokens cross the network in the clear.
     pub http_tls: bool,
-    /// The addresses that invites contain, such as a load balancer's. Empty: the nodes' own.
+    /// The addresses that devices are given, such as a load balancer's. Empty: the nodes' own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_addresses: Vec<String>,
+    /// How long the node keeps serving after SIGTERM while `/healthz` fails. By default 7 s if
+    /// `/healthz` was requested in the last minute, and otherwise 0.
+    pub shutdown_delay_ms: Option<u64>,
     /// The threads that serve connections. By default, one per available core.
     pub worker_thread_count: Option<usize>,
     /// Enables fault injection through the admin API, and holds the current

@@ -1,8 +1,16 @@
 //! Whether this node can serve, for load balancers and for the log.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use homestate_consensus::METADATA_SHARD;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{Node, NodeError, NodeResult};
@@ -10,8 +18,35 @@ use crate::{Node, NodeError, NodeResult};
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that has no leader at two checks in a row is logged as stalled.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// HAProxy's default is three failed checks, 2 s apart.
+const DEFAULT_SHUTDOWN_DELAY: Duration = Duration::from_secs(7);
+/// A node that has not been checked for this long is not behind a load balancer that would notice a failure.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+pub(crate) struct HealthState {
+    is_stopping: AtomicBool,
+    last_check_time: Mutex<Option<Instant>>,
+}
 
 impl Node {
+    /// Fails the health check from now on, and waits until a load balancer has stopped sending connections.
+    pub(crate) async fn leave_load_balancer(&self) {
+        self.health.is_stopping.store(true, Relaxed);
+        let is_checked = self.health.last_check_time.lock().is_some_and(|time| time.elapsed() < MAX_CHECK_INTERVAL);
+        let default_delay = if is_checked { DEFAULT_SHUTDOWN_DELAY } else { Duration::ZERO };
+        sleep(self.config.shutdown_delay_ms.map_or(default_delay, Duration::from_millis)).await;
+    }
+
+    /// Answers `/healthz`.
+    pub(crate) async fn answer_health_check(&self) -> NodeResult<()> {
+        *self.health.last_check_time.lock() = Some(Instant::now());
+        if self.health.is_stopping.load(Relaxed) {
+            return Err(NodeError::from_unavailable("this node is stopping"));
+        }
+        self.check_health().await
+    }
+
     /// Fails if this node is no member, its consensus has stopped, or it can reach no household.
     pub(crate) async fn check_health(&self) -> NodeResult<()> {
         self.check_membership()?;

@@ -153,6 +153,6 @@ async fn log_operation(request: Request, next: Next) -> Response {
 
 /// Fails on a node that a load balancer should avoid.
 async fn check_health(State(node): State<Arc<Node>>) -> NodeResult<Json<serde_json::Value>> {
-    node.check_health().await?;
+    node.answer_health_check().await?;
     Ok(Json(serde_json::json!({ "node": node.get_id(), "status": "ok" })))
 }

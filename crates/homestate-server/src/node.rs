@@ -39,6 +39,7 @@ pub struct Node {
     pub(crate) backup_tasks: crate::admin::BackupTasks,
     /// Bounds the replica digests that run at once. Each takes a thread and tens of megabytes.
     pub(crate) digest_permits: tokio::sync::Semaphore,
+    pub(crate) health: crate::health::HealthState,
     pub(crate) metrics: Metrics,
     pub(crate) outbox: Arc<crate::outbox::Outbox>,
     pub(crate) session_forwarder: SessionForwarder,

@@ -1,12 +1,14 @@
 //! Chooses the node addresses that a device is given.
 
-use homestate_consensus::NodeState;
+use std::sync::Arc;
+
+use homestate_consensus::{ClusterMap, NodeState};
 use homestate_core::{HouseholdId, wire::AddressList};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
-use crate::Node;
+use crate::{Node, household::Command};
 
-/// Keeps an invite short. A device learns other addresses from leader hints.
+/// Keeps an invite short, and the start of every session.
 const MAX_ADDRESS_COUNT: usize = 6;
 
 impl Node {
@@ -15,13 +17,7 @@ impl Node {
         let addresses = if self.has_public_addresses() {
             self.config.public_addresses.clone()
         } else {
-            let map = self.consensus.get_cluster_map();
-            let nodes =
-                map.nodes.values().filter(|record| record.state == NodeState::Active && self.is_member(record.info.id));
-            choose_addresses(
-                nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str())),
-                household.suffix,
-            )
+            choose_addresses(iter_active_nodes(&self.consensus.get_cluster_map()), household.suffix)
         };
         AddressList { issued_at_ms: self.consensus.get_cluster_time_ms().unwrap_or(0) as i64, addresses }
     }
@@ -29,6 +25,24 @@ impl Node {
     /// If so, devices may be unable to reach the nodes' own addresses, and get no leader hints.
     pub(crate) fn has_public_addresses(&self) -> bool {
         !self.config.public_addresses.is_empty()
+    }
+}
+
+/// Iterates over the zone and the address of each node that is not draining.
+fn iter_active_nodes(map: &ClusterMap) -> impl Iterator<Item = (&str, &str)> {
+    let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
+    nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str()))
+}
+
+/// Tells connected devices when the nodes change. A session could otherwise outlive every address that its device knows.
+pub(crate) async fn push_address_lists(node: Arc<Node>) {
+    let (mut maps, mut previous) = (node.consensus.watch_cluster_map(), node.consensus.get_cluster_map());
+    while !node.has_public_addresses() && maps.changed().await.is_ok() {
+        let map = node.consensus.get_cluster_map();
+        if !iter_active_nodes(&map).eq(iter_active_nodes(&previous)) {
+            node.notify_households(|| Command::SendAddresses).await;
+        }
+        previous = map;
     }
 }
 

@@ -78,11 +78,11 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
         _ = terminate.recv() => {}
         () = node.consensus.wait_until_stopped() => bail!("consensus stopped after a fatal error; see the log"),
     }
-    tracing::info!("waiting for running webhooks; a second signal skips that");
+    tracing::info!("waiting for the load balancer and for running webhooks; a second signal skips that");
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
-        () = node.outbox.drain_attempts() => {}
+        _ = futures::future::join(node.leave_load_balancer(), node.outbox.drain_attempts()) => {}
     }
     tracing::info!("handing over leadership");
     node.consensus.shut_down().await;
@@ -155,6 +155,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         backup_tasks: Default::default(),
         digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
+        health: Default::default(),
         metrics: Metrics::new(),
         outbox,
         config,
@@ -168,6 +169,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(announcements::report_settings(node.clone()));
     tokio::spawn(announcements::announce_addresses(node.clone()));
+    tokio::spawn(crate::public_addresses::push_address_lists(node.clone()));
     tokio::spawn(health::log_stalled_shards(node.clone()));
     tokio::spawn(trust::end_outdated_sessions(node.clone()));
     let mut listeners = JoinSet::new();

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use homestate_consensus::{Clock, ClusterChange, NodeStatus, SystemClock};
 use homestate_core::{escrow::Directive, system};
 
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeResult, household::Command};
 
 const DIRECTIVE_RECORD: &str = "directive";
 const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
@@ -68,13 +68,18 @@ impl Node {
 
     /// Makes every active household check the directive and the clock, at a bounded rate.
     pub(crate) async fn reevaluate_households(&self) {
+        self.notify_households(|| Command::Reevaluate).await;
+    }
+
+    /// Sends a command to every active household, at a bounded rate.
+    pub(crate) async fn notify_households(&self, build_command: impl Fn() -> Command) {
         let batch_size = tokio::runtime::Handle::current().metrics().num_workers().div_ceil(2);
         let mut ticks = tokio::time::interval(PUSH_INTERVAL);
         // A tick is late when the runtime is busy with requests, so the push slows and never catches up.
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         for households in self.households.list_active().chunks(batch_size) {
             ticks.tick().await;
-            households.iter().for_each(|household| self.households.request_evaluation(*household));
+            households.iter().for_each(|household| self.households.notify_active(*household, build_command()));
         }
     }
 }

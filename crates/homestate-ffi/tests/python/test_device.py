@@ -1,3 +1,5 @@
+import socket
+
 import pytest
 
 import homestate
@@ -80,3 +82,15 @@ def test_handler_runs_once_and_sets_the_outcome(laptop, error, outcome, spent):
     assert [laptop.submit_action(action).outcome for _ in range(2)] == [outcome, outcome]
     laptop.sync()
     assert (payloads, laptop.get_budget("weekly").spent) == ([{"item": 4}], spent)
+
+
+def test_timed_sync_reports_what_remains_and_why(laptop: homestate.Device) -> None:
+    addresses = laptop.list_cloud_addresses()
+    laptop.put("seat", "aisle")
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        laptop.set_cloud_addresses([f"127.0.0.1:{silent.getsockname()[1]}"])
+        outcome = laptop.sync_for(0.2)
+    assert (outcome.complete, outcome.unsynced_writes, outcome.unreceived_writes) == (False, 1, None)
+    assert "no answer" in (laptop.get_status().last_error or "")
+    laptop.set_cloud_addresses(addresses)
+    assert laptop.sync_for(60).complete and laptop.get_status().last_error is None

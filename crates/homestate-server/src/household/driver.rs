@@ -138,6 +138,7 @@ impl Driver {
                 let sender = self.head_sender.get_or_insert_with(|| watch::Sender::new(self.host.get_head()));
                 let _ = reply.send(sender.subscribe());
             }
+            Command::SendAddresses => self.host.send_addresses(&io, &self.node.get_address_list(self.household)),
             Command::Reevaluate => self.host.request_reevaluation(),
         }
     }

@@ -43,6 +43,8 @@ pub(crate) enum Command {
     },
     /// The clock or the fleet-wide directive has changed.
     Reevaluate,
+    /// The addresses that devices are given have changed.
+    SendAddresses,
 }
 
 /// Each variant returns the command.
@@ -117,11 +119,11 @@ impl Households {
         }
     }
 
-    /// Does nothing if the household is not active.
-    pub fn request_evaluation(&self, household: HouseholdId) {
+    /// Does nothing if the household is not active or its queue is full.
+    pub fn notify_active(&self, household: HouseholdId, command: Command) {
         let shards = self.shards.lock();
         if let Some(sender) = shards.get(&household.shard).and_then(|shard| shard.drivers.get(&household)) {
-            let _ = sender.try_send(Box::new(Command::Reevaluate));
+            let _ = sender.try_send(Box::new(command));
         }
     }
 

@@ -237,6 +237,7 @@ impl ClusterDirectory {
             listen_ip: options.listen_ip,
             http_tls: options.http_tls,
             public_addresses: options.public_addresses.clone(),
+            shutdown_delay_ms: None,
             worker_thread_count: options.worker_thread_count,
             test_controls_file: options.enable_test_controls.then(|| TEST_CONTROLS_FILE.into()),
             node: node.clone(),

@@ -1,6 +1,9 @@
 //! Address lists, `cloud set`, load balancers, proxies and `last_error`.
 
-use std::net::TcpListener;
+use std::{
+    io::Write,
+    net::{TcpListener, TcpStream},
+};
 
 use homestate_server::launcher::ClusterOptions;
 use serde_json::{Value, json};
@@ -123,4 +126,29 @@ fn http_proxy_carries_the_cloud_connections_and_not_those_to_peers() {
     let refused = run_with_proxy("ftp://gisela:secret@127.0.0.1:1", &["sync", "--timeout", "1"]);
     refused.expect_error("HOMESTATE_PROXY is invalid");
     assert!(!refused.stderr.contains("secret"));
+}
+
+#[test]
+fn stopping_node_fails_its_health_check_and_keeps_serving_until_a_second_signal() {
+    let options = ClusterOptions::for_loopback(1, None).unwrap();
+    let mut fixture = Fixture::start_with(options, |cluster| {
+        let path = cluster.get_config_path(1);
+        std::fs::write(&path, format!("shutdown_delay_ms = 600000\n{}", std::fs::read_to_string(&path).unwrap()))
+            .unwrap();
+    });
+    fixture.household = fixture.create_household();
+    let [phone] = fixture.join_owners(["phone"]);
+    let http_address = fixture.cluster.get_directory().get_nodes()[0].http_address.clone();
+    let request_health = || {
+        let mut stream = TcpStream::connect(&http_address).unwrap();
+        stream.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    };
+    assert!(request_health().contains(" 200 "));
+    fixture.cluster.signal_node(1, libc::SIGTERM).unwrap();
+    wait_until("the health check fails", || request_health().contains(" 503 "));
+    phone.call(&["put", "seat", "aisle"]);
+    phone.call(&["sync"]);
+    fixture.cluster.signal_node(1, libc::SIGTERM).unwrap();
+    wait_until("the node has stopped", || !fixture.cluster.reap_exited().unwrap().is_empty());
 }

@@ -27,7 +27,7 @@ use homestate_core::{
     contract,
     membership::directory::is_directory,
     request::Request,
-    wire::{CloseReason, Message},
+    wire::{AddressList, CloseReason, Message},
 };
 
 use self::session::Session;
@@ -172,6 +172,11 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 .answer_call(caller, Err(NodeError::from_unavailable("the household has too many pending requests")));
         }
         self.start_call(principal, request, Some(caller));
+    }
+
+    /// Queues `list` for every session. The next step sends it.
+    pub fn send_addresses(&mut self, io: &impl HostIo<Connection = Connection>, list: &AddressList) {
+        self.sessions.iter_mut().for_each(|session| session.queue_message(io, Message::Addresses(list.clone())));
     }
 
     /// Called when the shard's clock was stepped or the fleet-wide directive has changed.

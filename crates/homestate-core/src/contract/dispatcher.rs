@@ -174,7 +174,6 @@ impl Dispatcher {
                 Phase::Sending { .. },
                 Input::Delivery(Delivery::Final(result) | Delivery::Inconclusive { result, .. }),
             ) => Phase::Finishing(result),
-            (Phase::Skipping, Input::Response(Some(_))) => return Command::Stop(None),
             (Phase::Finishing(result), Input::Response(Some(_))) => return Command::Stop(Some(result.outcome)),
 
             (_, Input::Response(None)) => {

@@ -157,7 +157,7 @@ pub enum Request {
     /// Operator only, like the rest.
     ApplyDirective(Directive),
     /// Rechecks an effect. `retry_window_ms` is present for an idempotent target. Answered, like
-    /// [`Self::StartAttempt`], by [`Response::Effect`].
+    /// [`Self::StartAttempt`] and [`Self::SkipEffect`], by [`Response::Effect`].
     CheckEffect {
         id: ActionId,
         retry_window_ms: Option<u64>,
@@ -166,12 +166,6 @@ pub enum Request {
     ReleaseEffect {
         id: ActionId,
         dispatcher: u64,
-    },
-    /// As [`Self::StartAttempt`], answered by [`Response::Dispatch`].
-    StartEffect {
-        id: ActionId,
-        dispatcher: u64,
-        retry_window_ms: Option<u64>,
     },
     /// Also writes the start record. `dispatcher` is a random id of one attempt, other than 0.
     StartAttempt {
@@ -204,7 +198,6 @@ pub enum Response {
     },
     Status(Box<ActionStatus>),
     Effect(EffectState),
-    Dispatch(Option<Dispatch>),
     Outbox(Outbox),
 }
 
@@ -290,14 +283,6 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             outcome::refund_action(context, &id, record, refund_id, amount)?;
             return credit_and_respond(context, &id);
         }
-        Request::StartEffect { id, dispatcher, retry_window_ms } => {
-            return Ok(Response::Dispatch(
-                match outbox::advance_effect(context, &id, Some(dispatcher), retry_window_ms)? {
-                    EffectState::Started(dispatch) => Some(*dispatch),
-                    _ => None,
-                },
-            ));
-        }
         Request::StartAttempt { id, dispatcher, retry_window_ms } => {
             return outbox::advance_effect(context, &id, Some(dispatcher), retry_window_ms).map(Response::Effect);
         }
@@ -318,7 +303,7 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
         Request::SkipEffect { id } => {
             let cause = Cause::new(Reason::NoHandler, "the kind has no webhook target");
-            outbox::skip_effect(context, &id, cause).map(drop)
+            return outbox::skip_effect(context, &id, cause).map(Response::Effect);
         }
     }?;
     Ok(Response::Done { position: context.transaction.get_knowledge()?.cursor.position, now_ms })
@@ -349,7 +334,6 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         | Request::CheckEffect { .. }
         | Request::ReleaseEffect { .. }
         | Request::StartAttempt { .. }
-        | Request::StartEffect { .. }
         | Request::FinishEffect { .. }
         | Request::SkipEffect { .. }
         | Request::GetOutbox => (is_owner && is_cloud, "only the server may make this request"),

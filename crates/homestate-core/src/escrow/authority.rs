@@ -310,9 +310,13 @@ pub(crate) fn find_lost_holders(context: &mut Context<'_>, name: &str, device: D
     let accounts = ledger.accounts.iter().filter(|account| account.device == device);
     let (active, former): (Vec<&Account>, Vec<&Account>) =
         accounts.partition(|account| ledger.is_current_holder(account, &enrolled));
-    let is_active_lost = context.principal.device != device
-        && !context.connected_devices.contains(&device)
-        && former.iter().all(|account| account.share == 0 && account.written_off == 0);
+    let is_active_lost = former.iter().all(|account| account.share == 0 && account.written_off == 0);
+    let is_connected = context.principal.device == device || context.connected_devices.contains(&device);
+    if is_active_lost && is_connected && active.iter().any(|account| account.share > 0) {
+        return Err(Error::InvalidInput(format!(
+            "device {device} is connected, so its share is not lost; revoke the share, or remove the device first"
+        )));
+    }
     let lost = former.into_iter().chain(active.into_iter().filter(|_| is_active_lost));
     Ok(lost.filter(|account| account.share > 0).map(|account| account.holder).collect())
 }

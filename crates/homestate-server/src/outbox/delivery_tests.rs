@@ -177,3 +177,29 @@ async fn stalled_webhooks_of_other_households_delay_no_booking() {
     outbox.dispatch_effects(Link::new(&household, None, None), HOUSEHOLD);
     wait_until(|| household.get_status().outcome == Some(Outcome::Succeeded)).await;
 }
+
+#[tokio::test]
+async fn cancellation_or_full_refund_stops_a_webhook_that_never_left() {
+    let request_id = || "trip".to_owned();
+    let refund = Request::Refund { request_id: request_id(), refund_id: "all".into(), amount: AMOUNT };
+    for request in [Request::Cancel { request_id: request_id() }, refund] {
+        let (receiver, household) = (Receiver::start(&[], None).await, Household::create());
+        let (socket, outbox) = build_refusing_target(&receiver);
+        outbox.dispatch_effects(Link::new(&household, None, None), HOUSEHOLD);
+        wait_until(|| outbox.counters.connection_failures.get() > 0).await;
+        household.submit(request);
+        tokio::spawn(axum::serve(socket.listen(8).unwrap(), receiver.router.clone()).into_future());
+        wait_until(|| outbox.effects.lock().is_empty()).await;
+        let result = (receiver.get_request_count(), household.get_status().outcome, household.get_spent());
+        assert_eq!(result, (0, Some(Outcome::NotRun), 0));
+    }
+}
+
+#[tokio::test]
+async fn idempotent_target_is_not_retried_after_the_action_expired() {
+    let (receiver, household) = (Receiver::start(&[(503, "")], Some(30 * 24 * 3600)).await, Household::create());
+    run_until_crash(&household, &receiver, 6).await;
+    household.now_ms.store(8 * DAY_MS, Ordering::Relaxed);
+    run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
+    assert_eq!((receiver.get_request_count(), household.get_status().outcome), (1, Some(Outcome::Unknown)));
+}

@@ -230,3 +230,11 @@ fn expiry_does_not_depend_on_a_boot_id() {
         assert_eq!(world.get_status(LAPTOP, "trip").reason, expected);
     }
 }
+
+#[test]
+fn share_of_a_connected_device_cannot_be_written_off() {
+    let mut world = World::create_with_shares([0, 0, 200]);
+    world.connect(WATCH);
+    let request = Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) };
+    assert!(world.send_request(request).unwrap_err().to_string().contains("is connected"));
+}

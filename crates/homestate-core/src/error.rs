@@ -28,6 +28,12 @@ pub enum Error {
     /// of its last round is not reported.
     #[error("the household's leader has changed: {0}")]
     LeaderChanged(String),
+    /// A device's stored bytes fail their checks.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// A device's transaction failed for lack of space.
+    #[error("the disk is full; the last change was not saved, and every earlier one is kept")]
+    DiskFull,
 }
 
 impl From<postcard::Error> for Error {

@@ -10,7 +10,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     /// Invalid input, a denied permission, malformed data or a protocol violation.
     #[error(transparent)]
-    Core(#[from] homestate_core::Error),
+    Core(homestate_core::Error),
+    /// Stored bytes fail their checks. The next sync repairs the store.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
     #[error("{} holds no device; join a household first", .directory.display())]
     NotJoined { directory: PathBuf },
     #[error("{} already holds a device", .directory.display())]
@@ -19,7 +22,7 @@ pub enum Error {
     Locked { directory: PathBuf },
     #[error("the store has format version {found}, but this release reads version {supported}; it was not changed")]
     UnsupportedFormat { found: u32, supported: u32 },
-    #[error("the disk is full; nothing was saved")]
+    #[error("{}", homestate_core::Error::DiskFull)]
     DiskFull,
     #[error("store failure: {0}")]
     Database(rusqlite::Error),
@@ -48,6 +51,8 @@ impl Error {
         use homestate_core::Error as Core;
         match self {
             Self::Connection { .. } | Self::Timeout { .. } | Self::CertificateExpired => true,
+            // The next session starts with a repair.
+            Self::Damaged(_) => true,
             // Two sessions that stage a catch-up at once end one of them with a protocol error.
             Self::Core(Core::Protocol(_)) | Self::Closed(CloseReason::Failed(Core::Protocol(_) | Core::Storage(_))) => {
                 true
@@ -64,6 +69,7 @@ impl Error {
             Self::Core(error) => Self::Core(error.clone()),
             Self::Closed(reason) => Self::Closed(reason.clone()),
             Self::Untrusted { address, cause } => Self::Untrusted { address: address.clone(), cause: cause.clone() },
+            Self::Damaged(cause) => Self::Damaged(cause.clone()),
             Self::DiskFull => Self::DiskFull,
             other => homestate_core::Error::Storage(other.to_string()).into(),
         }
@@ -78,7 +84,7 @@ impl Error {
     }
 
     pub(crate) fn from_corruption(cause: impl std::fmt::Display) -> Self {
-        homestate_core::Error::Storage(format!("the store is corrupt: {cause}")).into()
+        Self::Damaged(format!("{cause}; a sync repairs it"))
     }
 }
 
@@ -86,6 +92,12 @@ impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
             Some(rusqlite::ErrorCode::DiskFull) => Self::DiskFull,
+            Some(rusqlite::ErrorCode::DatabaseCorrupt | rusqlite::ErrorCode::NotADatabase) => {
+                Self::from_corruption(error)
+            }
+            _ if error.sqlite_extended_error_code() == Some(rusqlite::ffi::SQLITE_IOERR_DATA) => {
+                Self::from_corruption("a page fails its checksum")
+            }
             _ => Self::Database(error),
         }
     }
@@ -97,10 +109,22 @@ impl From<postcard::Error> for Error {
     }
 }
 
+impl From<homestate_core::Error> for Error {
+    fn from(error: homestate_core::Error) -> Self {
+        match error {
+            homestate_core::Error::Damaged(cause) => Self::Damaged(cause),
+            homestate_core::Error::DiskFull => Self::DiskFull,
+            other => Self::Core(other),
+        }
+    }
+}
+
 impl From<Error> for homestate_core::Error {
     fn from(error: Error) -> Self {
         match error {
             Error::Core(error) => error,
+            Error::Damaged(cause) => Self::Damaged(cause),
+            Error::DiskFull => Self::DiskFull,
             other => Self::Storage(other.to_string()),
         }
     }

@@ -81,6 +81,8 @@ pub struct Exchange {
     started_at: Option<BootTime>,
     /// The session has been given what an interrupted one left in the store.
     is_restored: bool,
+    /// How often the store had been rebuilt at the first step.
+    rebuild_count: u64,
     is_welcomed: bool,
     is_synchronized: bool,
     caller_request_ids: BTreeSet<u64>,
@@ -120,6 +122,7 @@ impl Exchange {
             counterpart,
             started_at: None,
             is_restored: false,
+            rebuild_count: 0,
             is_welcomed: false,
             is_synchronized: false,
             caller_request_ids: BTreeSet::new(),
@@ -205,14 +208,17 @@ impl Exchange {
     ) -> Step {
         let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
+        match store.start_repair() {
+            Ok(rebuild_count) if self.started_at.is_none() => self.rebuild_count = rebuild_count,
+            Ok(_) => {}
+            Err(error) => return Step { error: Some(error), ..step },
+        }
         if self.started_at.is_none() && self.is_cloud() {
             self.session.set_holder(store.find_holder_id());
         }
         self.started_at.get_or_insert(now);
         self.session.set_time_ms(now.uptime_ms);
-        if let Counterpart::Cloud(actions @ None) = &mut self.counterpart {
-            *actions = Some(Box::new(ActionSession::new(store, self.is_welcomed)));
-        }
+        self.start_actions(store);
         if self.is_sync_requested {
             self.sync_revision.get_or_insert_with(|| store.get_action_revision());
         }
@@ -240,6 +246,14 @@ impl Exchange {
         step
     }
 
+    fn start_actions(&mut self, store: &Store) {
+        if let Counterpart::Cloud(actions @ None) = &mut self.counterpart
+            && !store.is_repairing()
+        {
+            *actions = Some(Box::new(ActionSession::new(store, self.is_welcomed)));
+        }
+    }
+
     /// Applies `incoming` in one transaction, and then lets the actions react.
     fn apply_messages(
         &mut self,
@@ -252,6 +266,7 @@ impl Exchange {
         let counterpart = if let Counterpart::Peer(peer) = self.counterpart { peer } else { DeviceId::CLOUD };
         let now_ms = store.get_clock().get_wall_time_ms();
         let committed = store.write_without_maintenance(|transaction| {
+            transaction.enter_session(self.rebuild_count)?;
             if !std::mem::replace(&mut self.is_restored, true) {
                 partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
             }
@@ -264,13 +279,20 @@ impl Exchange {
             Ok(position) => position,
             Err(error) => return result.and(Err(error)),
         };
+        let is_synchronized =
+            self.is_synchronized || events.iter().any(|event| matches!(event, sync::Event::Synchronized));
+        if is_synchronized && store.is_repairing() && store.finish_repair(self.is_cloud())? {
+            // A requested sync also waits for the salvaged writes.
+            self.needs_sync_ping = true;
+            self.start_actions(store);
+        }
         let result = events.into_iter().try_for_each(|event| self.handle_event(store, event, step)).and(result);
         match &mut self.counterpart {
             Counterpart::Cloud(Some(actions)) => {
                 let polled = actions.poll(store, result.is_ok().then_some(&mut self.session));
                 result.and(polled)
             }
-            _ if has_input => {
+            _ if has_input && !store.is_repairing() => {
                 store.advance_actions();
                 result
             }
@@ -308,6 +330,7 @@ impl Exchange {
         max_output_bytes: usize,
         step: &mut Step,
     ) -> Result<()> {
+        transaction.enter_session(self.rebuild_count)?;
         let mut output_bytes = 0;
         while output_bytes < max_output_bytes {
             let Some(message) = self.session.poll_message(transaction)? else { return Ok(()) };

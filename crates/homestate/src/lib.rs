@@ -48,8 +48,8 @@ pub use self::{
     },
     options::Options,
     store::{
-        Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, StoreTransaction,
-        VersionSummary, Write,
+        Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, Losses, LostWrite, PageRequest, Repair, Status, Store,
+        StoreTransaction, Verification, VersionSummary, Write,
     },
     subscription::Subscription,
 };

@@ -45,6 +45,8 @@ pub(super) struct Agent {
     nonce: u64,
     /// `None` after a failed step.
     state: Option<State>,
+    /// How often the store had been rebuilt when `state` was loaded.
+    rebuild_count: u64,
     pub handler: Option<Arc<dyn EffectHandler>>,
     pub started_effects: Vec<StartedEffect>,
     /// The effects that have started and not ended, by request id, with the `revision` before their start.
@@ -96,6 +98,7 @@ impl ActionRuntime {
         let agent = Agent {
             nonce: options.random.generate_u64(),
             state: None,
+            rebuild_count: 0,
             handler: None,
             started_effects: Vec::new(),
             running: BTreeMap::new(),
@@ -152,11 +155,14 @@ impl Agent {
 
     /// Compares the store with its guard, unless that was done since the last failure.
     pub fn load_state(&mut self, store: &Store) -> Result<()> {
-        if self.state.is_some() {
+        let rebuild_count = store.get_rebuild_count();
+        if std::mem::replace(&mut self.rebuild_count, rebuild_count) == rebuild_count && self.state.is_some() {
             return Ok(());
         }
+        self.state = None;
         let guard = &*store.actions.guard;
         let mut state = store.write_without_maintenance(|transaction| {
+            transaction.check_complete()?;
             let holder = Holder::load(transaction, guard)?;
             let mut entries = Entry::load_all(transaction)?;
             for entry in entries.iter_mut().filter(|_| holder.is_restored) {

@@ -73,10 +73,23 @@ pub(super) struct Holder {
 }
 
 impl Holder {
+    /// Returns the stored id, without consulting the guard.
+    pub fn read_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
+        Ok(transaction.read_document(DOCUMENT_NAME)?.map(|document: HolderDocument| document.id))
+    }
+
     /// Compares the store with its guard.
     pub fn load(transaction: &mut StoreTransaction<'_>, configured: &dyn RollbackGuard) -> Result<Self> {
         let candidates = Candidates::load(transaction, configured)?;
-        let saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
+        let mut saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
+        // A salvaged store may have lost any counter or start record. Behind its guard, it counts as restored.
+        if transaction.take_salvage_marker()?
+            && let Some(document) = &mut saved
+        {
+            document.sequence = 0;
+            transaction.delete_document(REPLACED_DOCUMENT_NAME)?;
+            transaction.write_document(DOCUMENT_NAME, document)?;
+        }
         let mut replaced = transaction.read_document(REPLACED_DOCUMENT_NAME)?;
         let (document, location, mut guarded) = find_holder(transaction, &candidates, saved.as_ref(), &mut replaced)?;
         candidates.record_location(transaction, &location)?;

@@ -29,6 +29,9 @@ impl Reporter {
 impl Store {
     /// Returns the id under which the cloud activates this store, or `None` while its guard is unavailable.
     pub(crate) fn find_holder_id(&self) -> Option<HolderId> {
+        if self.is_repairing() {
+            return self.read(|transaction| super::holder::Holder::read_id(transaction)).ok()?;
+        }
         self.actions.lock().run_query(self, |step, _| Ok(step.process.holder)).ok()
     }
 }

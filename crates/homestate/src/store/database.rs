@@ -1,20 +1,13 @@
-//! The SQLite file: its schema, format version, lock and connection settings.
+//! The SQLite file: its schema, format version and connection settings.
 
-use std::{
-    fs::{self, File, TryLockError},
-    path::Path,
-    time::Duration,
-};
+use std::time::Duration;
 
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 
 use crate::{Error, Result};
 
 /// Stored as SQLite's `user_version`. Any change to a table or a stored document changes it.
 pub const FORMAT_VERSION: u32 = 2;
-pub(super) const DATABASE_FILE: &str = "store.sqlite";
-pub(super) const WAL_FILE: &str = "store.sqlite-wal";
-const LOCK_FILE: &str = "store.lock";
 /// The WAL is checkpointed after this many pages, and truncated if it has twice as many.
 pub(super) const CHECKPOINT_PAGE_COUNT: u32 = 96;
 /// How long a checkpoint waits for the read connection.
@@ -38,6 +31,11 @@ const SCHEMA: &str = "
 /// The tables that version 2 added or changed.
 pub(super) const SCHEMA_2: &str = "
     CREATE TABLE documents (name TEXT PRIMARY KEY, document BLOB NOT NULL, checksum INTEGER NOT NULL);
+    ALTER TABLE state ADD COLUMN checksum INTEGER;
+    ALTER TABLE pending ADD COLUMN starts_transaction INTEGER;
+    ALTER TABLE pending ADD COLUMN checksum INTEGER;
+    CREATE TABLE salvaged (
+        id, actor, sequence, ends_transaction, header, value, starts_transaction, checksum, UNIQUE (actor, sequence));
     CREATE TABLE journal (id INTEGER PRIMARY KEY, actor INTEGER NOT NULL, sequence INTEGER NOT NULL);
 ";
 pub(super) const INDEX_SCHEMA: &str = "
@@ -45,46 +43,6 @@ pub(super) const INDEX_SCHEMA: &str = "
     CREATE TABLE recent_blocks (upper_bound BLOB NOT NULL UNIQUE, entries BLOB NOT NULL);
     CREATE TABLE conflict_keys (key BLOB PRIMARY KEY) WITHOUT ROWID;
 ";
-
-pub(super) struct DirectoryLock(File);
-
-impl Drop for DirectoryLock {
-    /// Closing is not enough: a child process shares the descriptor between its fork and its exec.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
-}
-
-/// Takes the store's advisory lock. The kernel releases it when the file closes or the process dies.
-pub(super) fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
-    let file = File::options().create(true).append(true).open(directory.join(LOCK_FILE))?;
-    match file.try_lock() {
-        Ok(()) => Ok(DirectoryLock(file)),
-        Err(TryLockError::WouldBlock) => Err(Error::Locked { directory: directory.to_owned() }),
-        Err(TryLockError::Error(error)) => Err(error.into()),
-    }
-}
-
-/// Creates `directory` and an empty database file that only the user can read, as it will hold a private key.
-pub(super) fn create_files(directory: &Path) -> Result<()> {
-    use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    let path = directory.join(DATABASE_FILE);
-    // Closing a descriptor of an open database would release SQLite's POSIX locks on it.
-    if !path.exists() {
-        File::options().create(true).append(true).mode(0o600).open(path)?;
-    }
-    Ok(())
-}
-
-/// Opens a connection without changing the file. The `unix-excl` VFS keeps the WAL index on the
-/// heap, which saves a descriptor and a file.
-pub(super) fn open_connection(directory: &Path, cache_kib: u32) -> Result<Connection> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags_and_vfs(directory.join(DATABASE_FILE), flags, "unix-excl")?;
-    configure_connection(&connection, cache_kib)?;
-    Ok(connection)
-}
 
 pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> Result<()> {
     connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -94,6 +52,14 @@ pub(super) fn configure_connection(connection: &Connection, cache_kib: u32) -> R
         "PRAGMA cache_size = -{cache_kib}; PRAGMA secure_delete = ON; PRAGMA wal_autocheckpoint = 0;
          PRAGMA temp_store = MEMORY; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
     ))?)
+}
+
+pub(super) fn set_sync_to_disk(connection: &Connection, is_enabled: bool) -> Result<()> {
+    Ok(connection.pragma_update(None, "synchronous", if is_enabled { "FULL" } else { "OFF" })?)
+}
+
+pub(super) fn enable_wal(connection: &Connection) -> Result<()> {
+    run_statement(connection, "PRAGMA journal_mode = WAL")
 }
 
 /// Returns 0 for a database without a schema.
@@ -106,7 +72,8 @@ pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
 
 /// Creates the schema and calls `initialize` in one transaction.
 pub(super) fn create_schema(connection: &Connection, initialize: impl FnOnce() -> Result<()>) -> Result<()> {
-    connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;")?;
+    connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+    enable_wal(connection)?;
     let transaction = connection.unchecked_transaction()?;
     connection.execute_batch(SCHEMA)?;
     connection.execute_batch(SCHEMA_2)?;
@@ -151,17 +118,22 @@ fn run_checkpoint(connection: &Connection, statement: &str) -> Result<bool> {
     Ok(busy_count? == 0)
 }
 
+/// Returns whether no reader prevented it.
+pub(super) fn truncate_wal(connection: &Connection) -> Result<bool> {
+    run_checkpoint(connection, "PRAGMA wal_checkpoint(TRUNCATE)")
+}
+
 /// Removes the free pages and the WAL's contents from the files, and frees the page cache.
 pub(super) fn release_disk_space(connection: &Connection) -> Result<bool> {
     run_statement(connection, "PRAGMA incremental_vacuum")?;
-    let is_complete = run_checkpoint(connection, "PRAGMA wal_checkpoint(TRUNCATE)")?;
+    let is_complete = truncate_wal(connection)?;
     connection.release_memory()?;
     Ok(is_complete)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::CHECKPOINT_BUSY_TIMEOUT;
     use crate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard};
 
     #[test]
@@ -171,7 +143,7 @@ mod tests {
         let options = Options { guard: std::sync::Arc::new(MemoryGuard::default()), ..Options::default() };
         let store = Store::create(directory.path(), principal, &options).unwrap();
         store.writer.lock().get_idle_connection().unwrap();
-        let other = open_connection(directory.path(), 64).unwrap();
+        let other = store.files.as_ref().unwrap().connect(64).unwrap();
         other.execute_batch("BEGIN IMMEDIATE").unwrap();
         std::thread::spawn(move || {
             std::thread::sleep(10 * CHECKPOINT_BUSY_TIMEOUT);

@@ -1,7 +1,7 @@
 //! The two tables that are never compacted: the log's epochs and each actor's highest positioned sequence.
 
 use homestate_core::{
-    ActorId, DeviceId, EpochId, Position,
+    ActorId, DeviceId, EpochId, Position, Version,
     knowledge::{Epoch, EpochHistory},
     log::ActorEntry,
 };
@@ -69,6 +69,11 @@ impl ActorTable {
         }
         let mut statement = connection.prepare_cached("SELECT * FROM actors WHERE actor = ?")?;
         Ok(statement.query_row([actor.0 as i64], decode_actor).optional()?)
+    }
+
+    /// Iterates over the highest sequences of the actors that changed last.
+    pub fn iter_recent_versions(&self) -> impl Iterator<Item = Version> + '_ {
+        self.recent_entries.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence })
     }
 
     /// Returns the actor's highest sequence that has a position, or 0.

@@ -6,6 +6,9 @@
 //! | `pending` | the writes that have no position yet | [`pending`] |
 //! | `base_blocks`, `recent_blocks`, `conflict_keys` | for each key, where its live versions are | [`index`] |
 //! | `actors`, `epochs` | what duplicate and divergence checks need | [`history`] |
+//! | `documents` | local records that are not replicated | [`documents`] |
+//!
+//! Every page has a checksum: see [`integrity`].
 //!
 //! One connection writes. A read that finds it busy uses a second connection and sees the last
 //! commit, so sync never delays a read.
@@ -17,8 +20,10 @@ mod commits;
 mod compaction;
 mod database;
 mod documents;
+mod files;
 mod history;
 mod index;
+mod integrity;
 mod item_cache;
 mod items;
 mod journal;
@@ -37,10 +42,10 @@ mod transfer;
 mod writer;
 
 use std::{
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -53,12 +58,13 @@ use tokio::sync::watch;
 pub use self::{
     changes::{Change, ChangePage},
     database::FORMAT_VERSION,
+    integrity::{Losses, LostWrite, Repair, Verification},
     items::{ItemPage, ItemRead, PageRequest, Write},
     status::{Status, VersionSummary},
     transaction::StoreTransaction,
 };
 use self::{
-    commits::CommitCounter, compaction::CompactionPass, database::DirectoryLock, item_cache::ItemCache, state::State,
+    commits::CommitCounter, compaction::CompactionPass, files::Files, item_cache::ItemCache, state::State,
     writer::Writer,
 };
 use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
@@ -81,11 +87,12 @@ pub struct Store {
     household: HouseholdId,
     clock: Arc<dyn Clock>,
     random: Arc<dyn RandomSource>,
-    /// `None` for a store in memory.
-    directory: Option<PathBuf>,
+    /// A copy of the state's flag, readable without waiting for a lock.
+    is_repairing: AtomicBool,
+    rebuild_count: AtomicU64,
     pub(crate) actions: ActionRuntime,
-    /// Declared last, so that it is released after the connections close.
-    _lock: Option<DirectoryLock>,
+    /// `None` for a store in memory. Declared last, so that its lock is released after the connections close.
+    files: Option<Files>,
 }
 
 impl Store {
@@ -110,17 +117,9 @@ impl Store {
 
     /// Fails unless [`Self::create`] can put a new store in `directory`.
     pub(crate) fn prepare_directory(directory: &Path) -> Result<()> {
-        Self::lock_empty_directory(directory, READ_CACHE_KIB).map(drop)
-    }
-
-    fn lock_empty_directory(directory: &Path, cache_kib: u32) -> Result<(Connection, DirectoryLock)> {
-        database::create_files(directory)?;
-        let lock = database::lock_directory(directory)?;
-        let connection = database::open_connection(directory, cache_kib)?;
-        if database::read_format_version(&connection)? != 0 {
-            return Err(Error::AlreadyJoined { directory: directory.to_owned() });
-        }
-        Ok((connection, lock))
+        let (connection, _files) = Files::create(directory, &Options::default())?;
+        drop(connection);
+        Ok(())
     }
 
     /// `initialize` runs in the transaction that creates the schema.
@@ -129,72 +128,55 @@ impl Store {
         options: &Options,
         initialize: impl FnOnce(&Connection) -> Result<Principal>,
     ) -> Result<Self> {
-        let (connection, lock) = Self::lock_empty_directory(directory, options.cache_kib)?;
-        Self::initialize_database(&connection, options, initialize)?;
-        Self::from_connection(connection, Some((directory, lock)), options)
+        let (connection, files) = Files::create(directory, options)?;
+        Self::initialize_database(&connection, initialize)?;
+        Self::from_connection(connection, Some(files), options)
     }
 
     /// Creates a store that lives only in memory, for tests and simulations.
     pub fn create_in_memory(principal: Principal, options: &Options) -> Result<Self> {
         let connection = Connection::open_in_memory()?;
         database::configure_connection(&connection, options.cache_kib)?;
-        Self::initialize_database(&connection, options, |_| Ok(principal))?;
+        Self::initialize_database(&connection, |_| Ok(principal))?;
         Self::from_connection(connection, None, options)
     }
 
     /// Opens the store in `directory`. Fails with [`Error::Locked`] while it is open elsewhere.
     pub fn open(directory: impl AsRef<Path>, options: &Options) -> Result<Self> {
-        let directory = directory.as_ref();
-        let build_error = || Error::NotJoined { directory: directory.to_owned() };
-        if !directory.join(database::DATABASE_FILE).exists() {
-            return Err(build_error());
-        }
-        let lock = database::lock_directory(directory)?;
-        let connection = database::open_connection(directory, options.cache_kib)?;
-        match database::read_format_version(&connection)? {
-            0 => return Err(build_error()),
-            FORMAT_VERSION => {}
-            _ => migration::migrate_store(&connection)?,
-        }
-        if !options.sync_to_disk {
-            connection.pragma_update(None, "synchronous", "OFF")?;
-        }
-        Self::from_connection(connection, Some((directory, lock)), options)
+        let (connection, files) = Files::open(directory.as_ref(), options)?;
+        Self::from_connection(connection, Some(files), options)
     }
 
     /// Opens an in-memory copy of the committed data. To a simulation this is a restart, a backup or
     /// a copied directory, depending on what it does with the original.
     pub fn copy_to_memory(&self, options: &Options) -> Result<Self> {
+        Self::from_connection(self.copy_database(options)?, None, options)
+    }
+
+    fn copy_database(&self, options: &Options) -> Result<Connection> {
         let mut connection = Connection::open_in_memory()?;
         database::configure_connection(&connection, options.cache_kib)?;
         rusqlite::backup::Backup::new(self.writer.lock().get_idle_connection()?, &mut connection)?.step(-1)?;
-        Self::from_connection(connection, None, options)
+        Ok(connection)
     }
 
     fn initialize_database(
         connection: &Connection,
-        options: &Options,
         initialize: impl FnOnce(&Connection) -> Result<Principal>,
     ) -> Result<()> {
-        if !options.sync_to_disk {
-            connection.pragma_update(None, "synchronous", "OFF")?;
-        }
         database::create_schema(connection, || {
             State::default().save(connection)?;
             documents::write_document(connection, documents::PRINCIPAL, &initialize(connection)?)
         })
     }
 
-    fn from_connection(
-        connection: Connection,
-        directory: Option<(&Path, DirectoryLock)>,
-        options: &Options,
-    ) -> Result<Self> {
+    fn from_connection(connection: Connection, files: Option<Files>, options: &Options) -> Result<Self> {
         let principal = documents::read_document(&connection, documents::PRINCIPAL)?
             .ok_or_else(|| Error::from_corruption("it names no device"))?;
         let household = documents::read_document(&connection, documents::HOUSEHOLD)?.unwrap_or_default();
-        let (directory, lock) = directory.unzip();
         let store = Self {
+            is_repairing: AtomicBool::new(State::load(&connection)?.is_repairing),
+            rebuild_count: AtomicU64::new(0),
             reader: Mutex::new(None),
             writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024 / 2))?),
             compaction: Mutex::new(None),
@@ -205,10 +187,14 @@ impl Store {
             household,
             clock: options.clock.clone(),
             random: options.random.clone(),
-            directory: directory.map(std::path::absolute).transpose()?,
-            _lock: lock,
+            files,
         };
-        crate::action::handle_open(&store);
+        if !store.is_repairing() {
+            crate::action::handle_open(&store);
+        }
+        if let Some(files) = &store.files {
+            files.update_spare(store.writer.lock().get_idle_connection()?);
+        }
         Ok(store)
     }
 
@@ -230,7 +216,7 @@ impl Store {
 
     /// Returns `None` for a store in memory.
     pub fn get_directory(&self) -> Option<&Path> {
-        self.directory.as_deref()
+        self.files.as_ref().map(|files| files.directory.as_path())
     }
 
     /// Returns a receiver that is notified after each commit that changed something.
@@ -242,7 +228,8 @@ impl Store {
     pub fn set_sync_to_disk(&self, is_enabled: bool) -> Result<()> {
         let writer = self.writer.lock();
         let connection = writer.get_idle_connection()?;
-        connection.pragma_update(None, "synchronous", if is_enabled { "FULL" } else { "OFF" })?;
+        database::set_sync_to_disk(connection, is_enabled)?;
+        self.files.iter().for_each(|files| files.sync_to_disk.store(is_enabled, Ordering::Relaxed));
         if is_enabled {
             // The checkpoint of any changed page syncs the whole database file.
             connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
@@ -253,23 +240,23 @@ impl Store {
 
     /// Runs `read` on a snapshot of the last commit. It must not write, or call the store's methods.
     pub fn read<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
-        match (self.writer.try_lock(), &self.directory) {
+        match (self.writer.try_lock(), &self.files) {
             (Some(mut writer), _) => writer.read(self, read),
             (None, None) => self.writer.lock().read(self, read),
-            (None, Some(directory)) => self.read_concurrently(directory, read),
+            (None, Some(files)) => self.read_concurrently(files, read),
         }
     }
 
     fn read_concurrently<T>(
         &self,
-        directory: &Path,
+        files: &Files,
         read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
         let mut reader = self.reader.lock();
         let connection = match &mut *reader {
             Some(reader) => reader,
             unopened => {
-                let connection = database::open_connection(directory, READ_CACHE_KIB)?;
+                let connection = files.connect(READ_CACHE_KIB)?;
                 connection.pragma_update(None, "query_only", true)?;
                 unopened.insert(connection)
             }

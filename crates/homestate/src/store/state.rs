@@ -1,15 +1,17 @@
 //! The store's counters and cursors, kept as one document that every commit rewrites.
 
 use homestate_core::{
-    Cursor, Knowledge, Position,
+    Cursor, Knowledge, Position, Version,
     knowledge::VersionVector,
     wire::{EarlyLedger, StagedCatchUp},
 };
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::{history::ActorTable, journal::Journal};
+use super::{documents::compute_checksum, history::ActorTable, integrity::Witness, journal::Journal};
 use crate::Result;
+
+const ROW_NAME: &str = "state";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct State {
@@ -35,11 +37,29 @@ pub(super) struct State {
     pub reclaimable_bytes: u64,
     /// This field and those after it were added by format version 2. Their defaults encode as zeros.
     pub journal: Journal,
+    pub commit_count: u64,
+    /// The store was rebuilt after damage, and has not put its salvaged writes back.
+    pub is_repairing: bool,
+    /// The wall clock at the last compaction that removed every superseded value.
+    pub erased_at_ms: i64,
+    /// A value was superseded since that compaction started.
+    pub has_superseded_values: bool,
 }
 
 impl State {
     pub fn get_knowledge(&self) -> Knowledge {
         Knowledge { cursor: self.head, unpositioned: self.unpositioned.clone() }
+    }
+
+    pub fn build_witness(&self, last_local_version: Option<Version>) -> Witness {
+        let mut pending = self.journal.summarize_versions(&self.unpositioned).0;
+        pending.extend(last_local_version.filter(|version| self.unpositioned.contains(*version)));
+        Witness { commit_count: self.commit_count, head: self.head.position, pending }
+    }
+
+    /// Returns `None` unless `bytes` and `checksum` are an intact row of the table `state`.
+    pub fn decode_row(bytes: &[u8], checksum: i64) -> Option<Self> {
+        (compute_checksum(ROW_NAME, bytes) == checksum).then(|| postcard::from_bytes(bytes).ok())?
     }
 
     pub fn load(connection: &Connection) -> Result<Self> {
@@ -49,8 +69,9 @@ impl State {
     }
 
     pub fn save(&self, connection: &Connection) -> Result<()> {
-        let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO state VALUES (1, ?)")?;
-        statement.execute([postcard::to_stdvec(self)?])?;
+        let mut statement = connection.prepare_cached("INSERT OR REPLACE INTO state VALUES (1, ?, ?)")?;
+        let bytes = postcard::to_stdvec(self)?;
+        statement.execute((&bytes, compute_checksum(ROW_NAME, &bytes)))?;
         Ok(())
     }
 }

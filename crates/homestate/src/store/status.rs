@@ -5,7 +5,7 @@ use homestate_core::{
 };
 
 use super::{
-    Store, StoreTransaction, database,
+    Store, StoreTransaction, files,
     index::{self, KeyRange},
     pending,
 };
@@ -63,15 +63,16 @@ impl Store {
     pub(crate) fn has_pending_work(&self) -> Result<bool> {
         self.read(|transaction| {
             let state = &transaction.state;
-            Ok(!state.acknowledged.contains_all(&state.unpositioned)
+            Ok(state.is_repairing
+                || !state.acknowledged.contains_all(&state.unpositioned)
                 || crate::action::count_held_actions(transaction)? > 0)
         })
     }
 
     /// Returns the size of the database file and its WAL, or 0 for a store in memory.
     pub fn get_stored_bytes(&self) -> u64 {
-        let get_file_bytes = |name| Some(self.directory.as_ref()?.join(name).metadata().ok()?.len());
-        [database::DATABASE_FILE, database::WAL_FILE].into_iter().filter_map(get_file_bytes).sum()
+        let get_file_bytes = |name| Some(self.get_directory()?.join(name).metadata().ok()?.len());
+        [files::DATABASE_FILE, files::WAL_FILE].into_iter().filter_map(get_file_bytes).sum()
     }
 
     /// Reports whether the write `version` has reached the cloud, and is not only saved.

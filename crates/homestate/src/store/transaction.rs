@@ -34,6 +34,8 @@ pub struct StoreTransaction<'a> {
     pub(super) last_local_version: Option<Version>,
     /// The row of the last local write, until it is marked as the end of its transaction.
     unterminated_id: Option<i64>,
+    /// A sync session may read items during a repair.
+    pub(super) is_in_session: bool,
     /// A mutation failed halfway, so the transaction must not commit.
     failure: Option<core::Error>,
 }
@@ -55,6 +57,7 @@ impl<'a> StoreTransaction<'a> {
             updates: UpdateBuffer::default(),
             last_local_version,
             unterminated_id: None,
+            is_in_session: false,
             failure: None,
         }
     }
@@ -89,6 +92,7 @@ impl<'a> StoreTransaction<'a> {
 
     /// Reports whether the cloud durably has the write `version`.
     pub fn is_confirmed(&self, version: Version) -> Result<bool> {
+        self.check_complete()?;
         Ok(self.state.acknowledged.contains(version)
             || self.state.actors.read_sequence(self.connection, version.actor)? >= version.sequence)
     }
@@ -109,7 +113,7 @@ impl<'a> StoreTransaction<'a> {
     /// Runs `mutate`, and prevents the commit if it fails.
     pub(super) fn run_mutation<T>(&mut self, mutate: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.check_failure()?;
-        mutate(self).inspect_err(|error| self.failure = Some(core::Error::Storage(error.to_string())))
+        mutate(self).inspect_err(|error| self.failure = Some(error.duplicate().into()))
     }
 
     pub(super) fn flush_index(&mut self) -> Result<()> {
@@ -134,7 +138,7 @@ impl<'a> StoreTransaction<'a> {
     }
 
     /// Writes everything that is buffered, before the commit.
-    pub(super) fn prepare_commit(&mut self, initial_state: &State) -> Result<()> {
+    pub(super) fn prepare_commit(&mut self, initial_state: &State, initial_change_count: u64) -> Result<()> {
         self.flush_index()?;
         self.end_local_transaction()?;
         self.state.early_ledgers.retain(|ledger| ledger.position > self.state.head.position);
@@ -142,7 +146,11 @@ impl<'a> StoreTransaction<'a> {
         if !self.contains_cursor(initial_state.head)? {
             self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
         }
-        if self.state == *initial_state { Ok(()) } else { self.state.save(self.connection) }
+        if self.state == *initial_state && self.connection.total_changes() == initial_change_count {
+            return Ok(());
+        }
+        self.state.commit_count += 1;
+        self.state.save(self.connection)
     }
 
     fn check_failure(&self) -> Result<()> {
@@ -165,6 +173,7 @@ impl<'a> StoreTransaction<'a> {
     }
 
     pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
+        self.check_complete()?;
         self.run_mutation(|this| {
             let Version { actor, sequence } = this.last_local_version.unwrap_or_else(|| Version {
                 actor: ActorId(this.store.get_random().generate_u64().max(1)),
@@ -196,6 +205,7 @@ impl<'a> StoreTransaction<'a> {
         mut visit: impl FnMut(&WriteHeader<'_>, Option<Position>),
     ) -> Result<u64> {
         let mut write_count = 0;
+        self.check_complete()?;
         records::scan_headers(self.connection, after, self.state.head.position, |record, _| {
             write_count += match record.positions.get_first() > after {
                 true => record.versions.get_write_count(),
@@ -241,6 +251,7 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_read_point(&mut self) -> core::Result<ReadPoint> {
+        self.check_complete()?;
         let (unpositioned, journal_range) = self.state.journal.summarize_versions(&self.state.unpositioned);
         let knowledge = Knowledge { cursor: self.state.head, unpositioned };
         Ok(ReadPoint { journal_range, ..ReadPoint::new(self.get_household(), knowledge) })
@@ -264,6 +275,7 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_item(&mut self, key: &str) -> core::Result<Item> {
+        self.check_complete()?;
         if let Some(item) = self.item_cache.get_item(key) {
             return Ok(item.clone());
         }
@@ -274,6 +286,7 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<Vec<Item>> {
+        self.check_complete()?;
         let is_complete = after_key.is_none() && limit == usize::MAX;
         if let Some(items) = self.item_cache.get_listing(prefix).filter(|_| is_complete) {
             return Ok(items.to_vec());

@@ -9,7 +9,7 @@ use std::sync::{
 };
 
 use homestate_core::Version;
-use rusqlite::Connection;
+use rusqlite::{Connection, config::DbConfig};
 
 use super::{Store, StoreTransaction, database, item_cache::ItemCache, state::State};
 use crate::Result;
@@ -35,6 +35,15 @@ impl Writer {
         }))?;
         let (state, last_local_version) = Default::default();
         Ok(Self { connection, item_cache, state, last_local_version, wal_page_count, is_compaction_due: false })
+    }
+
+    /// Closes the connection without a checkpoint, and continues with the one that `open` returns. If
+    /// that fails, every later transaction does.
+    pub fn replace_connection(&mut self, open: impl FnOnce() -> Result<Connection>) -> Result<()> {
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        *self = Self::new(Connection::open_in_memory()?, std::mem::take(&mut self.item_cache))?;
+        *self = Self::new(open()?, std::mem::take(&mut self.item_cache))?;
+        Ok(())
     }
 
     /// Returns the connection outside a transaction, as checkpoints and some pragmas need it.
@@ -79,13 +88,16 @@ impl Writer {
         let mut transaction =
             StoreTransaction::new(store, connection, item_cache, initial_state.clone(), *last_local_version);
         let result = write(&mut transaction).and_then(|value| {
-            transaction.prepare_commit(&initial_state)?;
+            transaction.prepare_commit(&initial_state, initial_change_count)?;
             let has_changed = connection.total_changes() != initial_change_count;
             if has_changed || transaction.is_connection_exposed.get() {
                 *is_compaction_due = transaction.is_compaction_due()?;
                 // A failed commit may still be on disk, so its versions must not be used again.
                 *last_local_version = None;
                 database::run_statement(connection, "COMMIT")?;
+                if let Some(files) = &store.files {
+                    files.monitor.record_commit(transaction.state.build_witness(transaction.last_local_version));
+                }
             }
             (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
             Ok((value, has_changed))

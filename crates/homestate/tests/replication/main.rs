@@ -1,5 +1,6 @@
 //! Replication between real stores and a real authority, without sockets.
 
+mod damage;
 mod network;
 mod properties;
 mod reference;

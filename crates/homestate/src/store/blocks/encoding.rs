@@ -7,7 +7,7 @@ use crate::{Error, Result};
 
 /// A position in a block.
 #[derive(Default)]
-pub(super) struct BlockCursor {
+pub(in crate::store) struct BlockCursor {
     pub key: Vec<u8>,
     /// The current entry's value is at `value_start..end`, and the next entry starts at `end`.
     value_start: usize,
@@ -44,7 +44,7 @@ impl BlockCursor {
     }
 
     /// Moves from an entry below `target` to the first that is not, without building the keys between.
-    pub fn seek(&mut self, block: &[u8], target: &[u8]) -> Result<Skipped> {
+    pub(super) fn seek(&mut self, block: &[u8], target: &[u8]) -> Result<Skipped> {
         let mut common_length = count_common_prefix(&self.key, target);
         loop {
             let end = self.end;

@@ -9,8 +9,8 @@ mod encoding;
 
 use rusqlite::Connection;
 
-pub(super) use self::editor::BlockEditor;
-use self::encoding::{BlockCursor, Skipped};
+use self::encoding::Skipped;
+pub(super) use self::{editor::BlockEditor, encoding::BlockCursor};
 use super::database::get_blob;
 use crate::Result;
 

@@ -1,5 +1,7 @@
 //! Pending writes: those without a position, one row each, in the order of their arrival.
 
+mod row;
+
 use std::ops::ControlFlow;
 
 use homestate_core::{
@@ -11,6 +13,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(super) use self::row::{PendingRow, add_checksums, scan_salvaged};
 use super::database::{get_blob, query_count, run_statement};
 use crate::Result;
 
@@ -35,21 +38,32 @@ pub(super) fn insert_write(
     let supersedes = header.supersedes.clone();
     let stored =
         postcard::to_stdvec(&StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms })?;
-    let mut statement = connection.prepare_cached("INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?)")?;
-    statement.execute((id, version.actor.0 as i64, version.sequence, ends_transaction, stored, value))?;
-    Ok(connection.last_insert_rowid())
+    let mut statement =
+        connection.prepare_cached("SELECT id, ends_transaction FROM pending WHERE id < ? ORDER BY id DESC LIMIT 1")?;
+    let previous: Option<(i64, bool)> =
+        statement.query_row([id.unwrap_or(i64::MAX)], |row| row.try_into()).optional()?;
+    let (previous_id, starts_transaction) = previous.unwrap_or((0, true));
+    let id = id.unwrap_or(previous_id + 1);
+    let (header, value) = (stored.into(), value.into());
+    PendingRow { id, version, starts_transaction, ends_transaction, header, value }
+        .insert(connection, "INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?;
+    Ok(id)
 }
 
 pub(super) fn end_transaction(connection: &Connection, id: i64) -> Result<()> {
-    connection.prepare_cached("UPDATE pending SET ends_transaction = 1 WHERE id = ?")?.execute([id])?;
+    let sql = "UPDATE pending SET ends_transaction = 1, checksum = ~checksum WHERE id = ? AND NOT ends_transaction";
+    connection.prepare_cached(sql)?.execute([id])?;
     Ok(())
 }
 
 fn decode_header<'a>(row: &'a Row<'_>) -> Result<WriteHeader<'a>> {
     let version = Version { actor: ActorId(row.get::<_, i64>(0)? as u64), sequence: row.get(1)? };
+    build_header(version, get_blob(row, 3)?, row.get(2)?)
+}
+
+fn build_header(version: Version, stored: &[u8], ends_transaction: bool) -> Result<WriteHeader<'_>> {
     let StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms } =
-        postcard::from_bytes(get_blob(row, 3)?)?;
-    let ends_transaction = row.get(2)?;
+        postcard::from_bytes(stored)?;
     Ok(WriteHeader { version, device, operation, key, supersedes, read_position, timestamp_ms, ends_transaction })
 }
 

@@ -1,0 +1,261 @@
+//! The store's directory: creating, opening and atomically replacing its database.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::{Connection, config::DbConfig};
+
+use super::{
+    database::{self, FORMAT_VERSION},
+    integrity::{
+        self, Monitor,
+        page::{self, Condition, PAGE_BYTES, RESERVED_BYTES_OFFSET},
+        spare::{self, SPARE_FILE},
+        vfs,
+    },
+    migration,
+    state::State,
+};
+use crate::{Error, Options, Result};
+
+pub(super) const DATABASE_FILE: &str = "store.sqlite";
+pub(super) const WAL_FILE: &str = "store.sqlite-wal";
+/// A replacement of the database while it is built, and once it is complete.
+const TEMPORARY_FILE: &str = "store.tmp";
+const REPLACEMENT_FILE: &str = "store.next";
+pub(super) const BULK_CACHE_KIB: u32 = 2048;
+const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
+const USER_VERSION_OFFSET: usize = 60;
+
+/// A locked directory.
+pub(super) struct Files {
+    pub directory: PathBuf,
+    cache_kib: u32,
+    pub sync_to_disk: AtomicBool,
+    /// Closing any descriptor of the database would release SQLite's POSIX locks on it.
+    database: Mutex<Option<File>>,
+    pub monitor: Arc<Monitor>,
+}
+
+impl Files {
+    fn lock(directory: &Path, options: &Options) -> Result<Self> {
+        let files = Self {
+            directory: std::path::absolute(directory)?,
+            cache_kib: options.cache_kib,
+            sync_to_disk: options.sync_to_disk.into(),
+            database: Mutex::new(None),
+            monitor: Arc::new(Monitor::lock_directory(directory)?),
+        };
+        install_replacement(directory, &files.monitor)?;
+        Ok(files)
+    }
+
+    /// Returns an empty database in `directory`, which is created if necessary.
+    pub fn create(directory: &Path, options: &Options) -> Result<(Connection, Self)> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let files = Self::lock(directory, options)?;
+        match files.open_store() {
+            Err(Error::NotJoined { .. }) => {}
+            Ok(_) => return Err(Error::AlreadyJoined { directory: directory.to_owned() }),
+            Err(error) => return Err(error),
+        }
+        remove_files(directory, [WAL_FILE])?;
+        create_private_file(&directory.join(DATABASE_FILE))?;
+        files.monitor.reset_files()?;
+        let connection = files.connect(options.cache_kib)?;
+        vfs::reserve_checksum_bytes(&connection);
+        Ok((connection, files))
+    }
+
+    /// Opens the store in `directory`. It is migrated if it is old, and rebuilt if it cannot be opened or has lost a commit.
+    pub fn open(directory: &Path, options: &Options) -> Result<(Connection, Self)> {
+        if ![DATABASE_FILE, WAL_FILE, SPARE_FILE].iter().any(|name| directory.join(name).exists()) {
+            return Err(Error::NotJoined { directory: directory.to_owned() });
+        }
+        let files = Self::lock(directory, options)?;
+        Ok((files.open_store()?, files))
+    }
+
+    fn open_store(&self) -> Result<Connection> {
+        let path = self.directory.join(DATABASE_FILE);
+        let mut first_page = integrity::read_page_at(integrity::open_existing(&path)?.as_ref(), 0)?;
+        if page::check_page(&mut first_page, 1) != Condition::Damaged {
+            return match self.open_database_checked() {
+                Err(Error::Damaged(cause)) => {
+                    tracing::warn!(cause, "rebuilding the damaged store");
+                    self.rebuild_database()
+                }
+                result => result,
+            };
+        }
+        let version = page::read_u32(&first_page, USER_VERSION_OFFSET);
+        let has_spare = self.directory.join(SPARE_FILE).exists();
+        if first_page.starts_with(SQLITE_MAGIC) && version < 2 && first_page[RESERVED_BYTES_OFFSET] == 0 {
+            self.migrate_database(&path)?;
+            self.open_database_checked()
+        } else if first_page.starts_with(SQLITE_MAGIC) && (FORMAT_VERSION + 1..=u8::MAX.into()).contains(&version) {
+            Err(Error::UnsupportedFormat { found: version, supported: FORMAT_VERSION })
+        } else if has_spare || first_page != [0; PAGE_BYTES] || self.monitor.get_witness().commit_count > 0 {
+            self.rebuild_database()
+        } else {
+            Err(self.build_not_joined_error())
+        }
+    }
+
+    fn build_not_joined_error(&self) -> Error {
+        Error::NotJoined { directory: self.directory.clone() }
+    }
+
+    /// Changes no file unless it succeeds.
+    fn open_database_checked(&self) -> Result<Connection> {
+        if integrity::is_wal_damaged(&self.get_wal_path())? {
+            return Err(Error::from_corruption(format!("{WAL_FILE} fails its checksums")));
+        }
+        let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        self.configure_connection(&connection, self.cache_kib)?;
+        let expected_count = self.monitor.get_witness().commit_count;
+        if database::read_format_version(&connection)? == 0 {
+            let was_created = expected_count > 0 || self.directory.join(SPARE_FILE).exists();
+            return Err(if was_created {
+                Error::from_corruption("it is empty")
+            } else {
+                self.build_not_joined_error()
+            });
+        }
+        let commit_count = State::load(&connection)?.commit_count;
+        if commit_count < expected_count {
+            return Err(Error::from_corruption(format!("it has {commit_count} of its {expected_count} commits")));
+        }
+        // No session can start without these.
+        spare::list_documents(&connection)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+        Ok(connection)
+    }
+
+    /// No connection may be open.
+    pub fn rebuild_database(&self) -> Result<Connection> {
+        *self.database.lock() = None;
+        integrity::rebuild_files(&self.directory, &self.monitor)?;
+        self.open_database_checked()
+    }
+
+    fn migrate_database(&self, path: &Path) -> Result<()> {
+        let original = vfs::open_unchecked(path)?;
+        original.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        if database::read_format_version(&original)? == 0 {
+            return Err(self.build_not_joined_error());
+        }
+        // The spare may be that of a store which a backup of version 1 has replaced.
+        remove_files(&self.directory, [SPARE_FILE])?;
+        replace_database(&self.directory, &self.monitor, move |path| {
+            vfs::reserve_checksum_bytes(&original);
+            original.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
+            let copy = vfs::open_unchecked(path)?;
+            database::configure_connection(&copy, BULK_CACHE_KIB)?;
+            migration::migrate_store(&copy)?;
+            super::pending::add_checksums(&copy)?;
+            database::enable_wal(&copy)?;
+            Ok(copy)
+        })
+    }
+
+    /// Opens another connection.
+    pub fn connect(&self, cache_kib: u32) -> Result<Connection> {
+        let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
+        self.configure_connection(&connection, cache_kib).map(|()| connection)
+    }
+
+    fn configure_connection(&self, connection: &Connection, cache_kib: u32) -> Result<()> {
+        database::configure_connection(connection, cache_kib)?;
+        database::set_sync_to_disk(connection, self.sync_to_disk.load(Relaxed))
+    }
+
+    /// Returns the database as a plain file, or `None` if it is missing.
+    pub fn open_database(&self) -> Result<MutexGuard<'_, Option<File>>> {
+        let mut database = self.database.lock();
+        if database.is_none() {
+            *database = integrity::open_existing(&self.directory.join(DATABASE_FILE))?;
+        }
+        Ok(database)
+    }
+
+    pub fn get_wal_path(&self) -> PathBuf {
+        self.directory.join(WAL_FILE)
+    }
+
+    /// The store works without its spare, so a failure is only logged.
+    pub fn update_spare(&self, connection: &Connection) {
+        if let Err(error) = spare::update_spare(connection, &self.directory, self.sync_to_disk.load(Relaxed)) {
+            tracing::warn!(%error, "{SPARE_FILE} is out of date");
+        }
+    }
+}
+
+/// Creates or empties a file that only the user can read, as it will hold a private key.
+pub(super) fn create_private_file(path: &Path) -> io::Result<File> {
+    File::options().create(true).truncate(true).read(true).write(true).mode(0o600).open(path)
+}
+
+fn remove_files(directory: &Path, names: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {
+    names.into_iter().try_for_each(|name| match fs::remove_file(directory.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    })
+}
+
+fn remove_temporary_files(directory: &Path) -> io::Result<()> {
+    remove_files(directory, ["", "-wal", "-journal"].map(|suffix| format!("{TEMPORARY_FILE}{suffix}")))
+}
+
+/// Replaces the database with the one that `build` makes in the empty file at the given path, with room
+/// for checksums. After a kill at any step, the next open finds the old database or the new one.
+pub(super) fn replace_database(
+    directory: &Path,
+    monitor: &Monitor,
+    build: impl FnOnce(&Path) -> Result<Connection>,
+) -> Result<()> {
+    let path = directory.join(TEMPORARY_FILE);
+    let build_file = || {
+        remove_temporary_files(directory)?;
+        let file = create_private_file(&path)?;
+        let connection = build(&path)?;
+        database::release_disk_space(&connection)?;
+        drop(connection);
+        for page_number in 1..=(file.metadata()?.len() / PAGE_BYTES as u64) as u32 {
+            let offset = integrity::get_page_offset(page_number);
+            let mut page = integrity::read_page_at(Some(&file), offset)?;
+            page::seal_page(&mut page, page_number);
+            file.write_all_at(&page, offset)?;
+        }
+        file.sync_all()?;
+        fs::rename(&path, directory.join(REPLACEMENT_FILE))?;
+        Ok::<_, Error>(())
+    };
+    build_file().inspect_err(|_| drop(remove_temporary_files(directory)))?;
+    install_replacement(directory, monitor)
+}
+
+fn install_replacement(directory: &Path, monitor: &Monitor) -> Result<()> {
+    let replacement = directory.join(REPLACEMENT_FILE);
+    if replacement.exists() {
+        let sync_directory = || File::open(directory)?.sync_all();
+        sync_directory()?;
+        remove_files(directory, [WAL_FILE])?;
+        monitor.reset_files()?;
+        // The old WAL must be gone before the new database takes its name.
+        sync_directory()?;
+        fs::rename(replacement, directory.join(DATABASE_FILE))?;
+        sync_directory()?;
+    }
+    Ok(())
+}

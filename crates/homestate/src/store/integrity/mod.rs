@@ -1,0 +1,54 @@
+//! Detects damage to the store's files, and repairs it.
+//!
+//! | Damage | Found by | Repair |
+//! |---|---|---|
+//! | One bit of a page | the [`vfs`], at each read | corrected in memory at once, and on disk by the next sync |
+//! | More of a page | the same | a rebuild |
+//! | A damaged, truncated or missing WAL or database | the [`monitor`]'s witness and [`wal`], at open | a rebuild |
+//!
+//! A rebuild [`salvage`]s what has no other copy, the documents and the pending writes, into a new
+//! database with an empty log. That store shows nothing until a sync has fetched the log again and
+//! [`repair`] has put the pending writes back.
+
+mod cells;
+mod image;
+mod monitor;
+pub(super) mod page;
+mod repair;
+mod report;
+mod salvage;
+pub(super) mod spare;
+pub(super) mod vfs;
+mod wal;
+
+use std::path::Path;
+
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::report::{Losses, LostWrite, Repair, Verification};
+pub(super) use self::{
+    image::{get_page_offset, open_existing, read_page_at},
+    monitor::{Monitor, Witness},
+    salvage::rebuild_files,
+};
+use crate::Result;
+
+/// Reports whether SQLite would silently drop a saved transaction from the WAL at `path`.
+pub(super) fn is_wal_damaged(path: &Path) -> Result<bool> {
+    let frames = open_existing(path)?.as_ref().map(wal::read_frames).transpose()?;
+    Ok(frames.is_some_and(|frames| wal::has_unrecoverable_commit(&frames)))
+}
+
+/// Appends a checksum to the encoding of `value`.
+fn encode_checked(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_stdvec(value)?;
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+/// Returns `None` if `bytes` are damaged. They may have padding after the checksum.
+fn decode_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    rest.starts_with(&xxh3_64(&bytes[..bytes.len() - rest.len()]).to_le_bytes()).then_some(value)
+}

@@ -1,0 +1,294 @@
+//! Verifies an open store, and takes a damaged one through its repair.
+
+use std::{collections::BTreeMap, os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
+
+use bytes::Bytes;
+use homestate_core::{
+    Version,
+    batch::Operation,
+    item::{Basis, PreparedWrite},
+    knowledge::VersionVector,
+    view::ItemView,
+};
+use rusqlite::Connection;
+
+use super::{
+    Losses, Repair, Verification,
+    image::{Image, PageSource, get_page_offset},
+    page::{self, Condition},
+    salvage::{self, Salvage},
+};
+use crate::{
+    Error, Options, Result, Store, StoreTransaction,
+    store::{
+        database, documents,
+        files::{BULK_CACHE_KIB, Files},
+        pending::{self, PendingRow},
+        writer::Writer,
+    },
+};
+
+const LOSSES_DOCUMENT: &str = "repair/losses";
+const MARKER_DOCUMENT: &str = "repair/marker";
+
+/// The result of reading every page.
+#[derive(Default)]
+struct Scan {
+    corrected_pages: Vec<u32>,
+    damaged_count: u64,
+}
+
+fn scan_image(image: &Image<'_>) -> Result<Scan> {
+    let mut scan = Scan { damaged_count: image.count_damaged_frames() as u64, ..Scan::default() };
+    for page_number in image.iter_page_numbers() {
+        match image.read_page(page_number)?.1 {
+            Condition::Intact => {}
+            Condition::Corrected => scan.corrected_pages.push(page_number),
+            Condition::Damaged => scan.damaged_count += 1,
+        }
+    }
+    Ok(scan)
+}
+
+/// Moves the WAL's pages to the database file, which checks them. Returns whether one is damaged.
+fn empty_wal(writer: &Writer) -> bool {
+    matches!(writer.get_idle_connection().and_then(database::truncate_wal), Err(Error::Damaged(_)))
+}
+
+impl Store {
+    /// Checks every stored page. If one is damaged, the next sync repairs the store. Writes wait meanwhile.
+    pub fn verify(&self) -> Result<Verification> {
+        let (writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
+        let mut verification = Verification::default();
+        if let Some(files) = &self.files {
+            let has_damaged_frame = empty_wal(&writer);
+            let database = files.open_database()?;
+            let image = Image::load(database.as_ref(), &files.get_wal_path())?;
+            let Scan { corrected_pages, damaged_count } = scan_image(&image)?;
+            let damaged_count = damaged_count.max(has_damaged_frame.into());
+            verification.checked_pages = image.page_count.into();
+            verification.damaged_pages = damaged_count + corrected_pages.len() as u64;
+            verification.repair = (verification.damaged_pages > 0).then_some(Repair::Rewrite);
+            files.monitor.set_damaged(verification.repair.is_some());
+            if damaged_count > 0 {
+                let target = Connection::open_in_memory()?;
+                salvage::salvage_image(image, &files.directory, &files.monitor.get_witness(), &target)?;
+                return Ok(Verification {
+                    repair: Some(Repair::Download),
+                    lost: predict_losses(&target)?,
+                    ..verification
+                });
+            }
+        }
+        let connection = writer.get_idle_connection()?;
+        if self.is_repairing() {
+            (verification.repair, verification.lost) = (Some(Repair::Download), predict_losses(connection)?);
+        } else if verification.repair.is_none() {
+            verification.lost = documents::read_document(connection, LOSSES_DOCUMENT)?.unwrap_or_default();
+        }
+        Ok(verification)
+    }
+
+    /// Returns what the last repair could not bring back.
+    pub fn get_losses(&self) -> Result<Losses> {
+        self.read(|transaction| Ok(transaction.read_document(LOSSES_DOCUMENT)?.unwrap_or_default()))
+    }
+
+    /// Reports whether the store was rebuilt, and shows nothing until a sync has fetched its log again.
+    pub fn is_repairing(&self) -> bool {
+        self.is_repairing.load(SeqCst)
+    }
+
+    /// Opens an in-memory copy as a repair would find it, after `damage` has changed the bytes of the
+    /// database. For simulations: every changed page counts as damaged beyond correction.
+    pub fn salvage_to_memory(&self, options: &Options, damage: impl FnOnce(&mut Vec<u8>)) -> Result<Self> {
+        let target = Connection::open_in_memory()?;
+        database::configure_connection(&target, BULK_CACHE_KIB)?;
+        salvage::salvage_copy(&mut self.copy_database(options)?, damage, &target)?;
+        Self::from_connection(target, None, options)
+    }
+
+    /// Repairs the files if damage was found. A session calls it first, so a store that cannot reach
+    /// another replica keeps answering from its intact pages. Returns the number of rebuilds since the open.
+    pub(crate) fn start_repair(&self) -> Result<u64> {
+        if let Some(files) = self.files.as_ref().filter(|files| files.monitor.is_damaged())
+            && self.repair_files(files)?
+        {
+            self.commits.record_commit();
+        }
+        Ok(self.get_rebuild_count())
+    }
+
+    pub(crate) fn get_rebuild_count(&self) -> u64 {
+        self.rebuild_count.load(SeqCst)
+    }
+
+    /// Returns whether the database was rebuilt.
+    fn repair_files(&self, files: &Files) -> Result<bool> {
+        let mut compaction = self.compaction.lock();
+        let (mut writer, mut reader) = (self.writer.lock(), self.reader.lock());
+        if !empty_wal(&writer) {
+            let database = files.open_database()?;
+            let image = Image::load(database.as_ref(), &files.get_wal_path())?;
+            if let (Scan { corrected_pages, damaged_count: 0 }, Some(database)) = (scan_image(&image)?, &*database) {
+                for page_number in corrected_pages {
+                    let mut page = image.read_page(page_number)?.0;
+                    page::seal_page(&mut page, page_number);
+                    database.write_all_at(&page, get_page_offset(page_number))?;
+                }
+                database.sync_all()?;
+                files.monitor.set_damaged(false);
+                return Ok(false);
+            }
+        }
+        (*compaction, *reader) = (None, None);
+        self.rebuild_count.fetch_add(1, SeqCst);
+        writer.replace_connection(|| files.rebuild_database())?;
+        self.is_repairing.store(true, SeqCst);
+        Ok(true)
+    }
+
+    /// Puts the salvaged writes back, once a session is synchronized. A peer, unlike the cloud, may
+    /// lack a part of the log. Returns whether the repair has ended.
+    pub(crate) fn finish_repair(&self, is_cloud_session: bool) -> Result<bool> {
+        let losses = self.write_without_maintenance(|transaction| {
+            match transaction.read_document::<Salvage>(salvage::DOCUMENT_NAME)? {
+                Some(salvage) if is_cloud_session || transaction.has_former_log(&salvage)? => {
+                    transaction.restore_writes(salvage).map(Some)
+                }
+                _ => Ok(None),
+            }
+        })?;
+        let Some(losses) = losses else { return Ok(false) };
+        self.is_repairing.store(false, SeqCst);
+        if !losses.is_empty() {
+            tracing::error!("the store was damaged, and its repair lost {losses}");
+        }
+        Ok(true)
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Lets a session that began at `rebuild_count` read items during a repair, or ends it if the store was rebuilt since.
+    pub(crate) fn enter_session(&mut self, rebuild_count: u64) -> Result<()> {
+        self.is_in_session = true;
+        match self.store.get_rebuild_count() == rebuild_count {
+            true => Ok(()),
+            false => Err(Error::Damaged("it was rebuilt during this session".to_owned())),
+        }
+    }
+
+    /// Fails while a repair has yet to bring back what the store showed.
+    pub(crate) fn check_complete(&self) -> Result<()> {
+        match self.state.is_repairing && !self.is_in_session {
+            true => Err(Error::from_corruption("it shows nothing until it has downloaded the household again")),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns `true` once after each repair that salvaged the store.
+    pub(crate) fn take_salvage_marker(&self) -> Result<bool> {
+        let is_marked = self.read_document::<()>(MARKER_DOCUMENT)?.is_some();
+        if is_marked { self.delete_document(MARKER_DOCUMENT).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Reports whether a peer has delivered everything that the damaged store had from the cloud.
+    fn has_former_log(&mut self, salvage: &Salvage) -> Result<bool> {
+        for version in salvage.confirmed.iter() {
+            if self.get_highest_sequence(version.actor)? < version.sequence {
+                return Ok(false);
+            }
+        }
+        Ok(salvage.head.is_some_and(|head| head <= self.state.head.position))
+    }
+
+    fn restore_writes(&mut self, salvage: Salvage) -> Result<Losses> {
+        self.state.is_repairing = false;
+        let (connection, mut seen) = (self.connection, VersionVector::default());
+        for Version { actor, .. } in salvage.pending.iter() {
+            seen.insert(Version { actor, sequence: self.get_highest_sequence(actor)? });
+        }
+        let mut new_versions = BTreeMap::new();
+        let losses = visit_intact_transactions(connection, salvage, seen, |rows| {
+            self.restore_transaction(rows, &mut new_versions)
+        })?;
+        database::run_statement(connection, "DELETE FROM salvaged")?;
+        self.delete_document(salvage::DOCUMENT_NAME)?;
+        self.write_document(LOSSES_DOCUMENT, &losses)?;
+        self.write_document(MARKER_DOCUMENT, &())?;
+        Ok(losses)
+    }
+
+    /// A gap in an actor's sequences would make every replica drop an intact copy of the lost write as a
+    /// duplicate. So this device's writes after a gap get `new_versions`, and another's are left to their author.
+    fn restore_transaction(
+        &mut self,
+        rows: &[PendingRow<'_>],
+        new_versions: &mut BTreeMap<Version, Version>,
+    ) -> Result<()> {
+        let headers = rows.iter().map(PendingRow::decode_header).collect::<Result<Vec<_>>>()?;
+        let Version { actor, sequence } = headers[0].version;
+        let seen_sequence = self.get_highest_sequence(actor)?;
+        let is_own = headers[0].device == self.store.get_principal().device;
+        let mut superseded = headers.iter().flat_map(|header| &header.supersedes);
+        let keeps_versions =
+            sequence <= seen_sequence + 1 && !(is_own && superseded.any(|version| new_versions.contains_key(version)));
+        for (header, row) in headers.iter().zip(rows).filter(|(header, _)| header.version.sequence > seen_sequence) {
+            if keeps_versions {
+                self.add_pending_write(header, &row.value)?;
+            } else if is_own && header.operation != Operation::Retire {
+                let supersedes = header.supersedes.iter().map(|version| *new_versions.get(version).unwrap_or(version));
+                let write = PreparedWrite {
+                    key: header.key.to_owned(),
+                    value: (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value)),
+                    basis: Basis { supersedes: supersedes.collect(), read_position: header.read_position },
+                };
+                new_versions.insert(header.version, self.add_local_write(&write)?);
+            }
+        }
+        self.end_local_transaction()
+    }
+}
+
+/// Returns what the repair of a salvaged store loses if no other replica has it.
+fn predict_losses(connection: &Connection) -> Result<Losses> {
+    let salvage: Salvage = documents::read_document(connection, salvage::DOCUMENT_NAME)?.unwrap_or_default();
+    let confirmed = salvage.confirmed.clone();
+    visit_intact_transactions(connection, salvage, confirmed, |_| Ok(()))
+}
+
+/// Calls `visit` in arrival order with each salvaged transaction that has all its writes. Returns the
+/// pending writes that are in none of them and that `seen` does not cover.
+fn visit_intact_transactions(
+    connection: &Connection,
+    salvage: Salvage,
+    mut seen: VersionVector,
+    mut visit: impl FnMut(&[PendingRow<'_>]) -> Result<()>,
+) -> Result<Losses> {
+    let Salvage { pending, mut keys, lost_documents, is_incomplete, .. } = salvage;
+    let mut losses = Losses { records: lost_documents.into_iter().collect(), is_incomplete, ..Losses::default() };
+    let mut add_losses = |seen: &VersionVector, keys: &BTreeMap<Version, String>, Version { actor, sequence: end }| {
+        for version in (seen.get_sequence(actor) + 1..end).map(|sequence| Version { actor, sequence }) {
+            losses.add_write(version, keys.get(&version).map(String::as_str));
+        }
+    };
+    let mut rows: Vec<PendingRow<'_>> = Vec::new();
+    pending::scan_salvaged(connection, |row| {
+        let follows = |last: &PendingRow<'_>| last.id + 1 == row.id && !row.starts_transaction;
+        if !rows.last().is_some_and(follows) {
+            rows.clear();
+        }
+        // The key of a write whose transaction turns out to be broken is needed for the report.
+        keys.insert(row.version, row.decode_header()?.key.to_owned());
+        let ends_transaction = row.ends_transaction;
+        rows.push(row);
+        if ends_transaction && rows[0].starts_transaction {
+            add_losses(&seen, &keys, rows[0].version);
+            seen.extend(rows.iter().map(|row| row.version).inspect(|version| drop(keys.remove(version))));
+            visit(&std::mem::take(&mut rows))?;
+        }
+        Ok(())
+    })?;
+    pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
+    Ok(losses)
+}

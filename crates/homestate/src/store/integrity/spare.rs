@@ -1,0 +1,44 @@
+//! A second copy of the documents that say who the device is, so that it can sync after losing its database.
+//!
+//! It has the documents whose names contain no `/`. It is rewritten when their set or the enrollment
+//! changes, so the others may be as old as in a restored backup, which the rollback guard detects.
+
+use std::{collections::BTreeMap, fs, io, io::Write, path::Path};
+
+use rusqlite::Connection;
+
+use crate::{Result, network::Enrollment, store::files};
+
+pub const SPARE_FILE: &str = "store.identity";
+const TEMPORARY_FILE: &str = "store.identity.tmp";
+
+pub type Documents = BTreeMap<String, Vec<u8>>;
+
+/// Returns no documents if the file is missing or damaged.
+pub(super) fn read_spare(directory: &Path) -> Result<Documents> {
+    match fs::read(directory.join(SPARE_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Documents::new()),
+        bytes => Ok(super::decode_checked(&bytes?).unwrap_or_default()),
+    }
+}
+
+/// Returns the documents that belong in the spare.
+pub fn list_documents(connection: &Connection) -> Result<Documents> {
+    let mut statement = connection.prepare(
+        "SELECT name, document FROM documents WHERE name IN (SELECT name FROM documents WHERE instr(name, '/') = 0)",
+    )?;
+    Ok(statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?)
+}
+
+pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: bool) -> Result<()> {
+    let (documents, spare) = (list_documents(connection)?, read_spare(directory)?);
+    if spare.keys().eq(documents.keys()) && spare.get(Enrollment::DOCUMENT) == documents.get(Enrollment::DOCUMENT) {
+        return Ok(());
+    }
+    let mut file = files::create_private_file(&directory.join(TEMPORARY_FILE))?;
+    file.write_all(&super::encode_checked(&documents)?)?;
+    if sync_to_disk {
+        file.sync_all()?;
+    }
+    Ok(fs::rename(directory.join(TEMPORARY_FILE), directory.join(SPARE_FILE))?)
+}

@@ -1,0 +1,220 @@
+//! An SQLite VFS that checks every page that it reads, so that no table needs a check of its own.
+//!
+//! A page of the database file ends with its checksum. The WAL keeps SQLite's format, which SQLite
+//! checks only when it opens the file, so the checksums of its pages are in the [`Monitor`]. The VFS
+//! wraps `unix-excl`, which keeps the WAL index on the heap and so saves a descriptor and a file.
+
+use std::{
+    ffi::{CStr, c_int, c_void},
+    path::Path,
+    sync::{Arc, Once},
+};
+
+use rusqlite::{
+    Connection, OpenFlags,
+    ffi::{self, SQLITE_IOERR_DATA, SQLITE_IOERR_SHORT_READ, SQLITE_OK, sqlite3_file, sqlite3_vfs},
+};
+
+use super::{
+    Monitor,
+    page::{self, Condition, PAGE_BYTES, Page, RESERVED_BYTES, RESERVED_BYTES_OFFSET},
+    wal,
+};
+use crate::Result;
+
+const NAME: &CStr = c"homestate-checksums";
+const PARENT_NAME: &CStr = c"unix-excl";
+const OPEN_FLAGS: OpenFlags = OpenFlags::SQLITE_OPEN_READ_WRITE.union(OpenFlags::SQLITE_OPEN_NO_MUTEX);
+
+/// A database file or a WAL. The parent's file follows it in the same allocation.
+#[repr(C)]
+struct CheckedFile {
+    base: sqlite3_file,
+    /// `None` only while SQLite opens the database and reads its header.
+    monitor: Option<Arc<Monitor>>,
+    is_wal: bool,
+}
+
+/// Opens the database at `path`. All its connections must have the same `monitor`.
+pub fn open_checked(path: &Path, monitor: &Arc<Monitor>) -> Result<Connection> {
+    static REGISTRATION: Once = Once::new();
+    // SAFETY: the parent is built in and static. Its methods other than `xOpen` ignore their VFS argument.
+    REGISTRATION.call_once(|| unsafe {
+        let parent = *ffi::sqlite3_vfs_find(PARENT_NAME.as_ptr());
+        let file_bytes = parent.szOsFile + size_of::<CheckedFile>() as c_int;
+        let vfs = sqlite3_vfs { szOsFile: file_bytes, zName: NAME.as_ptr(), xOpen: Some(open_file), ..parent };
+        ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
+    });
+    let connection = Connection::open_with_flags_and_vfs(path, OPEN_FLAGS, NAME)?;
+    let mut file: *mut CheckedFile = std::ptr::null_mut();
+    // SAFETY: the opcode writes the pointer of the main file, which `open_file` has initialized.
+    unsafe {
+        control_main_file(&connection, ffi::SQLITE_FCNTL_FILE_POINTER, &mut file);
+        (*file).monitor = Some(monitor.clone());
+    }
+    Ok(connection)
+}
+
+/// Opens a database whose pages have no checksums.
+pub fn open_unchecked(path: &Path) -> Result<Connection> {
+    Ok(Connection::open_with_flags_and_vfs(path, OPEN_FLAGS, PARENT_NAME)?)
+}
+
+/// Leaves room for checksums in an empty database, or in the copy that the next `VACUUM` makes.
+pub fn reserve_checksum_bytes(connection: &Connection) {
+    // SAFETY: the opcode reads and writes one `int`.
+    unsafe { control_main_file(connection, ffi::SQLITE_FCNTL_RESERVE_BYTES, &mut (RESERVED_BYTES as c_int)) }
+}
+
+/// # Safety
+/// `T` is the argument type of `opcode`.
+unsafe fn control_main_file<T>(connection: &Connection, opcode: c_int, argument: &mut T) {
+    let argument = std::ptr::from_mut(argument).cast();
+    let code = unsafe { ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), opcode, argument) };
+    assert_eq!(code, SQLITE_OK, "SQLite itself handles file control {opcode}");
+}
+
+// SQLite calls the functions below with a file of `szOsFile` bytes and with buffers of the stated
+// lengths, and never uses one file from two threads at once.
+
+fn get_parent_file(file: *mut sqlite3_file) -> *mut sqlite3_file {
+    file.cast::<CheckedFile>().wrapping_add(1).cast()
+}
+
+macro_rules! call_parent {
+    ($file:expr, $method:ident $(, $argument:expr)*) => {{
+        let parent = get_parent_file($file);
+        (*(*parent).pMethods).$method.expect("the parent implements version 2")(parent $(, $argument)*)
+    }};
+}
+
+macro_rules! forward_to_parent {
+    ($method:ident($($name:ident: $type:ty),*) -> $result:ty) => {{
+        unsafe extern "C" fn forward(file: *mut sqlite3_file $(, $name: $type)*) -> $result {
+            unsafe { call_parent!(file, $method $(, $name)*) }
+        }
+        Some(forward)
+    }};
+}
+
+/// Version 2 has no memory mapping, which would bypass `xRead`.
+static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+    iVersion: 2,
+    xClose: Some(close_file),
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xTruncate: forward_to_parent!(xTruncate(size: i64) -> c_int),
+    xSync: forward_to_parent!(xSync(flags: c_int) -> c_int),
+    xFileSize: forward_to_parent!(xFileSize(size: *mut i64) -> c_int),
+    xLock: forward_to_parent!(xLock(level: c_int) -> c_int),
+    xUnlock: forward_to_parent!(xUnlock(level: c_int) -> c_int),
+    xCheckReservedLock: forward_to_parent!(xCheckReservedLock(result: *mut c_int) -> c_int),
+    xFileControl: forward_to_parent!(xFileControl(opcode: c_int, argument: *mut c_void) -> c_int),
+    xSectorSize: forward_to_parent!(xSectorSize() -> c_int),
+    xDeviceCharacteristics: Some(get_characteristics),
+    xShmMap: forward_to_parent!(xShmMap(region: c_int, size: c_int, extend: c_int, out: *mut *mut c_void) -> c_int),
+    xShmLock: forward_to_parent!(xShmLock(offset: c_int, count: c_int, flags: c_int) -> c_int),
+    xShmBarrier: forward_to_parent!(xShmBarrier() -> ()),
+    xShmUnmap: forward_to_parent!(xShmUnmap(delete: c_int) -> c_int),
+    xFetch: None,
+    xUnfetch: None,
+};
+
+unsafe extern "C" fn open_file(
+    _vfs: *mut sqlite3_vfs,
+    name: ffi::sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    out_flags: *mut c_int,
+) -> c_int {
+    unsafe {
+        let parent = ffi::sqlite3_vfs_find(PARENT_NAME.as_ptr());
+        let open = |file| (*parent).xOpen.expect("every VFS opens files")(parent, name, file, flags, out_flags);
+        let is_wal = flags & ffi::SQLITE_OPEN_WAL != 0;
+        if !is_wal && flags & ffi::SQLITE_OPEN_MAIN_DB == 0 {
+            return open(file);
+        }
+        (*file).pMethods = std::ptr::null();
+        let code = open(get_parent_file(file));
+        if code == SQLITE_OK {
+            let database = is_wal.then(|| ffi::sqlite3_database_file_object(name).cast::<CheckedFile>());
+            let monitor = database.and_then(|database| (*database).monitor.clone());
+            file.cast::<CheckedFile>().write(CheckedFile {
+                base: sqlite3_file { pMethods: &METHODS },
+                monitor,
+                is_wal,
+            });
+        }
+        code
+    }
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    unsafe {
+        (*file.cast::<CheckedFile>()).monitor = None;
+        call_parent!(file, xClose)
+    }
+}
+
+/// Makes SQLite read whole pages.
+unsafe extern "C" fn get_characteristics(file: *mut sqlite3_file) -> c_int {
+    unsafe { call_parent!(file, xDeviceCharacteristics) & !ffi::SQLITE_IOCAP_SUBPAGE_READ }
+}
+
+unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
+    let read = |buffer: *mut c_void, length: usize, offset: u64| unsafe {
+        call_parent!(file, xRead, buffer, length as c_int, offset as i64)
+    };
+    let CheckedFile { monitor, is_wal, .. } = unsafe { &*file.cast::<CheckedFile>() };
+    let (length, offset) = (length as usize, offset as u64);
+    let condition = if *is_wal {
+        let code = read(buffer, length, offset);
+        let (Some(monitor), Some(index), SQLITE_OK | SQLITE_IOERR_SHORT_READ) =
+            (monitor, wal::find_page(offset, length), code)
+        else {
+            return code;
+        };
+        // A short read fills the rest of the buffer with zeros.
+        monitor.check_wal_page(index, unsafe { &mut *buffer.byte_add(length - PAGE_BYTES).cast::<Page>() })
+    } else {
+        let (mut page, start) = ([0; PAGE_BYTES], offset as usize % PAGE_BYTES);
+        let code = read(page.as_mut_ptr().cast(), PAGE_BYTES, offset - start as u64);
+        if code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ {
+            return code;
+        }
+        let is_new_file = code == SQLITE_IOERR_SHORT_READ && offset < PAGE_BYTES as u64 && page == [0; PAGE_BYTES];
+        let condition =
+            if is_new_file { Condition::Intact } else { page::check_page(&mut page, get_page_number(offset)) };
+        let Some(bytes) = page.get(start..start + length) else { return ffi::SQLITE_IOERR_READ };
+        unsafe { buffer.copy_from_nonoverlapping(bytes.as_ptr().cast(), length) };
+        condition
+    };
+    if let Some(monitor) = monitor.as_ref().filter(|_| condition != Condition::Intact) {
+        monitor.set_damaged(true);
+    }
+    if condition == Condition::Damaged { SQLITE_IOERR_DATA } else { SQLITE_OK }
+}
+
+unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, length: c_int, offset: i64) -> c_int {
+    let write = |bytes: &[u8]| unsafe { call_parent!(file, xWrite, bytes.as_ptr().cast(), length, offset) };
+    let CheckedFile { monitor, is_wal, .. } = unsafe { &*file.cast::<CheckedFile>() };
+    let bytes = unsafe { std::slice::from_raw_parts(buffer.cast::<u8>(), length as usize) };
+    if *is_wal {
+        let code = write(bytes);
+        if let (Some(monitor), Some(index)) = (monitor, wal::find_page(offset as u64, bytes.len())) {
+            monitor.record_wal_page(index, bytes.last_chunk().filter(|_| code == SQLITE_OK));
+        }
+        return code;
+    }
+    match Page::try_from(bytes) {
+        Ok(mut page) if offset > 0 || usize::from(page[RESERVED_BYTES_OFFSET]) == RESERVED_BYTES => {
+            page::seal_page(&mut page, get_page_number(offset as u64));
+            write(&page)
+        }
+        _ => ffi::SQLITE_IOERR_WRITE,
+    }
+}
+
+fn get_page_number(offset: u64) -> u32 {
+    (offset / PAGE_BYTES as u64) as u32 + 1
+}

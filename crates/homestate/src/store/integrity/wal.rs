@@ -1,0 +1,82 @@
+//! Reads SQLite's WAL, also past a damaged frame, where SQLite stops.
+//!
+//! The format is in section 4 of <https://www.sqlite.org/fileformat2.html>. A frame's checksum continues
+//! that of the frame before it, which is stored there, so each frame can be checked by itself.
+
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+use super::page::{PAGE_BYTES, read_u32};
+
+const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Frame {
+    pub page_number: u32,
+    /// The size of the database if the frame ends a transaction, and otherwise 0.
+    pub page_count: u32,
+    /// Of the page in the file.
+    pub offset: u64,
+    /// The page and its number match the checksum.
+    pub is_valid: bool,
+    /// SQLite's recovery would accept this frame and all before it.
+    pub is_recoverable: bool,
+}
+
+/// Returns the index of the frame whose page is the end of the `length` bytes at `offset`.
+pub(super) fn find_page(offset: u64, length: usize) -> Option<usize> {
+    let end = (offset as usize + length).checked_sub(HEADER_BYTES)?;
+    (length >= PAGE_BYTES && end.is_multiple_of(FRAME_BYTES)).then(|| end / FRAME_BYTES - 1)
+}
+
+/// SQLite writes checksums in the byte order of the machine that starts the WAL.
+fn extend_checksum([mut first, mut second]: [u32; 2], bytes: &[u8]) -> [u32; 2] {
+    for words in bytes.as_chunks::<4>().0.as_chunks::<2>().0 {
+        first = first.wrapping_add(u32::from_ne_bytes(words[0])).wrapping_add(second);
+        second = second.wrapping_add(u32::from_ne_bytes(words[1])).wrapping_add(first);
+    }
+    [first, second]
+}
+
+fn read_pair(bytes: &[u8], offset: usize) -> [u32; 2] {
+    [read_u32(bytes, offset), read_u32(bytes, offset + 4)]
+}
+
+/// Returns the frames written since the WAL was last restarted. Older ones have another salt.
+pub(super) fn read_frames(file: &File) -> io::Result<Vec<Frame>> {
+    let frame_count = (file.metadata()?.len() as usize).saturating_sub(HEADER_BYTES) / FRAME_BYTES;
+    let (mut header, mut bytes, mut frames) = ([0; HEADER_BYTES], [0; FRAME_BYTES], Vec::new());
+    if frame_count == 0 {
+        return Ok(frames);
+    }
+    file.read_exact_at(&mut header, 0)?;
+    // A frame continues the previous checksum as stored or, if that is what was damaged, as computed.
+    let mut previous = [read_pair(&header, 24), extend_checksum([0, 0], &header[..24])];
+    let mut is_recoverable = previous[0] == previous[1];
+    let (mut salt, mut current_count) = (is_recoverable.then(|| read_pair(&header, 16)), 0);
+    for index in 0..frame_count {
+        let offset = (HEADER_BYTES + index * FRAME_BYTES) as u64;
+        file.read_exact_at(&mut bytes, offset)?;
+        let compute = |start| extend_checksum(extend_checksum(start, &bytes[..8]), &bytes[FRAME_HEADER_BYTES..]);
+        let (stored, computed) = (read_pair(&bytes, 16), compute(previous[0]));
+        let is_chained = stored == computed;
+        let is_valid = is_chained || (previous[0] != previous[1] && stored == compute(previous[1]));
+        let has_salt = *salt.get_or_insert(read_pair(&bytes, 8)) == read_pair(&bytes, 8);
+        if has_salt || (is_valid && current_count == index) {
+            current_count = index + 1;
+        }
+        is_recoverable &= is_chained && has_salt;
+        previous = [stored, computed];
+        let ([page_number, page_count], offset) = (read_pair(&bytes, 0), offset + FRAME_HEADER_BYTES as u64);
+        frames.push(Frame { page_number, page_count, offset, is_valid, is_recoverable });
+    }
+    frames.truncate(current_count);
+    Ok(frames)
+}
+
+/// Reports whether recovery would drop a transaction that another one follows. A power loss can tear
+/// only the last, because the next starts after its sync.
+pub(super) fn has_unrecoverable_commit(frames: &[Frame]) -> bool {
+    frames.iter().filter(|frame| frame.is_valid && !frame.is_recoverable && frame.page_count > 0).count() > 1
+}

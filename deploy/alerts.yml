@@ -78,6 +78,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A webhook may or may not have taken effect. Ask its target, and report the outcome."
+      - alert: HomestateSettingsDiffer
+        expr: homestate_different_settings == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node's webhook targets differ from the cluster's, so it leads no shard. Correct its node.toml."
       - alert: HomestateOutboxPaused
         expr: max(homestate_outbox_paused) == 1
         for: 1h

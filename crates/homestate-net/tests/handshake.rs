@@ -190,3 +190,12 @@ async fn highest_common_version_is_selected_and_disjoint_ranges_are_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn device_refuses_a_revoked_node() {
+    let cluster = Cluster::new();
+    let mut device = cluster.issue_device(1, 0);
+    device.trust_root.revoked_nodes.insert(1);
+    let (client, _) = run_handshake(Connector::for_node(&device, Protocol::Sync), &cluster.acceptor).await;
+    assert!(client.unwrap_err().to_string().contains("node/1 was removed"));
+}

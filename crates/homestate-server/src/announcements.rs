@@ -1,6 +1,10 @@
 //! What a node tells the cluster about its own configuration: its addresses, and the settings that must agree.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use homestate_consensus::{ClusterChange, NodeInfo, SettingsDigest};
@@ -9,6 +13,8 @@ use ring::digest::{SHA256, digest};
 use crate::{Node, config::WebhookConfig, files};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// No other node knows where a moved node is until it has reached one of them.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Covers what decides where an effect goes, whether the target accepts it, and whether it may be sent again.
 /// File paths and timeouts may differ between nodes.
@@ -47,15 +53,20 @@ pub(crate) async fn report_settings(node: Arc<Node>) {
 /// processes with one id cannot alternate.
 pub(crate) async fn announce_addresses(node: Arc<Node>) {
     let (mut maps, configured) = (node.consensus.watch_cluster_map(), node.config.node.to_node_info());
+    let deadline = Instant::now() + MOVE_TIMEOUT;
     let list_addresses = |info: &NodeInfo| [&info.address, &info.http_address, &info.peer_address].map(String::clone);
     let is_outdated = |info: &NodeInfo| list_addresses(info) != list_addresses(&configured);
     while maps.wait_for(|map| map.get_node(configured.id).is_some_and(is_outdated)).await.is_ok() {
         match node.consensus.change_cluster(ClusterChange::MoveNode(configured.clone())).await {
             Ok(_) => return tracing::info!(address = configured.address, "the cluster has this node's new addresses"),
-            Err(error) => tracing::warn!(
-                %error,
-                "cannot announce this node's new addresses; it must reach a node whose address has not changed"
-            ),
+            Err(error) => tracing::warn!(%error, "cannot announce this node's new addresses"),
+        }
+        let status = node.consensus.get_cluster_status().await;
+        let is_alone =
+            status.is_ok_and(|status| status.nodes.iter().all(|other| other.id == configured.id || !other.up));
+        if is_alone && Instant::now() >= deadline {
+            tracing::error!("this node has new addresses and reaches no other node; move one node at a time");
+            return node.consensus.stop().await;
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
     }

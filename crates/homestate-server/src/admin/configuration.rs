@@ -75,7 +75,7 @@ pub struct NewDeviceIssuer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RevokeNode {
-    /// Revokes the node even if a shard loses its quorum.
+    /// Revokes the node even if a shard loses its quorum, or if the cluster does not know its id.
     #[serde(default)]
     pub force: bool,
 }
@@ -152,7 +152,10 @@ pub async fn revoke_node(
     Path(id): Path<NodeId>,
     JsonBody(RevokeNode { force }): JsonBody<RevokeNode>,
 ) -> NodeResult<Json<Done>> {
-    let is_safe = find_node_to_revoke(&node, id).await?.is_none_or(|status| status.safe_to_stop);
+    let is_safe = match find_node_to_revoke(&node, id).await {
+        Err(NodeError::Core(Error::NotFound(_))) if force && u32::try_from(id).is_ok() => true,
+        result => result?.is_none_or(|status| status.safe_to_stop),
+    };
     if !is_safe && !force && node.is_member(id) {
         return Err(NodeError::Conflict(format!(
             "a shard would have no quorum without node {id}; `force` accepts that"

@@ -103,3 +103,18 @@ async fn backup_is_restored_on_hosts_with_new_addresses() {
     reader.sync().await.unwrap();
     assert!(["before", "after"].iter().all(|key| !reader.get(key).unwrap().item.is_absent()));
 }
+
+#[test]
+fn cluster_directory_of_the_first_release_gets_a_successor() {
+    let (root, fixtures) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"));
+    std::fs::copy(fixtures.join("0.1.0-cluster/cluster.toml"), root.path().join("cluster.toml")).unwrap();
+    for name in ["authority.json", "ca.pem", "admin.token", "service.token"] {
+        std::fs::copy(fixtures.join("0.1.0/test-only-credentials").join(name), root.path().join(name)).unwrap();
+    }
+    let (directory, hosts) =
+        (root.path().join("successor"), ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(str::to_owned));
+    assert_eq!(init_cluster(&directory, &hosts, &["--from", root.path().to_str().unwrap()]).0, 0);
+    let cluster = Config::load(&directory.join("nodes/4/node.toml")).unwrap().cluster;
+    assert_eq!((cluster.initial_shard_count, cluster.revoked_nodes), (24, vec![1, 2, 3]));
+    assert_eq!(std::fs::read(directory.join("ca.pem")).unwrap(), std::fs::read(root.path().join("ca.pem")).unwrap());
+}

@@ -48,7 +48,7 @@ pub(crate) use self::{
     record::find_records,
     resume::{Answer, DeferredRequest, resume_action},
     watch::ServiceWatches,
-    write::save_writes,
+    write::{RepeatedTransaction, save_writes},
 };
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},

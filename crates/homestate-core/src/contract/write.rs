@@ -3,8 +3,6 @@
 //! Only the caller can tell a retry from a second write of the same value, so it names the
 //! transaction with a request id.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -84,36 +82,41 @@ pub(crate) fn save_writes(
     }
 }
 
+/// A transaction that the authority stored twice, because a restore had lost its receipt.
+pub(crate) struct RepeatedTransaction {
+    pub receipt_key: String,
+    pub uploaded_receipt: Version,
+    /// Each write's original version, and that of its repetition.
+    pub version_pairs: Vec<(Version, Version)>,
+}
+
 impl WriteId {
-    /// Returns the live writes after `position`, with their receipts, of each transaction that the authority had already
-    /// stored by then. A store uploads such an original if the cloud service repeated the transaction after a restore.
-    pub(crate) fn find_duplicate_writes(view: &mut dyn ItemView, position: Position) -> Result<Vec<(String, Version)>> {
-        let scan = |view: &mut dyn ItemView, prefix| {
-            let (selectors, mut writes) = (SelectorSet { prefixes: vec![prefix], ..Default::default() }, Vec::new());
-            view.scan_changes(position, &selectors, &mut |key, version| writes.push((key.to_owned(), version)))
-                .map(|()| writes)
-        };
-        let (mut duplicates, mut versions) = (Vec::new(), BTreeSet::new());
-        for (key, version) in scan(view, RECEIPT_PREFIX)? {
-            let (mut uploaded, mut stored) = (None, Vec::new());
-            for live in view.get_item(&key)?.versions.iter().filter(|live| live.device == DeviceId::CLOUD) {
-                let Some(receipt) = live.value.as_deref().map(system::decode_value::<Receipt>).transpose()? else {
-                    continue;
-                };
-                if live.version == version {
-                    uploaded = Some(receipt);
+    /// Returns the transactions whose receipt was uploaded after `position`, and that had another by then.
+    pub(crate) fn find_repeated_transactions(
+        view: &mut dyn ItemView,
+        position: Position,
+    ) -> Result<Vec<RepeatedTransaction>> {
+        let (selectors, mut uploads) =
+            (SelectorSet { prefixes: vec![RECEIPT_PREFIX], ..Default::default() }, Vec::new());
+        view.scan_changes(position, &selectors, &mut |key, version| uploads.push((key.to_owned(), version)))?;
+        let mut transactions = Vec::new();
+        for (receipt_key, uploaded_receipt) in uploads {
+            let (mut original, mut repetition) = (None, None);
+            for live in view.get_item(&receipt_key)?.versions.iter().filter(|live| live.device == DeviceId::CLOUD) {
+                let receipt = live.value.as_deref().map(system::decode_value::<Receipt>).transpose()?;
+                if live.version == uploaded_receipt {
+                    original = receipt;
                 } else if live.position <= Some(position) {
-                    stored.push(receipt.content_hash);
+                    repetition = receipt;
                 }
             }
-            if let Some(receipt) = uploaded.filter(|receipt| stored.contains(&receipt.content_hash)) {
-                versions.extend(receipt.versions);
-                duplicates.push((key, version));
+            if let Some((original, repetition)) = original.zip(repetition)
+                && original.content_hash == repetition.content_hash
+            {
+                let version_pairs = original.versions.into_iter().zip(repetition.versions).collect();
+                transactions.push(RepeatedTransaction { receipt_key, uploaded_receipt, version_pairs });
             }
         }
-        if !versions.is_empty() {
-            duplicates.extend(scan(view, "")?.into_iter().filter(|(_, version)| versions.contains(version)));
-        }
-        Ok(duplicates)
+        Ok(transactions)
     }
 }

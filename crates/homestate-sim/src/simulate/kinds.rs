@@ -48,12 +48,7 @@ impl Kinds {
             (Refund, 0.3),
             (Directive, 0.2),
         ];
-        let mut kinds =
-            Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect());
-        if kinds.contains(CloudRestore) {
-            kinds.0.remove(&Service);
-        }
-        kinds
+        Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect())
     }
 
     pub fn contains(&self, kind: Kind) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! Its answers are provisional until the archive has them. After a restore it repeats each write or action whose answer
 //! was provisional, with the same request id, and the history records only the last answer. So a first attempt that
-//! survives beside the second is a finding.
+//! survives beside the second is a finding. A write is repeated only after the restore hold: an earlier repetition takes a
+//! second version until the first is reported, which a history cannot express.
 
 use std::fmt;
 
@@ -17,6 +18,7 @@ use homestate_core::{
     contract::{self, ActionWrite, WriteId},
     item::{Basis, PreparedWrite},
     request::{Request, Response},
+    restore,
     view::ItemView,
 };
 use rand::{Rng as _, rngs::SmallRng};
@@ -178,6 +180,12 @@ impl ServiceOperation {
     ) -> Result<Option<Answer>> {
         if matches!(self.task, Task::Read { .. }) && self.generation < cloud.cluster.generation {
             (self.start_ns, self.generation) = (history.read_clock_ns(), cloud.cluster.generation);
+        }
+        if matches!(self.task, Task::Write(_)) && self.generation < cloud.cluster.generation {
+            let Some(&node) = cloud.cluster.list_serving_nodes(household.shard).first() else { return Ok(None) };
+            if restore::get_awaited_devices(cloud.cluster.get_log(node, household)?)?.is_some() {
+                return Ok(None);
+            }
         }
         let Some(answer) = &self.answer else {
             let Some(response) = self.request.poll_response(cloud)? else { return Ok(None) };

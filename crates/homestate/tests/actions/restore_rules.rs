@@ -1,12 +1,12 @@
 //! The rules of a cloud restore. Each test is the shortest trace that breaks a promise without its rule.
 
 use homestate::{
-    CloseReason, Error, Role,
+    CloseReason, Error, Role, Version,
     action::{Action, Executor, Outcome, Reason},
     core::{
         self, DeviceId,
         contract::{self, ActionId, EffectState},
-        item::PreparedWrite,
+        item::{Basis, PreparedWrite},
         membership,
         request::{Request, Response},
         restore::{self, ArchiveProgress},
@@ -462,24 +462,34 @@ fn writes_are_relayed_but_not_confirmed_during_the_hold() {
     assert_eq!(get_confirmation(&world), (true, true, 0));
 }
 
+/// The cloud service replaces the values of `note`, always with the same request id.
+fn put_note(world: &mut ArchivedWorld) -> Vec<Version> {
+    let basis = Basis { supersedes: world.log.get_item("note").unwrap().get_version_ids(), read_position: 0 };
+    let write = PreparedWrite { key: "note".into(), value: Some("text".into()), basis };
+    let call =
+        world.start_call(Request::WriteOnce(contract::WriteId::new("put".into(), &"text").unwrap(), vec![write]));
+    let Some(Ok(Response::Written(versions))) = world.poll_call(call) else { panic!("the put failed") };
+    versions
+}
+
 #[test]
 fn put_that_the_service_repeats_during_the_hold_is_stored_once() {
-    let mut world = ArchivedWorld::create();
-    let put = |world: &mut ArchivedWorld| {
-        let write = PreparedWrite { key: "note".into(), value: Some("text".into()), basis: Default::default() };
-        let id = contract::WriteId::new("put".into(), &"text").unwrap();
-        let call = world.start_call(Request::WriteOnce(id, vec![write]));
-        let Some(Ok(Response::Written(versions))) = world.poll_call(call) else { panic!("the put failed") };
-        versions
-    };
-    put(&mut world);
-    world.sync(PHONE);
-    world.restore();
-    let versions = put(&mut world);
-    world.sync_all();
-    assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), versions);
-    assert_eq!(world.get_store(PHONE).get("note").unwrap().item.get_version_ids(), versions);
-    assert_eq!(put(&mut world), versions);
+    for is_overwritten in [false, true] {
+        let mut world = ArchivedWorld::create();
+        world.put_from_cloud("note", "archived");
+        world.advance_archive();
+        put_note(&mut world);
+        world.sync(PHONE);
+        let overwrite = is_overwritten.then(|| vec![world.get_store(PHONE).put("note", "later").unwrap()]);
+        world.sync(PHONE);
+        world.restore();
+        let versions = put_note(&mut world);
+        world.sync_all();
+        assert_eq!(put_note(&mut world), versions);
+        let expected = overwrite.unwrap_or(versions);
+        assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), expected);
+        assert_eq!(world.get_store(PHONE).get("note").unwrap().item.get_version_ids(), expected);
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //!    has committed, the authority evaluates no message and sends no part of the log, and
 //!    [`is_recovery_running`] tells other readers to wait.
 
+mod duplicates;
 mod repair;
 pub(super) mod upload;
 
@@ -93,9 +94,9 @@ impl Evaluator<'_> {
             *repair = Some(current);
             return Ok(());
         }
+        let restore_position = self.household.restore.start_position;
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            let duplicates = contract::WriteId::find_duplicate_writes(overlay, recovery.start_position)?;
-            duplicates.into_iter().try_for_each(|(key, version)| overlay.retire(&key, version))?;
+            duplicates::retire_duplicate_writes(overlay, &current, restore_position, recovery.start_position)?;
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {
                 // Above the fork, a position of the lost log means nothing in this one.

@@ -54,6 +54,11 @@ pub trait ItemView {
         Ok(None)
     }
 
+    /// Returns the value of the policy that a device received when it joined. It applies until the log has a policy.
+    fn read_initial_policy(&mut self) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
     /// Returns the value of the ledger `key` if the authority has sent one ahead of this view's log.
     fn find_early_ledger(&self, _key: &str) -> Option<&[u8]> {
         None

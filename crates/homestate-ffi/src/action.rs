@@ -120,6 +120,8 @@ pub struct ActionStatus {
     pub outcome: Option<Outcome>,
     pub contested: bool,
     pub charged: Option<u64>,
+    /// The effect cost more than the declared amount.
+    pub overcharged: bool,
     pub result_json: Option<String>,
 }
 
@@ -136,6 +138,7 @@ impl From<contract::ActionStatus> for ActionStatus {
             outcome: status.outcome,
             contested: status.contested,
             charged: status.charged,
+            overcharged: status.overcharged,
             result_json: status.result.map(|result| result.as_str().to_owned()),
         }
     }

@@ -11,8 +11,10 @@ use crate::{
     Connector, Framed, InviteSecret, Result, TrustRoot, authority::parse_signing_request, invite::compute_sha256,
 };
 
-/// The frame limit. The client is not authenticated yet, so it is small.
+/// The frame limit of a request. The client is not authenticated yet, so it is small.
 pub const MAX_FRAME_BYTES: usize = 16 << 10;
+/// A response also holds the policy, of up to 64 KiB.
+pub const MAX_RESPONSE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -35,6 +37,8 @@ pub struct Issued {
     pub addresses: Vec<String>,
     /// The node that leads the household's shard, so that the first session needs no proxy.
     pub leader_address: Option<String>,
+    /// For `Enroll`, the value of the household's policy item, which binds the device before its first sync.
+    pub policy: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -66,7 +70,7 @@ pub async fn send_request<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     request: &Request,
 ) -> Result<Response> {
-    let mut framed = Framed::new(connector.connect(stream).await?.stream, MAX_FRAME_BYTES);
+    let mut framed = Framed::new(connector.connect(stream).await?.stream, MAX_RESPONSE_BYTES);
     framed.send(request).await?;
     framed.receive().await
 }

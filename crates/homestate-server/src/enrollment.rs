@@ -24,6 +24,7 @@ pub(crate) async fn serve_request(node: &Arc<Node>, accepted: Accepted<TcpStream
         Err(NodeError::Core(Error::PermissionDenied(cause))) => Err(Refusal::Rejected(cause)),
         Err(error) => Err(Refusal::Rejected(error.to_string())),
     };
+    let mut framed = Framed::new(framed.into_parts().0, enrollment::MAX_RESPONSE_BYTES);
     framed.queue(&response)?;
     framed.shutdown().await
 }
@@ -34,6 +35,7 @@ async fn issue_certificate(
     client: Option<(Identity, Vec<u8>)>,
 ) -> NodeResult<Issued> {
     let trust = node.get_device_trust();
+    let mut policy = None;
     let (household, certificate) = match (request, client) {
         (Request::Enroll { household, secret, device_name, signing_request }, _) => {
             let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;
@@ -41,6 +43,10 @@ async fn issue_certificate(
             let request =
                 membership::Request::Enroll { secret_hash: secret.compute_hash(), device, name: device_name, key_hash };
             let record = submit_device_request(node, household, request).await?;
+            policy = match node.submit_membership_request(household, membership::Request::GetPolicy).await? {
+                membership::Response::Policy(policy) => policy,
+                other => return Err(NodeError::from_unexpected(other)),
+            };
             tracing::info!(%household, %device, "enrolled a device");
             let identity = DeviceIdentity { household, principal: record.get_principal() };
             (
@@ -70,6 +76,7 @@ async fn issue_certificate(
         revoked_nodes: node.consensus.get_cluster_map().list_revoked_nodes(),
         addresses: node.get_address_list(household).addresses,
         leader_address: leader.and_then(|leader| node.get_device_address(leader.node)),
+        policy,
     })
 }
 

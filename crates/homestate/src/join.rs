@@ -22,6 +22,8 @@ use crate::{
 const PENDING_KEYS_FILE: &str = "join.keys";
 /// The hash of the invite that created the store.
 const INVITE_DOCUMENT: &str = "joined_invite";
+/// The policy at the time of the join.
+pub(crate) const INITIAL_POLICY_DOCUMENT: &str = "initial_policy";
 
 type PendingKeys = Vec<([u8; 32], DeviceKey)>;
 
@@ -37,12 +39,15 @@ pub(crate) async fn join_household(directory: &Path, name: &str, invite: &Invite
         }
         result => {
             result?;
-            let (enrollment, leader_address) = enroll_pending_key(&path, name, invite, &options).await?;
+            let (enrollment, leader_address, policy) = enroll_pending_key(&path, name, invite, &options).await?;
             let directory = directory.to_owned();
             network::run_blocking(move || {
                 let Enrollment { credentials, addresses } = enrollment.clone();
                 let device = Device::create(directory, credentials, addresses, options)?;
                 leader_address.into_iter().for_each(|address| device.context.initialize_leader_address(address));
+                if let Some(policy) = policy {
+                    device.write(|transaction| transaction.write_document(INITIAL_POLICY_DOCUMENT, &policy))?;
+                }
                 enrollment.save(&device.context).map(|()| device)
             })
             .await?
@@ -65,7 +70,7 @@ async fn enroll_pending_key(
     name: &str,
     invite: &Invite,
     options: &Options,
-) -> Result<(Enrollment, Option<String>)> {
+) -> Result<(Enrollment, Option<String>, Option<Vec<u8>>)> {
     let (mut keys, invite_hash) = (read_pending_keys(path)?, invite.secret.compute_hash());
     if keys.iter().all(|(hash, _)| *hash != invite_hash) {
         keys.push((invite_hash, DeviceKey::generate().map_err(build_credentials_error)?));

@@ -44,11 +44,11 @@ pub enum ActionCommand {
     Explain { file: PathBuf },
     /// Show an action's state and outcome
     Status { request_id: String },
-    /// Cancel a held action
+    /// Cancel a held action, or an effect that has not started
     Cancel { request_id: String },
     /// List the household's actions
     List,
-    /// Settle a committed action with its outcome
+    /// Settle a committed action with its outcome. While its effect is pending, only succeeded is accepted
     Report {
         request_id: String,
         /// succeeded, failed, not_run or unknown
@@ -127,6 +127,7 @@ fn format_status(status: &ActionStatus) -> String {
         status.reason.map(|reason| format!(", {reason}")),
         status.outcome.map(|outcome| format!(", outcome {outcome}")),
         status.charged.map(|amount| format!(", charged {amount}")),
+        status.overcharged.then(|| ", more than declared".to_owned()),
         status.contested.then(|| ", contested".to_owned()),
         status.detail.as_deref().map(|detail| format!("\n  {}", escape_controls(detail))),
         (!status.changed_keys.is_empty()).then(|| format!("\n  keys: {}", status.changed_keys.join(", "))),

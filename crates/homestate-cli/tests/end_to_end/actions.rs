@@ -1,5 +1,7 @@
 //! The gate, effects and budgets, through the commands and their exit codes.
 
+mod lifecycle;
+
 use serde_json::{Value, json};
 
 use crate::support::*;

@@ -166,7 +166,11 @@ pub fn get_policy(view: &mut dyn ItemView) -> Result<Policy> {
 /// Returns `None` if no owner has set a policy.
 pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
     let select_latest = |left, right| std::cmp::max_by_key(left, right, |stored: &StoredPolicy| stored.set_at_ms);
-    Ok(system::read_value(view, POLICY_KEY, select_latest)?.map(|stored| stored.policy))
+    let stored = match system::read_value(view, POLICY_KEY, select_latest)? {
+        None => view.read_initial_policy()?.map(|value| system::decode_value(&value)).transpose()?,
+        stored => stored,
+    };
+    Ok(stored.map(|stored| stored.policy))
 }
 
 pub(super) fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<KindPolicy>> {

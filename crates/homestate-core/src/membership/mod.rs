@@ -44,6 +44,8 @@ pub enum Request {
     RemoveDevice { device: DeviceId },
     /// Operator only. Fails if the device was removed. A restored cloud may not list the device yet.
     CheckRenewal { device: DeviceId },
+    /// Operator only. Returns what a joining device must obey before its first sync.
+    GetPolicy,
     /// Operator only, on a [`directory`].
     ReserveExternalId { external_id: String, candidate: HouseholdId },
     /// Operator only, on a [`directory`].
@@ -63,6 +65,8 @@ pub enum Response {
         record: Option<DeviceRecord>,
         now_ms: i64,
     },
+    /// The value of the policy's system item.
+    Policy(Option<Vec<u8>>),
     HouseholdId(HouseholdId),
     Done,
 }
@@ -89,6 +93,10 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             enroll_device(context, &secret_hash, device, name, key_hash).map(Response::Device)
         }
         Request::RemoveDevice { device } => remove_device(context, device).map(Response::Device),
+        Request::GetPolicy => {
+            let item = context.transaction.get_item(contract::POLICY_KEY)?;
+            Ok(Response::Policy(item.iter_values().last().map(|value| value.to_vec())))
+        }
         Request::ReserveExternalId { external_id, candidate } => {
             validate_name("external id", &external_id)?;
             directory::reserve_external_id(context.transaction, &external_id, candidate).map(Response::HouseholdId)

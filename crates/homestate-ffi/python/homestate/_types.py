@@ -102,7 +102,7 @@ class Action:
     reads: Sequence[Read] = ()
     spend: Spend | None = None
     writes: Mapping[str, Value | None] = field(default_factory=dict)
-    executor: ffi.Executor = ffi.Executor.NONE
+    executor: ffi.Executor = ffi.Executor.DEFAULT
     payload: Any = None
     consistency: ffi.Consistency | None = None
     idempotency_key: str | None = None

@@ -72,13 +72,13 @@ pub(crate) fn build_credentials_error(error: homestate_net::Error) -> Error {
     Error::from_invalid_input(error.to_string())
 }
 
-/// Redeems `invite`, and also returns the leader's address. It may be repeated with the same `private_key`.
+/// Redeems `invite`, and also returns the leader's address and the policy. It may be repeated with the same `private_key`.
 pub(crate) async fn enroll(
     invite: &Invite,
     device_name: &str,
     private_key: DeviceKey,
     options: &Options,
-) -> Result<(Enrollment, Option<String>)> {
+) -> Result<(Enrollment, Option<String>, Option<Vec<u8>>)> {
     let request = Request::Enroll {
         household: invite.household,
         secret: invite.secret,
@@ -103,9 +103,9 @@ pub(crate) async fn enroll(
     };
     let result = tokio::time::timeout(options.request_timeout, attempts).await;
     let mut issued = result.map_err(|_| Error::from_timeout("join", options.request_timeout, cause))??;
-    let leader_address = issued.leader_address.take();
+    let (leader_address, policy) = (issued.leader_address.take(), issued.policy.take());
     enrollment.accept_issued(issued);
-    Ok((enrollment, leader_address))
+    Ok((enrollment, leader_address, policy))
 }
 
 /// Replaces the certificate. The cloud accepts the old one for this even if it has expired.

@@ -298,6 +298,10 @@ impl ItemView for StoreTransaction<'_> {
         Ok(items)
     }
 
+    fn read_initial_policy(&mut self) -> core::Result<Option<Vec<u8>>> {
+        Ok(self.read_document(crate::join::INITIAL_POLICY_DOCUMENT)?)
+    }
+
     fn find_early_ledger(&self, key: &str) -> Option<&[u8]> {
         let mut ledgers = self.state.early_ledgers.iter().filter(|ledger| ledger.position > self.state.head.position);
         ledgers.find(|ledger| ledger.key == key).map(|ledger| &ledger.value[..])

@@ -1,5 +1,6 @@
 //! What a release has stored stays readable. `tests/fixtures/README.md` describes the files.
 
+mod actions;
 mod generate;
 mod session;
 

@@ -1,10 +1,18 @@
 //! Devices that sync with each other over mutual TLS on loopback, with no cloud.
 
-use std::{net::UdpSocket, sync::Arc, time::Duration};
+use std::{
+    net::UdpSocket,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
+use futures::future::BoxFuture;
 use homestate::{
-    Device, DeviceId, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role, action::MemoryGuard,
-    core::wire::PROTOCOL_VERSIONS,
+    BoxedStream, Device, DeviceId, Dialer, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role,
+    action::MemoryGuard, core::wire::PROTOCOL_VERSIONS,
 };
 use homestate_net::{CertificateAuthority, Credentials, DeviceIdentity};
 use tempfile::TempDir;
@@ -108,4 +116,37 @@ async fn devices_find_their_hub_by_mdns_on_loopback() {
     phone.put("from/phone", "1").unwrap();
     wait_for_key(&phone, "from/hub").await;
     wait_for_key(&hub, "from/phone").await;
+}
+
+/// Serves each connection for an instant of simulated time, which is enough for a whole exchange.
+struct DisconnectingHub {
+    hub: Device,
+    dial_count: AtomicUsize,
+}
+
+impl Dialer for DisconnectingHub {
+    fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<'a, std::io::Result<BoxedStream>> {
+        let (hub, (device_end, hub_end)) = (self.hub.clone(), tokio::io::duplex(64 << 10));
+        self.dial_count.fetch_add(1, Ordering::SeqCst);
+        tokio::spawn(async move {
+            tokio::time::timeout(Duration::from_millis(10), hub.serve_peer_stream(Box::new(hub_end))).await
+        });
+        Box::pin(async { Ok(Box::new(device_end) as BoxedStream) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_that_die_after_an_empty_exchange_are_retried_with_backoff() {
+    let fixture = Fixture::new();
+    let dialer = Arc::new(DisconnectingHub { hub: fixture.create_device(1, 1), dial_count: AtomicUsize::new(0) });
+    let options = Options { guard: Arc::new(MemoryGuard::default()), dialer: dialer.clone(), ..Options::default() };
+    let phone =
+        Device::create(fixture.root.path().join("2"), fixture.issue_credentials(1, 2), Vec::new(), options).unwrap();
+    dialer.hub.put("seat", "aisle").unwrap();
+    let _session = phone.follow_peer("hub:1");
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert!(!phone.get("seat").unwrap().item.is_absent());
+    let dial_count = dialer.dial_count.load(Ordering::SeqCst);
+    assert!((10..=20).contains(&dial_count), "{dial_count}");
+    assert!(phone.get_sync_state().get_last_error().unwrap().contains("hub:1"));
 }

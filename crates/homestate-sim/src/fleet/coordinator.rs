@@ -75,6 +75,7 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
     let cluster_options = ClusterOptions {
         enable_test_controls: true,
+        public_addresses: workload.load_balancer.iter().flat_map(|balancer| balancer.list_public_addresses()).collect(),
         replication_factor: Some(workload.servers.replication_factor.try_into().context("replication_factor")?),
         ..ClusterOptions::for_loopback(workload.servers.count, None)?
     };

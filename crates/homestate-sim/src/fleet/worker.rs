@@ -54,9 +54,14 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     }
     let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
     let cluster = ClusterDirectory::open(&arguments.cluster)?;
+    ensure!(
+        workload.load_balancer.is_none() || arguments.start_at.is_none(),
+        "load_balancer is supported only by `run`"
+    );
     let context = Arc::new(Context {
         generators: workload.item_classes.iter().map(ValueGenerator::calibrate).collect(),
         admin: cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60)),
+        server_addresses: cluster.get_nodes().iter().map(|node| node.device_address.clone()).collect(),
         node_ids: cluster.get_nodes().iter().map(|node| node.id).collect(),
         device_directory: device_directory.path().to_owned(),
         history_directory: arguments.common.get_history_directory(),

@@ -1,6 +1,7 @@
 //! Actions: planning from local reads, submission, the wait for the decision, duplicates and retries.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context as _, Result, bail};
 use homestate_check::history::{self, ActionId, Operation, RefusalReason, read_clock_ns};
@@ -55,16 +56,18 @@ pub fn convert_state(status: &ActionStatus) -> history::ActionState {
 }
 
 impl Session<'_> {
-    /// A new device has no share while its download has not reached the budget, which precedes its own enrollment.
-    fn read_share(&self, budget: &str) -> homestate::Result<u64> {
-        let read = || Ok(self.handle.get_budget(budget)?.local_share);
-        match read() {
-            Err(homestate::Error::Core(homestate_core::Error::NotFound(_))) => {
-                let shows_enrollment = self.handle.list_devices()?.iter().any(|record| record.device == self.device.id);
-                if shows_enrollment { read() } else { Ok(0) }
-            }
-            result => result,
+    /// Returns `None` only while the runner has seen the device neither return `name` nor finish a sync.
+    pub(super) fn read_budget(&self, name: &str) -> homestate::Result<Option<homestate::action::BudgetStatus>> {
+        let device = self.device;
+        let must_exist = device.has_synchronized.load(SeqCst) || device.returned_budgets.lock().contains(name);
+        match self.handle.get_budget(name) {
+            Err(homestate::Error::Core(homestate_core::Error::NotFound(_))) if !must_exist => Ok(None),
+            result => result.inspect(|_| _ = device.returned_budgets.lock().insert(name.to_owned())).map(Some),
         }
+    }
+
+    fn read_share(&self, budget: &str) -> homestate::Result<u64> {
+        Ok(self.read_budget(budget)?.map_or(0, |status| status.local_share))
     }
 
     /// Reads up to `read_count` distinct items.

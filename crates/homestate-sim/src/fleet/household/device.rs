@@ -1,8 +1,7 @@
 //! One device of the fleet: the production library with an emulated link, clock and power supply.
 
 use std::{
-    collections::BTreeMap,
-    io,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     sync::{
         Arc,
@@ -12,9 +11,8 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use futures::future::BoxFuture;
 use homestate::{
-    BoxedStream, Device, DeviceId, Dialer, Options, Role,
+    Device, DeviceId, Options, Role,
     action::{Effect, EffectResult, MemoryGuard},
 };
 use homestate_check::history::{ActionId, DeviceIndex, HistoryWriter, Operation, Replica, read_clock_ns};
@@ -25,7 +23,7 @@ use tokio::sync::watch;
 
 use super::{Household, actions::parse_action_id, clock::DeviceClock, keys::LiveKeys};
 use crate::fleet::{
-    link::{Link, LinkState},
+    link::{Link, LinkState, dialer::LinkDialer},
     measure::DeviceLog,
     plan::DevicePlan,
     workload::FaultKind,
@@ -47,20 +45,16 @@ pub struct FleetDevice {
     pub escrow_spends: Mutex<Vec<BTreeMap<ActionId, u64>>>,
     /// Set when its replacement begins.
     pub is_retiring: AtomicBool,
+    /// The runner has seen it finish a sync with the cloud.
+    pub has_synchronized: AtomicBool,
+    /// The budgets that the runner has seen it return.
+    pub returned_budgets: Mutex<BTreeSet<String>>,
     is_retired: AtomicBool,
     /// `None` while the device is powered off, and once it is retired.
     handle: watch::Sender<Option<Device>>,
     options: Options,
     history: Arc<HistoryWriter>,
     tracked_directory: Mutex<Option<TrackedDirectory>>,
-}
-
-struct LinkDialer(Arc<Link>);
-
-impl Dialer for LinkDialer {
-    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        Box::pin(async move { Ok(Box::new(self.0.connect(address).await?) as BoxedStream) })
-    }
 }
 
 impl Household {
@@ -72,7 +66,7 @@ impl Household {
         let clock = Arc::new(DeviceClock::new(workload, self.clock.clone(), &mut self.fork_rng()));
         let options = Options {
             clock: clock.clone(),
-            dialer: Arc::new(LinkDialer(link.clone())),
+            dialer: Arc::new(LinkDialer { link: link.clone(), context: self.context.clone() }),
             guard: Arc::new(MemoryGuard::default()),
             request_timeout: REQUEST_TIMEOUT,
             ..Options::default()
@@ -95,6 +89,8 @@ impl Household {
             live_keys: Mutex::default(),
             escrow_spends: Mutex::new(vec![BTreeMap::new(); budget_count]),
             is_retiring: AtomicBool::new(false),
+            has_synchronized: AtomicBool::new(false),
+            returned_budgets: Mutex::default(),
             is_retired: AtomicBool::new(false),
             handle: watch::Sender::new(None),
             options,

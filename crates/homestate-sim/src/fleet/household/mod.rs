@@ -52,6 +52,8 @@ pub struct Context {
     pub admin: AdminClient,
     /// By server index.
     pub node_ids: Vec<NodeId>,
+    /// The same for the addresses to which devices connect.
+    pub server_addresses: Vec<String>,
     pub device_directory: PathBuf,
     pub history_directory: PathBuf,
     /// Set when setup has ended.

@@ -1,6 +1,6 @@
 //! Records each change of a device's state, from its connection before 0 s until verification.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use homestate::{ConnectionPhase, Device};
 use homestate_check::history::{Operation, Replica, read_clock_ns};
@@ -79,6 +79,7 @@ impl Household {
 impl Session<'_> {
     fn take_snapshot(&self) -> Option<Snapshot> {
         let phase = self.handle.get_sync_state().phase;
+        self.device.has_synchronized.fetch_or(phase == ConnectionPhase::Synced, Ordering::SeqCst);
         let summary = self.check_read(read_clock_ns(), self.handle.get_version_summary())?;
         Some(Snapshot {
             time_s: self.household.get_time_s(),
@@ -119,7 +120,7 @@ impl Session<'_> {
         let escrow_spends = self.device.escrow_spends.lock();
         let sample_budget = |budget_index: usize| {
             // A bootstrapping device does not know the budget yet.
-            let status = self.handle.get_budget(&format_budget_name(budget_index)).ok()?;
+            let status = self.check_read(read_clock_ns(), self.read_budget(&format_budget_name(budget_index)))??;
             let sum_shares = |device: &Arc<FleetDevice>| {
                 status.shares.iter().filter(|share| share.device == device.id).map(|share| share.share).sum()
             };

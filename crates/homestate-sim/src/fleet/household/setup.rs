@@ -187,6 +187,7 @@ impl Household {
     pub(super) async fn sync_with_cloud(&self, device: &FleetDevice) -> Result<()> {
         let start_ns = read_clock_ns();
         device.require_handle()?.sync().await.with_context(|| format!("sync of device {}", device.index))?;
+        device.has_synchronized.store(true, std::sync::atomic::Ordering::SeqCst);
         self.record(
             start_ns,
             Operation::Sync {

@@ -4,6 +4,7 @@
 //! socket, after the link's serialization and propagation delay. All connections of a link share
 //! its bandwidth. A lost packet stalls its direction for one round trip.
 
+pub mod dialer;
 mod forward;
 mod records;
 
@@ -102,13 +103,24 @@ impl Link {
 
     /// Opens a TCP connection to `address`, which takes one round trip.
     pub async fn connect(self: &Arc<Self>, address: &str) -> io::Result<DuplexStream> {
+        self.connect_any(&[address]).await
+    }
+
+    /// As [`Self::connect`], to the first of `addresses` that accepts.
+    async fn connect_any(self: &Arc<Self>, addresses: &[impl AsRef<str>]) -> io::Result<DuplexStream> {
         let mut state = self.state.subscribe();
         if state.wait_for(|state| *state != LinkState::Silent).await.is_ok_and(|state| *state == LinkState::Down) {
             return Err(io::Error::new(io::ErrorKind::NetworkUnreachable, "the emulated link is down"));
         }
         let syn_arrival = self.schedule_segment(Direction::Upload, 1, Instant::now());
         sleep_until(self.schedule_segment(Direction::Download, 1, syn_arrival)).await;
-        let socket = homestate_net::connect_tcp(address).await?;
+        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in addresses {
+            if socket.is_err() {
+                socket = homestate_net::connect_tcp(address.as_ref()).await;
+            }
+        }
+        let socket = socket?;
         // Setup opens more connections than there are ephemeral ports; a reset leaves no TIME_WAIT.
         socket.set_zero_linger()?;
         let (device_end, link_end) = tokio::io::duplex(STREAM_BUFFER_BYTES);

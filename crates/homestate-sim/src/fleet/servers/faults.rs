@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{POLL_INTERVAL, Server, Servers};
 use crate::fleet::{
+    link::dialer::{INITIAL_HOST, MOVED_HOST},
     measure::Sample,
     results::FaultRecord,
     schedule::Timeline,
@@ -48,6 +49,11 @@ impl FaultKind {
 
 impl Servers<'_> {
     pub(super) async fn run_faults(&self, timeline: Timeline) -> Result<()> {
+        if self.workload.load_balancer.as_ref().is_some_and(|balancer| balancer.moved_at_s.is_some()) {
+            for path in self.cluster.get_nodes().iter().map(|node| self.cluster.get_config_path(node.id)) {
+                fs::write(&path, fs::read_to_string(&path)?.replace(INITIAL_HOST, MOVED_HOST))?;
+            }
+        }
         let faults = self
             .workload
             .faults

@@ -29,6 +29,7 @@ pub struct Workload {
     pub servers: Servers,
     pub multi_machine: Option<MultiMachine>,
     pub links: Option<Links>,
+    pub load_balancer: Option<LoadBalancer>,
     #[serde(default)]
     pub clocks: Clocks,
     pub budget: Option<Budget>,
@@ -115,6 +116,16 @@ pub struct Links {
     pub phone: Option<LinkProfile>,
     pub watch: Option<LinkProfile>,
     pub peer: Option<LinkProfile>,
+}
+
+/// Devices reach the servers only through one public address, which picks a server at random.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LoadBalancer {
+    /// Further public addresses, which never answer.
+    pub unresponsive_address_count: u8,
+    /// From then on the initial address never answers. A server that restarts in the measured phase publishes the new one.
+    pub moved_at_s: Option<f64>,
 }
 
 /// The default has no delay, no loss and, since a rate of 0 means no limit, no transfer time.

@@ -14,6 +14,15 @@ pub fn validate_workload(workload: &Workload) -> Result<()> {
     let action_classes = collect_names("action_classes", workload.action_classes.iter().map(|class| &class.name))?;
     let cohorts = collect_names("cohorts", workload.cohorts.iter().map(|cohort| &cohort.name))?;
     validate_settings(workload)?;
+    if let Some(balancer) = &workload.load_balancer {
+        ensure!(balancer.unresponsive_address_count < 64, "load_balancer.unresponsive_address_count exceeds 63");
+        let has_restart =
+            |moved_at_s| workload.faults.iter().any(|fault| fault.kind.stops_process() && fault.at_s < moved_at_s);
+        ensure!(
+            balancer.moved_at_s.is_none_or(has_restart),
+            "load_balancer.moved_at_s needs an earlier fault that restarts a server"
+        );
+    }
     for class in &workload.item_classes {
         validate_item_class(class).with_context(|| format!("item class `{}`", class.name))?;
     }

@@ -1,0 +1,54 @@
+//! Takes a device's dials through its link, and emulates the workload's load balancer.
+//!
+//! The names here are never resolved: each stands for a random server, or for silence.
+
+use std::{io, sync::Arc};
+
+use futures::future::BoxFuture;
+use homestate::{BoxedStream, Dialer};
+use rand::seq::SliceRandom;
+
+use super::Link;
+use crate::fleet::{household::Context, workload::LoadBalancer};
+
+pub const INITIAL_HOST: &str = "initial.balancer.test";
+/// What a server that starts in the measured phase publishes instead, if the load balancer moves.
+pub const MOVED_HOST: &str = "moved.balancer.test";
+const UNRESPONSIVE_HOST: &str = "unresponsive.balancer.test";
+
+impl LoadBalancer {
+    pub fn list_public_addresses(&self) -> Vec<String> {
+        let unresponsive = (1..=self.unresponsive_address_count).map(|port| format!("{UNRESPONSIVE_HOST}:{port}"));
+        unresponsive.chain([format!("{INITIAL_HOST}:443")]).collect()
+    }
+}
+
+pub struct LinkDialer {
+    pub link: Arc<Link>,
+    pub context: Arc<Context>,
+}
+
+impl LinkDialer {
+    async fn connect(&self, address: &str) -> io::Result<BoxedStream> {
+        let Some(balancer) = &self.context.workload.load_balancer else {
+            return Ok(Box::new(self.link.connect(address).await?));
+        };
+        let time_s = self.context.timeline.get().map(|timeline| timeline.convert_instant(std::time::Instant::now()));
+        let has_moved = balancer.moved_at_s.is_some_and(|moved_at_s| time_s >= Some(moved_at_s));
+        match homestate_net::parse_host(address)? {
+            INITIAL_HOST if !has_moved => {}
+            MOVED_HOST => {}
+            // The servers' own addresses are silent too.
+            _ => return std::future::pending().await,
+        }
+        let mut servers = self.context.server_addresses.clone();
+        servers.shuffle(&mut self.link.channel.lock().rng);
+        Ok(Box::new(self.link.connect_any(&servers).await?))
+    }
+}
+
+impl Dialer for LinkDialer {
+    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
+        Box::pin(self.connect(address))
+    }
+}

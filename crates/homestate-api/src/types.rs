@@ -79,9 +79,9 @@ define_requests! {
         pub limit: u64,
         pub currency: String,
         pub period: PeriodLength,
-        /// The cap on the sum of the devices' offline shares.
+        /// The cap on the sum of the devices' offline shares. Without it, a budget keeps its cap, and a new one has 0.
         #[serde(default)]
-        pub escrow: u64,
+        pub escrow: Option<u64>,
     }
 
     pub struct SplitBudget {
@@ -198,6 +198,12 @@ pub struct Status {
     pub stored_bytes: u64,
     /// Why the latest connection failed, if it did.
     pub last_error: Option<String>,
+    /// Where the rollback guard is.
+    pub guard_directory: Option<String>,
+    /// Why the rollback guard lets no local or escrow action run now.
+    pub guard_problem: Option<String>,
+    /// What this device had when it lost its guard, or what a copy of its store has. `budget/write-off` ends it.
+    pub stranded_shares: Vec<homestate_core::contract::Spend>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

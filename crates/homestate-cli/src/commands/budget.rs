@@ -28,9 +28,9 @@ pub enum BudgetCommand {
         /// day, week or month
         #[arg(long)]
         period: PeriodLength,
-        /// The most that devices may hold for offline spending, in minor units
-        #[arg(long, default_value_t = 0)]
-        escrow: u64,
+        /// The most that devices may hold for offline spending, in minor units [default: unchanged, or 0 for a new budget]
+        #[arg(long)]
+        escrow: Option<u64>,
     },
     /// Set target shares in place of the automatic split (online, owner only)
     #[command(after_help = "Example:\n  homestate budget split weekly watch=5000 phone=2000")]
@@ -45,7 +45,7 @@ pub enum BudgetCommand {
     },
     /// Ask a device to release its share (online, owner only)
     Revoke { name: String, device: String },
-    /// Count a lost device's share as spent, so that later periods do not reserve it (online, owner only)
+    /// Count the share of a lost device or a lost guard as spent, so that later periods do not reserve it (online, owner only)
     WriteOff { name: String, device: String },
     /// Give part of this device's share to another device, offline too
     Transfer { name: String, device: String, amount: u64 },
@@ -101,7 +101,8 @@ fn format_status(status: &BudgetStatus) -> String {
         ("available", status.available),
         ("local share", status.local_share),
     ];
-    let warnings = [("over limit", status.exposure), ("overdraft", status.overdraft)];
+    let stranded = status.shares.iter().filter(|share| share.is_stranded).map(|share| share.share).sum();
+    let warnings = [("stranded", stranded), ("over limit", status.exposure), ("overdraft", status.overdraft)];
     for (label, amount) in rows.into_iter().chain(warnings.into_iter().filter(|(_, amount)| *amount > 0)) {
         let _ = writeln!(text, "  {label:<12}{amount:>12}");
     }

@@ -1,9 +1,19 @@
 //! `join`, `sync`, `status`, `compact`, `cloud ...`, `device ...` and `policy ...`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use homestate::{
+    Options,
+    action::{FileGuard, Spend},
+};
 use homestate_api::{
     Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetCloud, SetPolicy, ShowCloud, ShowPolicy, Status,
     StreamEffects, Synchronize,
@@ -28,6 +38,10 @@ pub struct JoinArgs {
     /// The string from `homestate household invite`, or - to read it from standard input, which keeps it out of
     /// the process list and the shell's history
     invite: String,
+    /// Where to keep the rollback guard: persistent, and outside the store and its backups
+    /// [default: under XDG_STATE_HOME]
+    #[arg(long, value_name = "DIRECTORY")]
+    guard_directory: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -78,10 +92,26 @@ pub enum PolicyCommand {
 
 pub async fn run_join(arguments: JoinArgs, directory: &DirectoryArgs) -> Result<Output> {
     let invite = if arguments.invite == "-" { read_text("-".as_ref())? } else { arguments.invite };
-    let backend = LocalBackend::join(directory.get_path(), &invite, &arguments.name).await?;
+    let options = build_join_options(directory.get_path(), arguments.guard_directory.as_deref())?;
+    let backend = LocalBackend::join(directory.get_path(), &invite, &arguments.name, options).await?;
     let Status { device, household, .. } = Target::Local(backend).call(GetStatus {}).await?;
     let text = format!("Joined household {household} as device {device}. Run `homestate sync` to get its state.");
     Ok(Output::new(&json!({ "device": device, "household": household }), text))
+}
+
+/// Checks `guard_directory` before the invite is used.
+fn build_join_options(store_directory: &Path, guard_directory: Option<&Path>) -> Result<Options> {
+    let Some(directory) = guard_directory else { return Ok(Options::default()) };
+    let is_inside = std::path::absolute(directory)?.starts_with(std::path::absolute(store_directory)?);
+    ensure!(
+        !is_inside,
+        "--guard-directory {} is inside the store, so a restore would roll it back",
+        directory.display()
+    );
+    let created =
+        DirBuilder::new().recursive(true).mode(0o700).create(directory).and_then(|()| directory.canonicalize());
+    let directory = created.with_context(|| format!("cannot create --guard-directory {}", directory.display()))?;
+    Ok(Options { guard: Arc::new(FileGuard::new(directory)), ..Options::default() })
 }
 
 pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
@@ -127,7 +157,7 @@ async fn show_sync_progress(target: &Target) -> std::convert::Infallible {
 
 pub async fn run_status(target: &Target) -> Result<Output> {
     let status = target.call(GetStatus {}).await?;
-    let text = format!(
+    let mut text = format!(
         "Device {} of household {}, {}\n  unsynced writes  {}\n  held actions     {}\n  conflicts        {}\n  \
          stored bytes     {}",
         status.device,
@@ -139,7 +169,16 @@ pub async fn run_status(target: &Target) -> Result<Output> {
         status.stored_bytes
     );
     let error_line = status.last_error.as_ref().map(|error| format!("\n  last error       {}", escape_controls(error)));
-    Ok(Output::new(&status, text + &error_line.unwrap_or_default()))
+    text.extend(error_line);
+    text.extend(status.guard_problem.iter().map(|problem| format!("\nWarning: {}.", escape_controls(problem))));
+    text.extend(status.stranded_shares.iter().map(|Spend { budget, amount }| {
+        format!(
+            "\nWarning: {amount} of budget {budget} is stranded with a lost rollback guard or a copy of this store. \
+             Unless that copy is in use, an owner ends this with `homestate budget write-off {budget} {}`.",
+            status.device
+        )
+    }));
+    Ok(Output::new(&status, text))
 }
 
 pub async fn run_compact(target: &Target) -> Result<Output> {

@@ -57,8 +57,8 @@ fn convert_error(error: homestate::Error) -> Error {
 }
 
 impl LocalBackend {
-    pub async fn join(directory: &Path, invite: &str, name: &str) -> homestate::Result<Self> {
-        Device::join(directory, name, invite, Options::default()).await.map(Self::new)
+    pub async fn join(directory: &Path, invite: &str, name: &str, options: Options) -> homestate::Result<Self> {
+        Device::join(directory, name, invite, options).await.map(Self::new)
     }
 
     pub fn open(directory: &Path) -> homestate::Result<Self> {
@@ -137,7 +137,13 @@ impl LocalBackend {
                 ShowPolicy {}.into()
             }
             Request::SetBudget(SetBudget { name, limit, currency, period, escrow }) => {
-                self.require_cloud()?.set_budget(&name, BudgetDefinition { limit, currency, period, escrow }).await?;
+                let cloud = self.require_cloud()?;
+                match escrow {
+                    Some(escrow) => {
+                        cloud.set_budget(&name, BudgetDefinition { limit, currency, period, escrow }).await?
+                    }
+                    None => cloud.set_budget_limit(&name, limit, &currency, period).await?,
+                }
                 show_budget(name)
             }
             Request::SplitBudget(SplitBudget { name, shares }) => {
@@ -208,6 +214,7 @@ impl LocalBackend {
     fn get_status(&self) -> homestate::Result<Status> {
         let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } =
             self.device.get_status()?;
+        let guard = self.device.get_guard_status()?;
         Ok(Status {
             household: self.device.get_household_id(),
             device: self.device.get_device_id(),
@@ -217,6 +224,9 @@ impl LocalBackend {
             conflict_count,
             stored_bytes,
             last_error: self.device.get_sync_state().get_last_error().map(str::to_owned),
+            guard_directory: guard.directory.map(|directory| directory.display().to_string()),
+            guard_problem: guard.problem,
+            stranded_shares: guard.stranded_shares,
         })
     }
 

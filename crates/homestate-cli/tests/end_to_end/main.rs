@@ -10,6 +10,7 @@ mod demo;
 mod escrow;
 mod failures;
 mod formats;
+mod guard;
 mod http;
 mod items;
 mod join;

@@ -1,0 +1,103 @@
+//! Where the rollback guard is, and what losing it or rolling it back costs, through the command line.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::{actions::build_purchase, support::*};
+
+fn get_budget_field(device: &Device, field: &str) -> Value {
+    device.call(&["budget", "show", "weekly"])[field].take()
+}
+
+fn grant_share(phone: &Device, watch: &Device) {
+    phone.set_up_contracts();
+    phone.call(&["budget", "split", "weekly", "watch=6000"]);
+    sync_devices(&[watch, phone]);
+}
+
+#[test]
+fn another_environment_finds_the_recorded_guard() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    let (watch, guards) = (fixture.get_device("watch"), fixture.get_path("guards"));
+    let arguments = ["household", "invite", "--household", &fixture.household, "--member=kim", "--role=member"];
+    let invite = fixture.run_admin_command(&arguments)["invite"].take();
+    let join = |directory: &str| {
+        watch.run(&["join", "--name=watch", "--guard-directory", directory, invite.as_str().unwrap()])
+    };
+    join(watch.directory.join("guards").to_str().unwrap()).expect_error("inside the store");
+    join("guards").expect_json(0);
+    grant_share(&phone, &watch);
+    assert_eq!(fs::read_dir(&guards).unwrap().count(), 1);
+
+    for device in [&phone, &watch] {
+        let mut command = device.build_command(PROGRAM);
+        command.args(["get", "key"]).current_dir("/").env("XDG_STATE_HOME", fixture.get_path("cron"));
+        assert!(command.output().unwrap().status.success());
+    }
+    assert!(!fixture.get_path("cron").exists());
+    assert_eq!(get_budget_field(&watch, "local_share"), 6000);
+    assert_eq!(watch.call(&["status"])["guard_directory"], guards.canonicalize().unwrap().to_str().unwrap());
+}
+
+#[test]
+fn lost_guard_is_reported_and_its_share_can_be_written_off() {
+    let fixture = Fixture::start();
+    let [phone, watch] = fixture.join_owners(["phone", "watch"]);
+    grant_share(&phone, &watch);
+    for _ in 0..3 {
+        fs::remove_dir_all(fixture.get_path("state")).unwrap();
+        assert!(watch.call(&["status"])["guard_problem"].as_str().unwrap().contains("missing"));
+        watch.call(&["sync"]);
+    }
+    let status = watch.call(&["status"]);
+    assert_eq!(
+        (&status["guard_problem"], &status["stranded_shares"]),
+        (&Value::Null, &json!([{"budget": "weekly", "amount": 6000}]))
+    );
+    assert_eq!(get_budget_field(&watch, "escrowed"), 6000);
+
+    phone.call(&["budget", "write-off", "weekly", "watch"]);
+    sync_devices(&[&phone, &watch]);
+    assert_eq!(
+        (get_budget_field(&watch, "local_share"), get_budget_field(&watch, "spent")),
+        (json!(6000), json!(6000))
+    );
+    assert_eq!(watch.call(&["status"])["stranded_shares"], json!([]));
+}
+
+#[test]
+fn restored_home_directory_adds_its_spend_and_reports_the_overdraft() {
+    let fixture = Fixture::start();
+    let [phone, watch] = fixture.join_owners(["phone", "watch"]);
+    grant_share(&phone, &watch);
+    let paths = [
+        (watch.directory.clone(), fixture.get_path("old-store")),
+        (fixture.get_path("state"), fixture.get_path("old-state")),
+    ];
+    paths.iter().for_each(|(path, backup)| copy_directory(path, backup));
+    for _ in 0..2 {
+        for (path, backup) in &paths {
+            fs::remove_dir_all(path).unwrap();
+            copy_directory(backup, path);
+        }
+        watch.submit_action(&build_purchase("milk", 6000), &["--offline"]).expect_json(0);
+        watch.call(&["sync"]);
+    }
+    phone.call(&["sync"]);
+    assert_eq!(
+        (get_budget_field(&phone, "spent"), get_budget_field(&phone, "overdraft")),
+        (json!(12_000), json!(6000))
+    );
+}
+
+#[test]
+fn budget_set_without_escrow_keeps_the_cap() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    let arguments = ["budget", "set", "weekly", "--limit=9000", "--currency=EUR", "--period=week"];
+    for (option, escrow_cap) in [(None, 0), (Some("--escrow=400"), 400), (None, 400), (Some("--escrow=0"), 0)] {
+        assert_eq!(phone.call(&[&arguments, option.as_slice()].concat())["escrow_cap"], escrow_cap);
+    }
+}

@@ -11,7 +11,7 @@ the leader's CPU.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where contract state lives | System items in the household log | Separate tables would each need replication, relay, snapshots and restore. Only held actions, start records and watched reads are local to a device |
-| Who keeps a held action | The device. The gate answers with what it waits for, and the device asks again when that item changes | A queue at the gate would need its own replication, and would commit for a process that has ended |
+| Who keeps a held action ([since replaced](action-lifecycle.md)) | The device. The gate answers with what it waits for, and the device asks again when that item changes | A queue at the gate would need its own replication, and would commit for a process that has ended |
 | Proof that a device has synchronized | A barrier: the authority publishes a ticket, and the device returns it behind its writes | The end of a session's backlog. That session may have begun before the question, and a device that stays connected never ends another. One mechanism serves `fresh_from`, write-offs and the restore hold |
 | Who records `not_run` after a failed recheck | The device | The gate. A delayed duplicate request could arrive after the effect started, and would refund it |
 | Releasing an idempotency key | The lookup reads the outcome of the action that holds it | Deleting the key is one more write, which an offline report cannot make |

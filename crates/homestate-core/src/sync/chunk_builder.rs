@@ -24,6 +24,8 @@ const MAX_MERGED_RAW_BYTES: usize = 512 << 10;
 pub(super) struct LiveFilter {
     pub head: Position,
     pub positions: RoaringTreemap,
+    /// No superseded write is sent, not even to save encoding its record again.
+    pub is_strict: bool,
 }
 
 /// Which writes a receiver needs.
@@ -103,7 +105,9 @@ impl ChunkBuilder {
         } else {
             iter_versions().filter(|(position, author)| selection.needs_content(*position, *author)).count()
         };
-        let is_forwardable = !is_merged && !is_private && record.positions.get_last() <= selection.through;
+        let is_strict = selection.live_filter.is_some_and(|filter| filter.is_strict);
+        let is_withheld = is_private || (is_strict && needed_count < write_count);
+        let is_forwardable = !is_merged && !is_withheld && record.positions.get_last() <= selection.through;
         if is_forwardable && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
             self.finish_merged_record();
             self.records.push(record);

@@ -57,6 +57,13 @@ impl LogSender {
             sender.start_staging();
             sender.sent_position = staged.through.position;
         }
+        // A new replica must not learn what the household has deleted or overwritten.
+        if sent_position == 0 && hello.recovery.is_none() {
+            let (head, positions) = (sender.initial_head, log.get_live_positions()?);
+            if positions.len() < head {
+                sender.get_or_start_staging().live_filter = Some(LiveFilter { head, positions, is_strict: true });
+            }
+        }
         Ok(sender)
     }
 
@@ -82,16 +89,20 @@ impl LogSender {
 
     /// Sends the rest of the log as a staged catch-up.
     pub fn start_staging(&mut self) {
+        self.get_or_start_staging();
+    }
+
+    fn get_or_start_staging(&mut self) -> &mut Staging {
         let visible_position = self.sent_position;
-        self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, live_filter: None }));
+        self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, live_filter: None }))
     }
 
     /// Sends the rest of the log as a staged catch-up without the writes that are superseded now.
     pub fn omit_superseded(&mut self, log: &mut (impl LogSource + ?Sized)) -> Result<()> {
-        self.start_staging();
-        if let Some(staging) = &mut self.staging {
-            let head = log.get_head()?.position;
-            staging.live_filter = Some(LiveFilter { head, positions: log.get_live_positions()? });
+        let staging = self.get_or_start_staging();
+        if staging.live_filter.is_none() {
+            let (head, positions) = (log.get_head()?.position, log.get_live_positions()?);
+            staging.live_filter = Some(LiveFilter { head, positions, is_strict: false });
         }
         Ok(())
     }

@@ -34,7 +34,8 @@ pub(super) struct CompactionPass {
     /// process does not finish is still due at the next open.
     reclaimable_bytes: u64,
     /// Drops every superseded write, whatever the cost.
-    is_exhaustive: bool,
+    pub is_exhaustive: bool,
+    started_at_ms: i64,
 }
 
 impl CompactionPass {
@@ -74,7 +75,8 @@ impl StoreTransaction<'_> {
             MapEditor::new(self.connection, usize::MAX)?.finish()?;
         }
         let (end, reclaimable_bytes) = (self.state.head, self.state.reclaimable_bytes);
-        Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive })
+        let started_at_ms = self.store.get_clock().get_wall_time_ms();
+        Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive, started_at_ms })
     }
 
     /// Runs one step of `pass`, and returns whether the pass is complete.
@@ -103,6 +105,9 @@ impl StoreTransaction<'_> {
         let is_complete = step_bytes < STEP_BYTES;
         if is_complete {
             self.state.reclaimable_bytes = self.state.reclaimable_bytes.saturating_sub(pass.reclaimable_bytes);
+            if pass.is_exhaustive {
+                self.state.erased_at_ms = pass.started_at_ms;
+            }
         }
         Ok(is_complete)
     }

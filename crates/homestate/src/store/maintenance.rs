@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use super::{Store, compaction::CompactionPass, database};
+use super::{Store, StoreTransaction, compaction::CompactionPass, database};
 use crate::Result;
 
 impl Store {
@@ -18,19 +18,23 @@ impl Store {
             && self.compaction.try_lock().is_some_and(|mut pass| self.advance_maintenance(&mut pass))
     }
 
-    /// Completes the compaction that is due, unless this handle has changed nothing. A pass does not
-    /// resume in another process, so a short-lived process calls this or [`crate::Device::close`].
+    /// Completes the compaction that is due, unless this handle has changed nothing and no erasure is due. A pass does
+    /// not resume in another process, so a short-lived process calls this or [`crate::Device::close`].
     pub fn finish_maintenance(&self) {
         let mut pass = self.compaction.lock();
-        let has_changed = self.commits.get_count() > 0;
-        while has_changed && self.advance_maintenance(&mut pass) {}
+        let is_erasure_due = |transaction: &mut StoreTransaction<'_>| {
+            Ok(transaction.state.is_erasure_due(self.clock.get_wall_time_ms()))
+        };
+        let is_due = self.commits.get_count() > 0 || self.read(is_erasure_due).unwrap_or(false);
+        while is_due && self.advance_maintenance(&mut pass) {}
     }
 
     fn advance_maintenance(&self, pass: &mut Option<CompactionPass>) -> bool {
         let result = self.continue_compaction(pass).and_then(|()| {
-            let writer = self.writer.lock();
+            let mut writer = self.writer.lock();
             writer.limit_wal()?;
-            self.is_maintenance_due.store(pass.is_some() || writer.is_maintenance_due(), Ordering::Relaxed);
+            self.is_maintenance_due
+                .store(pass.is_some() || writer.is_maintenance_due(self.clock.get_wall_time_ms()), Ordering::Relaxed);
             Ok(())
         });
         if let Err(error) = result {
@@ -40,15 +44,20 @@ impl Store {
     }
 
     fn continue_compaction(&self, current_pass: &mut Option<CompactionPass>) -> Result<()> {
-        let pass = current_pass.take();
-        *current_pass = self.write_without_maintenance(|transaction| {
+        let (pass, now_ms) = (current_pass.take(), self.clock.get_wall_time_ms());
+        let step = self.write_without_maintenance(|transaction| {
             let mut pass = match pass {
                 Some(pass) => pass,
+                None if transaction.state.is_erasure_due(now_ms) => transaction.start_compaction(true)?,
                 None if transaction.is_compaction_due()? => transaction.start_compaction(false)?,
                 None => return Ok(None),
             };
-            Ok((!transaction.continue_compaction(&mut pass)?).then_some(pass))
+            Ok(Some((transaction.continue_compaction(&mut pass)?, pass)))
         })?;
+        match step {
+            Some((true, pass)) => self.writer.lock().is_release_due |= pass.is_exhaustive,
+            step => *current_pass = step.map(|(_, pass)| pass),
+        }
         Ok(())
     }
 

@@ -129,7 +129,7 @@ impl Store {
         initialize: impl FnOnce(&Connection) -> Result<Principal>,
     ) -> Result<Self> {
         let (connection, files) = Files::create(directory, options)?;
-        Self::initialize_database(&connection, initialize)?;
+        Self::initialize_database(&connection, options, initialize)?;
         Self::from_connection(connection, Some(files), options)
     }
 
@@ -137,7 +137,7 @@ impl Store {
     pub fn create_in_memory(principal: Principal, options: &Options) -> Result<Self> {
         let connection = Connection::open_in_memory()?;
         database::configure_connection(&connection, options.cache_kib)?;
-        Self::initialize_database(&connection, |_| Ok(principal))?;
+        Self::initialize_database(&connection, options, |_| Ok(principal))?;
         Self::from_connection(connection, None, options)
     }
 
@@ -162,10 +162,11 @@ impl Store {
 
     fn initialize_database(
         connection: &Connection,
+        options: &Options,
         initialize: impl FnOnce(&Connection) -> Result<Principal>,
     ) -> Result<()> {
         database::create_schema(connection, || {
-            State::default().save(connection)?;
+            State { erased_at_ms: options.clock.get_wall_time_ms(), ..State::default() }.save(connection)?;
             documents::write_document(connection, documents::PRINCIPAL, &initialize(connection)?)
         })
     }
@@ -280,7 +281,7 @@ impl Store {
     ) -> Result<T> {
         let mut writer = self.writer.lock();
         let (result, has_changed) = writer.write(self, write)?;
-        self.is_maintenance_due.fetch_or(writer.is_maintenance_due(), Ordering::Relaxed);
+        self.is_maintenance_due.fetch_or(writer.is_maintenance_due(self.clock.get_wall_time_ms()), Ordering::Relaxed);
         MutexGuard::unlock_fair(writer);
         if has_changed {
             self.commits.record_commit();

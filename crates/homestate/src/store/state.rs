@@ -12,6 +12,10 @@ use super::{documents::compute_checksum, history::ActorTable, integrity::Witness
 use crate::Result;
 
 const ROW_NAME: &str = "state";
+/// A day less than the promised week, in which the store has to be used once.
+const ERASURE_INTERVAL_MS: i64 = 6 * 24 * 3_600_000;
+/// A clock that is set back further hides the time since the last erasure.
+const MAX_CLOCK_CORRECTION_MS: i64 = 3_600_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct State {
@@ -40,13 +44,18 @@ pub(super) struct State {
     pub commit_count: u64,
     /// The store was rebuilt after damage, and has not put its salvaged writes back.
     pub is_repairing: bool,
-    /// The wall clock at the last compaction that removed every superseded value.
+    /// The wall clock at the start of the last compaction that removed every superseded value.
     pub erased_at_ms: i64,
-    /// A value was superseded since that compaction started.
-    pub has_superseded_values: bool,
 }
 
 impl State {
+    /// Reports whether superseded values must leave the files now, however few they are.
+    pub fn is_erasure_due(&self, now_ms: i64) -> bool {
+        let is_recent =
+            (-MAX_CLOCK_CORRECTION_MS..ERASURE_INTERVAL_MS).contains(&now_ms.saturating_sub(self.erased_at_ms));
+        !is_recent && self.staged.is_none()
+    }
+
     pub fn get_knowledge(&self) -> Knowledge {
         Knowledge { cursor: self.head, unpositioned: self.unpositioned.clone() }
     }

@@ -23,6 +23,8 @@ pub(super) struct Writer {
     /// Set by SQLite at each commit.
     wal_page_count: Arc<AtomicU32>,
     is_compaction_due: bool,
+    /// The WAL may hold values that a compaction has erased.
+    pub is_release_due: bool,
 }
 
 impl Writer {
@@ -34,7 +36,15 @@ impl Writer {
             Ok(())
         }))?;
         let (state, last_local_version) = Default::default();
-        Ok(Self { connection, item_cache, state, last_local_version, wal_page_count, is_compaction_due: false })
+        Ok(Self {
+            connection,
+            item_cache,
+            state,
+            last_local_version,
+            wal_page_count,
+            is_compaction_due: false,
+            is_release_due: false,
+        })
     }
 
     /// Closes the connection without a checkpoint, and continues with the one that `open` returns. If
@@ -110,12 +120,19 @@ impl Writer {
         result
     }
 
-    pub fn is_maintenance_due(&self) -> bool {
-        self.is_compaction_due || self.wal_page_count.load(Ordering::Relaxed) >= database::CHECKPOINT_PAGE_COUNT
+    pub fn is_maintenance_due(&self, now_ms: i64) -> bool {
+        self.is_compaction_due
+            || self.wal_page_count.load(Ordering::Relaxed) >= database::CHECKPOINT_PAGE_COUNT
+            || self.is_release_due
+            || self.state.as_ref().is_some_and(|state| state.is_erasure_due(now_ms))
     }
 
-    /// Checkpoints the WAL if it is long.
-    pub fn limit_wal(&self) -> Result<()> {
+    /// Checkpoints the WAL if it is long, and empties it if that is due.
+    pub fn limit_wal(&mut self) -> Result<()> {
+        if self.is_release_due && database::release_disk_space(self.get_idle_connection()?)? {
+            self.is_release_due = false;
+            self.wal_page_count.store(0, Ordering::Relaxed);
+        }
         let page_count = self.wal_page_count.load(Ordering::Relaxed);
         if page_count >= database::CHECKPOINT_PAGE_COUNT
             && database::reset_wal(self.get_idle_connection()?, page_count)?

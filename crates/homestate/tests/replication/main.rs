@@ -1,6 +1,7 @@
 //! Replication between real stores and a real authority, without sockets.
 
 mod damage;
+mod erasure;
 mod network;
 mod properties;
 mod reference;

@@ -121,6 +121,8 @@ fn a_catch_up_from_behind_the_horizon_is_atomic_at_every_interruption_and_keeps_
 fn a_large_catch_up_is_applied_in_small_steps_with_local_writes_between_them() {
     for is_staged in [false, true] {
         let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));
+        // The catch-up of a new replica is staged in either case.
+        network.sync_cloud(PHONE);
         for index in 0..100 {
             network.stores[LAPTOP].put(&format!("item/{}", index % 90), generate_value(&mut random, 100_000)).unwrap();
             network.sync_cloud(LAPTOP);

@@ -1,0 +1,98 @@
+//! A superseded value reaches no new replica, and leaves the others' files within a week.
+
+use std::{
+    fs,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+};
+
+use homestate::{BootTime, Clock, Options, Store, SystemClock, Write};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    network::{Network, build_principal},
+    scenarios::{HUB, LAPTOP, PHONE, generate_value},
+};
+
+const DAY_MS: i64 = 24 * 3_600_000;
+const ITEM_COUNT: usize = 600;
+
+#[derive(Debug)]
+struct ManualClock(AtomicI64);
+
+impl Clock for ManualClock {
+    fn get_wall_time_ms(&self) -> i64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn get_boot_time(&self) -> BootTime {
+        SystemClock.get_boot_time()
+    }
+}
+
+fn create_store(network: &mut Network, index: usize, clock: &Arc<ManualClock>) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let options = Options { sync_to_disk: false, clock: clock.clone(), ..network.build_options() };
+    network.replace_store(index, Store::create(directory.path(), build_principal(index), &options).unwrap());
+    directory
+}
+
+/// Writes values that do not compress, syncs, supersedes one in twenty, syncs, and returns those values.
+fn supersede_values(network: &mut Network) -> Vec<Vec<u8>> {
+    let mut random = StdRng::seed_from_u64(1);
+    let values: Vec<_> = (0..ITEM_COUNT).map(|index| generate_value(&mut random, 100 + index % 7 * 150)).collect();
+    for (index, value) in values.iter().enumerate() {
+        network.stores[LAPTOP].put(&format!("note/{index}"), value).unwrap();
+    }
+    network.sync_cloud(LAPTOP);
+    network.sync_cloud(PHONE);
+    for index in (0..ITEM_COUNT).step_by(20) {
+        let key = format!("note/{index}");
+        let write = if index % 40 == 0 { Write::delete(key) } else { Write::put(key, "new") };
+        network.stores[LAPTOP].save_write(write).unwrap();
+    }
+    network.sync_cloud(LAPTOP);
+    network.sync_cloud(PHONE);
+    values.into_iter().step_by(20).collect()
+}
+
+/// Counts the `values` of which a file in `directory` has the first or the last 16 bytes.
+fn count_stored(directory: &Path, values: &[Vec<u8>]) -> usize {
+    let bytes: Vec<u8> =
+        fs::read_dir(directory).unwrap().flat_map(|entry| fs::read(entry.unwrap().path()).unwrap()).collect();
+    let windows: std::collections::HashSet<&[u8]> = bytes.windows(16).collect();
+    values.iter().filter(|value| windows.contains(&value[..16]) || windows.contains(&value[value.len() - 16..])).count()
+}
+
+#[test]
+fn a_new_replica_receives_no_superseded_value_from_the_cloud_or_a_peer() {
+    let (mut network, clock) = (Network::new(3), Arc::new(ManualClock(AtomicI64::new(0))));
+    let superseded = supersede_values(&mut network);
+    for peer in [None, Some(LAPTOP), Some(PHONE)] {
+        let directory = create_store(&mut network, HUB, &clock);
+        network.try_sync(HUB, peer).unwrap();
+        assert_eq!(network.stores[HUB].list("").unwrap().items, network.stores[LAPTOP].list("").unwrap().items);
+        assert_eq!(count_stored(directory.path(), &superseded), 0, "from {peer:?}");
+    }
+}
+
+#[test]
+fn a_superseded_value_leaves_the_files_within_a_week_also_if_the_clock_is_set_back() {
+    for clock_change_ms in [7 * DAY_MS - 1, -365 * DAY_MS] {
+        let (mut network, clock) = (Network::new(2), Arc::new(ManualClock(AtomicI64::new(20_000 * DAY_MS))));
+        let directories = [LAPTOP, PHONE].map(|index| create_store(&mut network, index, &clock));
+        let superseded = supersede_values(&mut network);
+        let mut count_after_idle_session = |index: usize| {
+            network.sync_cloud(index);
+            while network.stores[index].run_maintenance_step() {}
+            count_stored(directories[index].path(), &superseded)
+        };
+        assert!([LAPTOP, PHONE].map(&mut count_after_idle_session) > [0, 0]);
+        clock.0.fetch_add(clock_change_ms, Ordering::Relaxed);
+        assert_eq!([LAPTOP, PHONE].map(&mut count_after_idle_session), [0, 0]);
+        assert!(!network.stores[LAPTOP].is_maintenance_due());
+    }
+}

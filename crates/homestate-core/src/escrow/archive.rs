@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, list_ledgers};
+use super::{HolderId, Ledger, list_ledgers};
 use crate::{Position, Result, view::ItemView};
 
 /// The part of an account's `granted` that its holder may not spend yet.
@@ -44,4 +44,11 @@ pub(crate) fn find_pending_grant(view: &mut dyn ItemView, archived_position: Pos
     let ledgers = list_ledgers(view)?;
     let logged = ledgers.iter().flat_map(|ledger| &ledger.accounts).filter_map(|account| account.pending_grant.logged);
     Ok(logged.map(|(position, _)| position).filter(|position| *position > archived_position).min())
+}
+
+/// Reports whether `holder` has a grant that it cannot spend yet.
+pub fn has_pending_grant(view: &mut dyn ItemView, holder: HolderId) -> Result<bool> {
+    let is_pending =
+        |ledger: &Ledger| ledger.get_account(holder).is_some_and(|account| account.pending_grant.amount > 0);
+    Ok(list_ledgers(view)?.iter().any(is_pending))
 }

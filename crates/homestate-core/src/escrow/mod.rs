@@ -28,6 +28,7 @@ mod version_1;
 
 pub use self::{
     account::Account,
+    archive::has_pending_grant,
     authority::Directive,
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
     guard::{GuardState, MAX_GUARDED_COMMITS},

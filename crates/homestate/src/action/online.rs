@@ -193,11 +193,6 @@ impl Device {
         self.send_owner_request(contract::Request::WriteOffShare { name: name.to_owned(), device }).await
     }
 
-    /// Ends the hold after a cloud restore without the devices that have not synchronized.
-    pub async fn override_restore_hold(&self) -> Result<()> {
-        self.send_owner_request(contract::Request::OverrideRestoreHold).await
-    }
-
     async fn send_owner_request(&self, request: contract::Request) -> Result<()> {
         self.send_request(Request::Contract(request)).await.map(drop)
     }

@@ -263,7 +263,7 @@ impl Store {
 
     /// Returns the devices for which the hold after a cloud restore waits, or `None` if there is none.
     pub fn get_restore_hold(&self) -> Result<Option<Vec<DeviceId>>> {
-        self.read(|transaction| Ok(contract::get_restore_hold(transaction)?.map(Vec::from_iter)))
+        self.read(|transaction| Ok(homestate_core::restore::get_awaited_devices(transaction)?))
     }
 }
 

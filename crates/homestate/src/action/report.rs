@@ -1,12 +1,15 @@
-//! A store's report to a restored cloud.
+//! A session's part in restores: its report to a restored cloud, and its wait for a grant to be archived.
 
 use homestate_core::{
-    escrow::HolderId,
+    escrow::{self, HolderId},
     restore::{self, RestoreId},
 };
 
 use super::agent::Step;
 use crate::{Result, Store};
+
+/// How long a sync waits for a grant to become spendable. The archive may be down.
+const GRANT_TIMEOUT_MS: u64 = 5_000;
 
 /// Sends each due report once in a session.
 #[derive(Debug, Default)]
@@ -23,6 +26,37 @@ impl Reporter {
         let due_id = restore::find_due_report(step.transaction, step.principal.device, holder)?
             .filter(|id| !step.holder.is_restored && self.reported_id.replace(*id) != Some(*id));
         Ok(due_id.map(|id| restore::Request::Report { id, holder }))
+    }
+}
+
+/// Keeps a sync from ending just before its device can spend a new share offline.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum GrantWait {
+    #[default]
+    Idle,
+    Waiting {
+        deadline_ms: u64,
+    },
+    TimedOut,
+}
+
+impl GrantWait {
+    pub fn advance(&mut self, step: &mut Step<'_, '_>) -> Result<()> {
+        let now_ms = step.now.boot_time.uptime_ms;
+        *self = match *self {
+            _ if !escrow::has_pending_grant(step.transaction, step.process.holder)? => Self::Idle,
+            Self::Idle => Self::Waiting { deadline_ms: now_ms + GRANT_TIMEOUT_MS },
+            Self::Waiting { deadline_ms } if now_ms >= deadline_ms => Self::TimedOut,
+            unchanged => unchanged,
+        };
+        Ok(())
+    }
+
+    pub fn get_deadline_ms(self) -> Option<u64> {
+        match self {
+            Self::Waiting { deadline_ms } => Some(deadline_ms),
+            Self::Idle | Self::TimedOut => None,
+        }
     }
 }
 

@@ -24,7 +24,7 @@ use super::{
     holder::ClockReading,
     phase::{self, Phase},
     progress::{abandon_forgotten_effects, adopt_decision, advance_actions, awaits_permit, set_hold_cause, use_permit},
-    report::Reporter,
+    report::{GrantWait, Reporter},
 };
 use crate::{BootTime, Result, Store};
 
@@ -83,6 +83,7 @@ pub(crate) struct ActionSession {
     confirmed_at: Option<BootTime>,
     is_removed: bool,
     reporter: Reporter,
+    grant_wait: GrantWait,
     settled_budget_count: usize,
     /// With the position from which the replica shows their return. A ticket that is still open
     /// there was brought back by a cloud restore.
@@ -121,6 +122,7 @@ impl ActionSession {
             confirmed_at: None,
             is_removed: false,
             reporter: Reporter::default(),
+            grant_wait: GrantWait::default(),
             settled_budget_count: 0,
             returned_tickets: BTreeMap::new(),
             unhandled_changes: None,
@@ -166,7 +168,7 @@ impl ActionSession {
             Wait::Decision { deadline_ms } => *deadline_ms,
             _ => None,
         };
-        self.waiting.values().filter_map(get_deadline_ms).min()
+        self.waiting.values().filter_map(get_deadline_ms).chain(self.grant_wait.get_deadline_ms()).min()
     }
 
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
@@ -175,7 +177,7 @@ impl ActionSession {
         // Sync does not depend on the guard. Each operation on an action reports the error.
         if let Err(error) = agent.load_state(store) {
             tracing::warn!(%error, "actions are suspended");
-            (self.in_flight, self.replies, self.waiting) = Default::default();
+            (self.in_flight, self.replies, self.waiting, self.grant_wait) = Default::default();
             return Ok(());
         }
         let requests = agent.run_step(store, |step, entries| {
@@ -294,6 +296,7 @@ impl ActionSession {
     ) -> Result<Vec<(request::Request, SentRequest)>> {
         let (sent_at, cursor_position) = (step.now.boot_time, step.transaction.get_knowledge()?.cursor.position);
         let mut requests = Vec::new();
+        self.grant_wait.advance(step)?;
         if let Some(report) = self.reporter.take_request(step)? {
             requests.push((request::Request::Restore(report), SentRequest::for_store(sent_at)));
         }

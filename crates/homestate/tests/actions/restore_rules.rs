@@ -156,6 +156,27 @@ fn grant_is_spendable_once_it_is_archived_so_an_override_cannot_repeat_it() {
 }
 
 #[test]
+fn sync_waits_for_its_grant_until_a_timeout() {
+    for is_archive_up in [true, false] {
+        let mut world = ArchivedWorld::create();
+        world.set_budget(1000, 100);
+        world.split_budget([100, 0]);
+        world.open_link(LAPTOP);
+        world.devices[LAPTOP].link.as_mut().unwrap().exchange.request_sync();
+        world.deliver_messages();
+        assert!(!world.devices[LAPTOP].link.as_ref().unwrap().is_sync_complete);
+        if is_archive_up {
+            world.advance_archive()
+        } else {
+            world.advance_time(5_000)
+        }
+        world.deliver_messages();
+        assert!(world.devices[LAPTOP].link.as_ref().unwrap().is_sync_complete);
+        assert_eq!(world.get_share(LAPTOP), if is_archive_up { 100 } else { 0 });
+    }
+}
+
+#[test]
 fn commits_are_held_until_every_active_store_has_reported() {
     let mut world = ArchivedWorld::create();
     pay(&mut world, PHONE);

@@ -55,7 +55,7 @@ pub struct TestDevice {
 pub struct Link {
     pub exchange: Exchange,
     session: u64,
-    is_sync_complete: bool,
+    pub is_sync_complete: bool,
 }
 
 pub struct World {

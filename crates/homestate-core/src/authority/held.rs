@@ -136,7 +136,12 @@ impl Evaluator<'_> {
                 } else if resumed_count < MAX_RESUMED_PER_ROUND {
                     let previous_count = self.overlay.get_write_count();
                     let submitter = Principal { device: id.device, ..operator.clone() };
-                    self.run_step(&submitter, |context| contract::resume_action(context, &id))?;
+                    match self.run_step(&submitter, |context| contract::resume_action(context, &id)) {
+                        Err(error @ Error::Storage(_)) => return Err(error),
+                        // It would repeat in each round, and block the household.
+                        Err(_) => self.run_step(&submitter, |context| contract::postpone_action(context, &id))?,
+                        Ok(()) => {}
+                    }
                     resumed_count += usize::from(self.overlay.get_write_count() > previous_count);
                 }
             }

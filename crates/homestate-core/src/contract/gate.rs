@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Hold, Process, Reason, Submission,
     Transition,
-    barrier::{Barriers, WaitingAction},
     checks::{Terms, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit, get_record,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
@@ -16,6 +15,7 @@ use super::{
     permit::{Permit, request_permit},
     record::{apply_submitted_writes, get_record_or_hold, insert_record},
     suspension::find_suspension,
+    sync_wait::{SyncWaits, WaitingAction},
     watch::add_watch,
     write_record,
 };
@@ -107,7 +107,7 @@ impl GateInput {
 pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Result<GateOutput> {
     let GateInput { id, content: Content { principal, submission }, attempt, .. } = &input;
     let stored = get_record_or_hold(context.transaction, id)?;
-    let mut barriers = Barriers::load(context.transaction)?;
+    let mut waits = SyncWaits::load(context.transaction)?;
     let terms = Terms::evaluate(context.transaction, principal, submission)?;
     let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
     let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
@@ -124,7 +124,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     // The timer of a stored hold fires at `expires_at_ms` itself.
     let (expires_at_ms, is_expired) = (hold.expires_at_ms, context.now_ms + i64::from(is_stored) > hold.expires_at_ms);
     let position = context.transaction.get_knowledge()?.cursor.position;
-    let transition = match check_action(context, &input, &terms, &mut barriers, hold, is_expired)? {
+    let transition = match check_action(context, &input, &terms, &mut waits, hold, is_expired)? {
         CheckResult::Hold(_, Condition::Recall { .. }) if !is_stored && context.now_ms < input.log_deadline_ms => {
             return Ok(GateOutput::Deferred(GateInput { expires_at_ms: Some(expires_at_ms), ..input }.into()));
         }
@@ -147,7 +147,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     } else {
         insert_record(context.transaction, id, &record)?;
     }
-    barriers.remove_action(context, id)?;
+    waits.remove_action(context, id)?;
     let is_unclaimed = record.get_commit().is_some_and(Commit::is_unclaimed);
     if is_stored || is_unclaimed {
         let entry = IndexEntry { condition: Condition::Submitter, expires_at_ms };
@@ -163,7 +163,7 @@ fn check_action(
     context: &mut Context<'_>,
     GateInput { id, content: Content { submission, .. }, .. }: &GateInput,
     terms: &Terms,
-    barriers: &mut Barriers,
+    waits: &mut SyncWaits,
     hold: &Hold,
     is_expired: bool,
 ) -> Result<CheckResult> {
@@ -187,10 +187,10 @@ fn check_action(
     if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
         let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
         let action = WaitingAction { id: id.clone(), content_hash, kind, expires_at_ms: hold.expires_at_ms };
-        match barriers.wait_for_devices(context, action, &submission.fresh_from, &terms.policy.fresh_from)? {
+        match waits.wait_for_devices(context, action, &submission.fresh_from, &terms.policy.fresh_from)? {
             Some(cause) if cause.reason == Reason::Policy => return Ok(CheckResult::Refuse(cause)),
             Some(cause) => {
-                let awaited_count = barriers.count_awaited_devices(id);
+                let awaited_count = waits.count_awaited_devices(id);
                 return Ok(CheckResult::Hold(cause, Condition::Devices { awaited_count }));
             }
             None => {}

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Submission, barrier::Barriers, outbox, suspension::find_suspension};
+use super::{ActionId, Submission, outbox, suspension::find_suspension, sync_wait::SyncWaits};
 use crate::{Principal, Result, request::Context, system, view::ItemView};
 
 const INDEX_KEY: &str = "\0holds";
@@ -98,7 +98,7 @@ impl HoldIndex {
 
     /// Returns the actions whose condition may have ended, each with whether its deadline has passed.
     pub fn list_due_actions(&self, context: &mut Context<'_>) -> Result<Vec<(ActionId, bool)>> {
-        let (barriers, is_outbox_full) = (Barriers::load(context.transaction)?, outbox::is_full(context.transaction)?);
+        let (waits, is_outbox_full) = (SyncWaits::load(context.transaction)?, outbox::is_full(context.transaction)?);
         let (mut suspensions, mut due) = (BTreeMap::new(), Vec::new());
         for (id, entry) in &self.0 {
             let is_overdue = entry.get_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= context.now_ms);
@@ -107,7 +107,7 @@ impl HoldIndex {
                     Some(&has_ended) => has_ended,
                     None => *suspensions.entry(id.device).or_insert(find_suspension(context, id.device)?.is_none()),
                 },
-                Condition::Devices { awaited_count } => barriers.count_awaited_devices(id) != awaited_count,
+                Condition::Devices { awaited_count } => waits.count_awaited_devices(id) != awaited_count,
                 Condition::Recall { .. } => true,
                 Condition::OutboxRoom => !is_outbox_full,
                 Condition::Submitter => false,

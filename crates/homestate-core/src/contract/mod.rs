@@ -17,7 +17,6 @@
 //! [`commit_locally`] the device's. Every request is idempotent.
 
 mod action;
-mod barrier;
 mod checks;
 mod dispatcher;
 mod gate;
@@ -26,6 +25,7 @@ mod json;
 mod lifecycle;
 mod local;
 mod lost;
+mod messages;
 mod outbox;
 mod outcome;
 mod permit;
@@ -35,24 +35,22 @@ mod restore;
 mod resume;
 mod status;
 mod suspension;
+mod sync_wait;
 mod version_1;
 mod watch;
 mod write;
 
-use serde::{Deserialize, Serialize};
-
 pub(crate) use self::{
     action::validate_name,
-    barrier::get_version_1_restore_hold,
     hold::HoldIndex,
     record::find_records,
-    resume::{Answer, DeferredRequest, resume_action},
+    resume::{Answer, DeferredRequest, postpone_action, resume_action},
+    sync_wait::get_version_1_restore_hold,
     watch::ServiceWatches,
     write::{RepeatedTransaction, save_writes},
 };
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
-    barrier::{BARRIERS_KEY, list_tickets},
     checks::find_refusal,
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, Verdict},
@@ -61,6 +59,7 @@ pub use self::{
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
     lost::{Fingerprint, get_lost_commit, has_lost_cancellation, record_lost_commits},
+    messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome},
     permit::Permit,
@@ -71,163 +70,23 @@ pub use self::{
     },
     restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+    sync_wait::list_tickets,
     version_1::ActionRecordV1,
     watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
     write::WriteId,
 };
 use self::{
-    barrier::{Barriers, Subject, select_devices, update_barriers},
     gate::GateInput,
+    sync_wait::{Subject, SyncWaits, select_devices, update_sync_waits},
 };
 pub use crate::restore::get_awaited_devices as get_restore_hold;
 use crate::{
-    DeviceId, Error, Position, Result, Role,
-    escrow::{self, BudgetDefinition, Directive, HolderId},
+    DeviceId, Error, Result, Role,
+    escrow::{self, HolderId},
     membership::list_devices,
     request::Context,
     view::ItemView,
 };
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Request {
-    /// From a device. Answered by [`Response::Verdict`].
-    Submit {
-        submission: Submission,
-        attempt: Attempt,
-    },
-    /// From a device, for an action that it may have sent. Answered by [`Response::Verdict`].
-    CancelSubmission {
-        request_id: String,
-        content_hash: ContentHash,
-        kind: String,
-    },
-    /// From a device: registers its holder, rebalances the shares and returns barrier tickets.
-    Settle {
-        holder: HolderId,
-        tickets: Vec<i64>,
-    },
-
-    /// From a principal that has no replica. Answered, like the next four, by [`Response::Status`].
-    SubmitAction(Action),
-    /// Applies the expiry of a held action, which a read of the log does not.
-    GetStatus {
-        request_id: String,
-    },
-    Cancel {
-        request_id: String,
-    },
-    Report {
-        request_id: String,
-        report: Report,
-    },
-    Refund {
-        request_id: String,
-        refund_id: String,
-        amount: u64,
-    },
-
-    /// Owner only, like the next six.
-    SetPolicy(Policy),
-    SetBudget {
-        name: String,
-        definition: BudgetDefinition,
-    },
-    /// As [`Self::SetBudget`], but an existing budget keeps its escrow cap, as far as the new limit allows.
-    SetBudgetLimit {
-        name: String,
-        definition: BudgetDefinition,
-    },
-    /// Replaces the target shares. An empty list returns to the automatic split.
-    SplitBudget {
-        name: String,
-        targets: Vec<(DeviceId, u64)>,
-    },
-    /// Sets the device's target to 0 until the next split.
-    RevokeShare {
-        name: String,
-        device: DeviceId,
-    },
-    /// Charges a lost holder's share, once every other device has synchronized.
-    WriteOffShare {
-        name: String,
-        device: DeviceId,
-    },
-    OverrideRestoreHold,
-
-    /// Operator only, like the rest.
-    ApplyDirective(Directive),
-    /// Rechecks an effect. `retry_window_ms` is present for an idempotent target. Answered, like
-    /// [`Self::StartAttempt`] and [`Self::SkipEffect`], by [`Response::Effect`].
-    CheckEffect {
-        id: ActionId,
-        retry_window_ms: Option<u64>,
-    },
-    /// Takes back the start record of an attempt that sent nothing.
-    ReleaseEffect {
-        id: ActionId,
-        dispatcher: u64,
-    },
-    /// Also writes the start record. `dispatcher` is a random id of one attempt, other than 0.
-    StartAttempt {
-        id: ActionId,
-        dispatcher: u64,
-        retry_window_ms: Option<u64>,
-    },
-    FinishEffect {
-        id: ActionId,
-        result: EffectResult,
-    },
-    /// Ends an effect for whose kind no target is configured.
-    SkipEffect {
-        id: ActionId,
-    },
-    /// Answered by [`Response::Outbox`].
-    GetOutbox,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Response {
-    /// A replica shows the request's result once its cursor has reached `position`.
-    Done {
-        position: Position,
-        now_ms: i64,
-    },
-    Verdict {
-        verdict: Verdict,
-        now_ms: i64,
-    },
-    Status(Box<ActionStatus>),
-    Effect(EffectState),
-    Outbox(Outbox),
-}
-
-impl Response {
-    pub(crate) fn is_decision(&self) -> bool {
-        match self {
-            Self::Verdict { verdict, .. } => matches!(verdict, Verdict::Decided { .. }),
-            Self::Status(status) => status.state != ActionState::Held,
-            _ => false,
-        }
-    }
-}
-
-/// A change in the household that held actions, budgets or effects may be waiting for.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// The principal uploaded writes to these system keys.
-    SystemWrites(Vec<String>),
-    /// The cloud has lost part of its log.
-    RestoreBegan,
-    /// No store is awaited any more. It follows [`Self::RestoreBegan`] at once if none was.
-    RestoreEnded,
-    /// A store that was not awaited has uploaded what it had from before a restore.
-    LateReport,
-    /// A membership request removed this device.
-    DeviceRemoved(DeviceId),
-    /// The time that the last call of [`get_next_deadline_ms`] returned has come, or the server
-    /// asked for an evaluation.
-    Timer,
-}
 
 /// Answers `request` in this step. A hold for a recall is logged at once.
 pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
@@ -352,11 +211,10 @@ pub fn get_action_status(view: &mut dyn ItemView, request_id: &str, device: Devi
 }
 
 fn settle_holder(context: &mut Context<'_>, holder: HolderId, tickets: &[i64]) -> Result<()> {
-    update_barriers(context, |context, barriers| {
-        barriers.remove_device(context.principal.device, |ticket, _| tickets.contains(&ticket));
+    update_sync_waits(context, |context, waits| {
+        waits.remove_device(context.principal.device, |wait_id, _| tickets.contains(&wait_id));
         // A holder that reports is not lost.
-        barriers
-            .remove_subjects(|subject| matches!(subject, Subject::WriteOff { holder: lost, .. } if *lost == holder));
+        waits.remove_subjects(|subject| matches!(subject, Subject::WriteOff { holder: lost, .. } if *lost == holder));
         Ok(())
     })?;
     escrow::reconcile_ledgers(context, Some(holder))
@@ -366,11 +224,11 @@ fn settle_holder(context: &mut Context<'_>, holder: HolderId, tickets: &[i64]) -
 fn begin_write_off(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<()> {
     let holders = escrow::find_lost_holders(context, name, device)?;
     let other_devices = select_devices(&list_devices(context.transaction)?, |record| record.device != device);
-    update_barriers(context, |context, barriers| {
+    update_sync_waits(context, |context, waits| {
         for holder in holders {
             let subject = Subject::WriteOff { budget: name.to_owned(), holder };
-            barriers.remove_subjects(|known| *known == subject);
-            barriers.open_barrier(context.now_ms, subject, other_devices.clone());
+            waits.remove_subjects(|known| *known == subject);
+            waits.open_wait(context.now_ms, subject, other_devices.clone());
         }
         Ok(())
     })
@@ -401,7 +259,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
             restore::handle_removal(context, device)
         }
         Event::Timer => {
-            update_barriers(context, |_, _| Ok(()))?;
+            update_sync_waits(context, |_, _| Ok(()))?;
             escrow::reconcile_ledgers(context, None)
         }
     }
@@ -409,9 +267,9 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
 
 /// Returns when [`Event::Timer`] is next needed.
 pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
-    let barriers = Barriers::load(view)?;
+    let waits = SyncWaits::load(view)?;
     if get_restore_hold(view)?.is_some() {
         return Ok(None);
     }
-    Ok(barriers.get_deadline_ms().into_iter().chain(escrow::get_deadline_ms(view)?).min())
+    Ok(waits.get_deadline_ms().into_iter().chain(escrow::get_deadline_ms(view)?).min())
 }

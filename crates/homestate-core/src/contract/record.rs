@@ -13,7 +13,7 @@ use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
     escrow::HolderId,
     item::{Basis, Item, PreparedWrite},
-    system,
+    membership, system,
     view::{ItemView, Transaction},
 };
 
@@ -239,11 +239,11 @@ pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceI
     super::action::validate_name("request_id", request_id)?;
     let own_id = ActionId::new(request_id, device);
     if let Some(record) = get_record_or_hold(view, &own_id)? {
-        return Ok((own_id, record));
+        return end_orphaned_effect(view, (own_id, record));
     }
     match &view.list_items(&format!("{ACTION_PREFIX}{request_id}{KEY_SEPARATOR}"), None, 2)?[..] {
         [] => Err(build_unknown_action_error(request_id)),
-        [item] => decode_entry(item),
+        [item] => end_orphaned_effect(view, decode_entry(item)?),
         _ => Err(Error::InvalidInput(format!("several other devices have an action with request_id {request_id:?}"))),
     }
 }
@@ -254,10 +254,24 @@ pub(super) fn build_unknown_action_error(request_id: &str) -> Error {
 
 /// Returns up to `limit` recorded actions of the household that follow `after`, by request id.
 pub fn list_actions(view: &mut dyn ItemView, after: Option<&ActionId>, limit: usize) -> Result<Vec<ActionStatus>> {
-    Ok(list_records(view, after, limit)?.iter().map(|(id, record)| record.get_status(id)).collect())
+    let records = list_records(view, after, limit)?.into_iter();
+    records.map(|entry| end_orphaned_effect(view, entry).map(|(id, record)| record.get_status(&id))).collect()
 }
 
-/// Returns every record that `filter` accepts. It reads all records: only for restores and removals.
+/// Gives a removed device's pending effect the outcome `unknown`. Doing so at the removal would read every record.
+fn end_orphaned_effect(
+    view: &mut dyn ItemView,
+    (id, mut record): (ActionId, ActionRecord),
+) -> Result<(ActionId, ActionRecord)> {
+    if record.get_commit().is_some_and(|commit| commit.is_pending() && commit.process.is_some())
+        && membership::get_device(view, id.device)?.is_some_and(|device| device.is_removed())
+    {
+        record.decision.apply(Transition::Finish(Outcome::Unknown.into()))?;
+    }
+    Ok((id, record))
+}
+
+/// Returns every record that `filter` accepts. It reads all records: only for restores.
 pub(crate) fn find_records(
     view: &mut dyn ItemView,
     filter: impl Fn(&ActionId, &Commit) -> bool,

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
-    barrier::{Subject, refuse_waiting_action, update_barriers},
     gate::build_idempotency_key,
     get_record, outbox,
     outcome::{credit_action, record_outcome},
     record::{apply_submitted_writes, find_records},
+    sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
 use crate::{
@@ -41,7 +41,7 @@ pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
         commit.class == Consistency::Gated && commit.executor != Executor::None
     })?;
     merge_reports(context)?;
-    update_barriers(context, |_, _| Ok(()))
+    update_sync_waits(context, |_, _| Ok(()))
 }
 
 /// Derives the commits' writes and the ledgers from the union of the restored log and the reports. It is idempotent.
@@ -118,16 +118,15 @@ fn restore_idempotency_key(transaction: &mut dyn Transaction, key: String, id: &
 
 /// Cancels the pending actions of a removed device. Its shares stay reserved.
 pub(super) fn handle_removal(context: &mut Context<'_>, device: DeviceId) -> Result<()> {
-    update_barriers(context, |context, barriers| {
-        barriers.remove_device(device, |_, _| true);
+    update_sync_waits(context, |context, waits| {
+        waits.remove_device(device, |_, _| true);
         let is_own = |subject: &Subject| matches!(subject, Subject::Action(action) if action.id.device == device);
-        barriers.remove_subjects(is_own).into_iter().try_for_each(|subject| match subject {
+        waits.remove_subjects(is_own).into_iter().try_for_each(|subject| match subject {
             Subject::Action(action) => refuse_waiting_action(context, action, build_removal_cause()),
             _ => Ok(()),
         })
     })?;
     outbox::abandon_effects(context, Some(device))?;
-    mark_effects_unknown(context.transaction, |id, commit| id.device == device && commit.executor == Executor::Device)?;
     escrow::reconcile_ledgers(context, None)
 }
 

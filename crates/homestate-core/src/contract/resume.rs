@@ -4,15 +4,14 @@ use super::{
     ActionId, ActionRecord, Attempt, Cause, Commit, ContentHash, Decision, Permit, Reason, Response, Transition,
     Verdict,
     action::validate_name,
-    apply_transition,
-    barrier::Barriers,
-    build_removal_cause,
+    apply_transition, build_removal_cause,
     checks::build_expiry_cause,
     gate::{GateInput, GateOutput, evaluate_action, hold_action},
     hold::{self, Condition, HoldIndex, IndexEntry},
     permit::{skip_stopped_effect, skip_unclaimed_effect},
     record::{build_unknown_action_error, get_record_or_hold},
     suspension::find_suspension,
+    sync_wait::SyncWaits,
     write_record,
 };
 use crate::{DeviceId, Error, Principal, Result, membership, request::Context};
@@ -108,7 +107,8 @@ pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<
         Decision::Committed(commit) if commit.stop_cause.is_some() => commit.stop_cause.clone(),
         _ => (context.now_ms >= entry.expires_at_ms).then(build_expiry_cause),
     };
-    match (end_cause, hold::get_content(context.transaction, id)?) {
+    let content = if end_cause.is_none() { hold::get_content(context.transaction, id)? } else { None };
+    match (end_cause, content) {
         (Some(cause), _) if record.is_held() => refuse_action(context, id, record, cause).map(drop),
         (Some(cause), _) => skip_unclaimed_effect(context, id, record, cause).map(drop),
         (None, Some(content)) if record.is_held() => {
@@ -118,6 +118,13 @@ pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<
         }
         (None, _) => hold::set_index_entry(context, id, Some(wait_for(Condition::Submitter))),
     }
+}
+
+/// Leaves an action whose evaluation failed to its submitter's next request, or else to its expiry.
+pub(crate) fn postpone_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    let entry =
+        HoldIndex::load(context.transaction)?.get_entry(id).filter(|entry| context.now_ms < entry.expires_at_ms);
+    hold::set_index_entry(context, id, entry.map(|entry| IndexEntry { condition: Condition::Submitter, ..entry }))
 }
 
 /// Ends the holds and the unclaimed effects of a removed device.
@@ -146,8 +153,8 @@ pub(super) fn cancel_action(
     let mut record = match get_record_or_hold(context.transaction, &id)? {
         Some(record) => record,
         None => {
-            // Version 1 kept only the barrier of an action that waited for `fresh_from`.
-            let waiting = Barriers::load(context.transaction)?.find_action(&id);
+            // Version 1 kept only the wait of an action that waited for `fresh_from`.
+            let waiting = SyncWaits::load(context.transaction)?.find_action(&id);
             let content = content.or(waiting.map(|action| (action.content_hash, action.kind)));
             let (content_hash, kind) = content.ok_or_else(|| build_unknown_action_error(request_id))?;
             ActionRecord::for_arrival(content_hash, &kind, None, i64::MAX)
@@ -176,7 +183,7 @@ pub(super) fn refuse_action(
     let position = context.transaction.get_knowledge()?.cursor.position;
     record.decide(Transition::Refuse(cause), position, context.now_ms)?;
     write_record(context.transaction, id, &record)?;
-    Barriers::load(context.transaction)?.remove_action(context, id)?;
+    SyncWaits::load(context.transaction)?.remove_action(context, id)?;
     hold::delete_content(context, id)?;
     hold::set_index_entry(context, id, None)?;
     Ok(record)

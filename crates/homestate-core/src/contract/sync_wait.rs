@@ -1,9 +1,8 @@
-//! Barriers: waits until named devices have synchronized.
+//! Sync waits: proofs that named devices have synchronized, for `fresh_from` and for a write-off.
 //!
-//! `fresh_from` and a write-off need the same proof. The
-//! authority publishes a barrier with a ticket. A device that finds itself in it returns the ticket
-//! in a request, which the authority evaluates after every write that the device saved before. No
-//! clock is compared, and a session that began before the barrier cannot satisfy it by accident.
+//! The authority publishes a wait with an id. A device that finds itself in it returns the id in a request, which the
+//! authority evaluates after every write that the device saved before. No clock is compared, and a session that began
+//! before the wait cannot satisfy it by accident.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +21,7 @@ use crate::{
     view::ItemView,
 };
 
-pub const BARRIERS_KEY: &str = "\0barriers";
+const SYNC_WAITS_KEY: &str = "\0barriers";
 
 /// An action that the gate holds for `fresh_from`, with what is needed to refuse it later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,52 +46,52 @@ pub(super) enum Subject {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Barrier {
-    ticket: i64,
+struct SyncWait {
+    wait_id: i64,
     opened_at_ms: i64,
     subject: Subject,
-    /// The devices that have not returned the ticket.
+    /// The devices that have not returned the id.
     devices: BTreeSet<DeviceId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Barriers {
-    /// At least the authority's clock at the last barrier, so that a restore reuses no ticket.
-    last_ticket: i64,
-    open: Vec<Barrier>,
+pub(super) struct SyncWaits {
+    /// At least the authority's clock at the last wait, so that a restore reuses no id.
+    last_wait_id: i64,
+    open: Vec<SyncWait>,
     /// The devices that were missing when a restore hold of format version 1 was overridden.
     overridden_devices: BTreeSet<DeviceId>,
 }
 
-impl system::SystemValue for Barriers {}
+impl system::SystemValue for SyncWaits {}
 
-impl Barriers {
+impl SyncWaits {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
-        Ok(system::read_value(view, BARRIERS_KEY, Self::merge)?.unwrap_or_default())
+        Ok(system::read_value(view, SYNC_WAITS_KEY, Self::merge)?.unwrap_or_default())
     }
 
     fn merge(mut self, other: Self) -> Self {
-        self.last_ticket = self.last_ticket.max(other.last_ticket);
+        self.last_wait_id = self.last_wait_id.max(other.last_wait_id);
         self.overridden_devices.extend(other.overridden_devices);
-        for barrier in other.open {
-            if !self.open.iter().any(|known| (known.ticket, &known.subject) == (barrier.ticket, &barrier.subject)) {
-                self.open.push(barrier);
+        for wait in other.open {
+            if !self.open.iter().any(|known| (known.wait_id, &known.subject) == (wait.wait_id, &wait.subject)) {
+                self.open.push(wait);
             }
         }
         self
     }
 
     pub fn store(&self, context: &mut Context<'_>) -> Result<()> {
-        system::write_value(context.transaction, BARRIERS_KEY, self)
+        system::write_value(context.transaction, SYNC_WAITS_KEY, self)
     }
 
-    pub fn open_barrier(&mut self, now_ms: i64, subject: Subject, devices: BTreeSet<DeviceId>) {
-        self.last_ticket = now_ms.max(self.last_ticket.saturating_add(1));
-        self.open.push(Barrier { ticket: self.last_ticket, opened_at_ms: now_ms, subject, devices });
+    pub fn open_wait(&mut self, now_ms: i64, subject: Subject, devices: BTreeSet<DeviceId>) {
+        self.last_wait_id = now_ms.max(self.last_wait_id.saturating_add(1));
+        self.open.push(SyncWait { wait_id: self.last_wait_id, opened_at_ms: now_ms, subject, devices });
     }
 
     pub fn get_deadline_ms(&self) -> Option<i64> {
-        self.open.iter().filter_map(Barrier::get_action).map(|action| action.expires_at_ms).min()
+        self.open.iter().filter_map(SyncWait::get_action).map(|action| action.expires_at_ms).min()
     }
 
     /// Returns `None` once the named devices and members have synchronized since the first call
@@ -104,10 +103,10 @@ impl Barriers {
         devices: &[DeviceId],
         members: &[String],
     ) -> Result<Option<Cause>> {
-        for barrier in &self.open {
-            if let Some(known) = barrier.get_action().filter(|known| known.id == action.id) {
+        for wait in &self.open {
+            if let Some(known) = wait.get_action().filter(|known| known.id == action.id) {
                 action.id.check_content(&known.content_hash, &action.content_hash)?;
-                return Ok((!barrier.devices.is_empty()).then(|| describe_wait(Reason::FreshFrom, &barrier.devices)));
+                return Ok((!wait.devices.is_empty()).then(|| describe_wait(Reason::FreshFrom, &wait.devices)));
             }
         }
         let enrolled = list_devices(context.transaction)?;
@@ -130,42 +129,42 @@ impl Barriers {
             return Ok(Some(Cause::new(Reason::QueueFull, "the gate holds as many actions as it can")));
         }
         let cause = describe_wait(Reason::FreshFrom, &awaited);
-        self.open_barrier(context.now_ms, Subject::Action(action), awaited);
+        self.open_wait(context.now_ms, Subject::Action(action), awaited);
         self.store(context)?;
         Ok(Some(cause))
     }
 
     pub fn find_action(&self, id: &ActionId) -> Option<WaitingAction> {
-        self.open.iter().filter_map(Barrier::get_action).find(|action| action.id == *id).cloned()
+        self.open.iter().filter_map(SyncWait::get_action).find(|action| action.id == *id).cloned()
     }
 
     /// Returns for how many devices the action `id` still waits.
     pub fn count_awaited_devices(&self, id: &ActionId) -> usize {
-        let is_match = |barrier: &&Barrier| barrier.get_action().is_some_and(|action| action.id == *id);
-        self.open.iter().find(is_match).map_or(0, |barrier| barrier.devices.len())
+        let is_match = |wait: &&SyncWait| wait.get_action().is_some_and(|action| action.id == *id);
+        self.open.iter().find(is_match).map_or(0, |wait| wait.devices.len())
     }
 
-    /// Removes the barrier of a decided action, if it has one.
+    /// Removes the wait of a decided action, if it has one.
     pub fn remove_action(&mut self, context: &mut Context<'_>, id: &ActionId) -> Result<Option<WaitingAction>> {
-        let is_match = |barrier: &mut Barrier| barrier.get_action().is_some_and(|action| action.id == *id);
-        let Some(barrier) = self.open.extract_if(.., is_match).last() else { return Ok(None) };
+        let is_match = |wait: &mut SyncWait| wait.get_action().is_some_and(|action| action.id == *id);
+        let Some(wait) = self.open.extract_if(.., is_match).last() else { return Ok(None) };
         self.store(context)?;
-        Ok(barrier.get_action().cloned())
+        Ok(wait.get_action().cloned())
     }
 
-    /// Stops waiting for `device` in the barriers that `filter` selects by ticket and subject.
+    /// Stops waiting for `device` in the waits that `filter` selects by id and subject.
     pub fn remove_device(&mut self, device: DeviceId, filter: impl Fn(i64, &Subject) -> bool) {
-        for barrier in self.open.iter_mut().filter(|barrier| filter(barrier.ticket, &barrier.subject)) {
-            barrier.devices.remove(&device);
+        for wait in self.open.iter_mut().filter(|wait| filter(wait.wait_id, &wait.subject)) {
+            wait.devices.remove(&device);
         }
     }
 
     pub fn remove_subjects(&mut self, filter: impl Fn(&Subject) -> bool) -> Vec<Subject> {
-        self.open.extract_if(.., |barrier| filter(&barrier.subject)).map(|barrier| barrier.subject).collect()
+        self.open.extract_if(.., |wait| filter(&wait.subject)).map(|wait| wait.subject).collect()
     }
 }
 
-impl Barrier {
+impl SyncWait {
     fn get_action(&self) -> Option<&WaitingAction> {
         match &self.subject {
             Subject::Action(action) => Some(action),
@@ -176,32 +175,32 @@ impl Barrier {
 
 /// Applies `change`, and then completes what no longer waits for a device or has expired. Writes
 /// nothing if nothing changed.
-pub(super) fn update_barriers(
+pub(super) fn update_sync_waits(
     context: &mut Context<'_>,
-    change: impl FnOnce(&mut Context<'_>, &mut Barriers) -> Result<()>,
+    change: impl FnOnce(&mut Context<'_>, &mut SyncWaits) -> Result<()>,
 ) -> Result<()> {
-    let original = Barriers::load(context.transaction)?;
-    let mut barriers = original.clone();
-    change(context, &mut barriers)?;
+    let original = SyncWaits::load(context.transaction)?;
+    let mut waits = original.clone();
+    change(context, &mut waits)?;
     let is_held = restore::get_awaited_devices(context.transaction)?.is_some();
-    let is_complete = |barrier: &mut Barrier| match &barrier.subject {
+    let is_complete = |wait: &mut SyncWait| match &wait.subject {
         _ if is_held => false,
         Subject::Action(action) => context.now_ms >= action.expires_at_ms,
-        Subject::WriteOff { .. } => barrier.devices.is_empty(),
+        Subject::WriteOff { .. } => wait.devices.is_empty(),
         Subject::Restore | Subject::LostWrites => true,
     };
-    let completed: Vec<Barrier> = barriers.open.extract_if(.., is_complete).collect();
-    if barriers != original {
-        barriers.store(context)?;
+    let completed: Vec<SyncWait> = waits.open.extract_if(.., is_complete).collect();
+    if waits != original {
+        waits.store(context)?;
     }
-    completed.into_iter().try_for_each(|barrier| match barrier.subject {
+    completed.into_iter().try_for_each(|wait| match wait.subject {
         Subject::Action(action) => refuse_waiting_action(context, action, build_expiry_cause()),
         Subject::WriteOff { budget, holder } => escrow::write_off_share(context, &budget, holder),
         Subject::Restore | Subject::LostWrites => Ok(()),
     })
 }
 
-/// Refuses an action that version 1 left with only its barrier. The hold index ends every other.
+/// Refuses an action that version 1 left with only its wait. The hold index ends every other.
 pub(super) fn refuse_waiting_action(context: &mut Context<'_>, action: WaitingAction, cause: Cause) -> Result<()> {
     if get_record_or_hold(context.transaction, &action.id)?.is_none() {
         let record = ActionRecord::for_arrival(action.content_hash, &action.kind, None, action.expires_at_ms);
@@ -215,19 +214,19 @@ pub(super) fn select_devices(records: &[DeviceRecord], filter: impl Fn(&DeviceRe
     records.iter().filter(|record| !record.is_removed() && filter(record)).map(|record| record.device).collect()
 }
 
-/// Returns the tickets that `device` has yet to return.
+/// Returns the ids of the waits that `device` has yet to return.
 pub fn list_tickets(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<i64>> {
-    let barriers = Barriers::load(view)?.open.into_iter();
-    Ok(barriers.filter(|barrier| barrier.devices.contains(&device)).map(|barrier| barrier.ticket).collect())
+    let waits = SyncWaits::load(view)?.open.into_iter();
+    Ok(waits.filter(|wait| wait.devices.contains(&device)).map(|wait| wait.wait_id).collect())
 }
 
-/// Returns the awaited and the overridden devices of a restore that format version 1 kept among the barriers.
+/// Returns the awaited and the overridden devices of a restore that format version 1 kept among the waits.
 pub(crate) fn get_version_1_restore_hold(
     view: &mut dyn ItemView,
 ) -> Result<Option<(BTreeSet<DeviceId>, BTreeSet<DeviceId>)>> {
-    let Barriers { open, overridden_devices, .. } = Barriers::load(view)?;
-    let holds = open.into_iter().filter(|barrier| matches!(barrier.subject, Subject::Restore | Subject::LostWrites));
-    let awaited: BTreeSet<_> = holds.flat_map(|barrier| barrier.devices).collect();
+    let SyncWaits { open, overridden_devices, .. } = SyncWaits::load(view)?;
+    let holds = open.into_iter().filter(|wait| matches!(wait.subject, Subject::Restore | Subject::LostWrites));
+    let awaited: BTreeSet<_> = holds.flat_map(|wait| wait.devices).collect();
     Ok((!awaited.is_empty() || !overridden_devices.is_empty()).then_some((awaited, overridden_devices)))
 }
 

@@ -1,0 +1,153 @@
+//! What the gate is asked, what it answers, and the events to which it reacts.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Action, ActionId, ActionState, ActionStatus, Attempt, ContentHash, EffectResult, EffectState, Outbox, Policy,
+    Report, Submission, Verdict,
+};
+use crate::{
+    DeviceId, Position,
+    escrow::{BudgetDefinition, Directive, HolderId},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// From a device. Answered by [`Response::Verdict`].
+    Submit {
+        submission: Submission,
+        attempt: Attempt,
+    },
+    /// From a device, for an action that it may have sent. Answered by [`Response::Verdict`].
+    CancelSubmission {
+        request_id: String,
+        content_hash: ContentHash,
+        kind: String,
+    },
+    /// From a device: registers its holder, rebalances the shares and returns the ids of sync waits.
+    Settle {
+        holder: HolderId,
+        tickets: Vec<i64>,
+    },
+
+    /// From a principal that has no replica. Answered, like the next four, by [`Response::Status`].
+    SubmitAction(Action),
+    /// Applies the expiry of a held action, which a read of the log does not.
+    GetStatus {
+        request_id: String,
+    },
+    Cancel {
+        request_id: String,
+    },
+    Report {
+        request_id: String,
+        report: Report,
+    },
+    Refund {
+        request_id: String,
+        refund_id: String,
+        amount: u64,
+    },
+
+    /// Owner only, like the next six.
+    SetPolicy(Policy),
+    SetBudget {
+        name: String,
+        definition: BudgetDefinition,
+    },
+    /// As [`Self::SetBudget`], but an existing budget keeps its escrow cap, as far as the new limit allows.
+    SetBudgetLimit {
+        name: String,
+        definition: BudgetDefinition,
+    },
+    /// Replaces the target shares. An empty list returns to the automatic split.
+    SplitBudget {
+        name: String,
+        targets: Vec<(DeviceId, u64)>,
+    },
+    /// Sets the device's target to 0 until the next split.
+    RevokeShare {
+        name: String,
+        device: DeviceId,
+    },
+    /// Charges a lost holder's share, once every other device has synchronized.
+    WriteOffShare {
+        name: String,
+        device: DeviceId,
+    },
+    OverrideRestoreHold,
+
+    /// Operator only, like the rest.
+    ApplyDirective(Directive),
+    /// Rechecks an effect. `retry_window_ms` is present for an idempotent target. Answered, like
+    /// [`Self::StartAttempt`] and [`Self::SkipEffect`], by [`Response::Effect`].
+    CheckEffect {
+        id: ActionId,
+        retry_window_ms: Option<u64>,
+    },
+    /// Takes back the start record of an attempt that sent nothing.
+    ReleaseEffect {
+        id: ActionId,
+        dispatcher: u64,
+    },
+    /// Also writes the start record. `dispatcher` is a random id of one attempt, other than 0.
+    StartAttempt {
+        id: ActionId,
+        dispatcher: u64,
+        retry_window_ms: Option<u64>,
+    },
+    FinishEffect {
+        id: ActionId,
+        result: EffectResult,
+    },
+    /// Ends an effect for whose kind no target is configured.
+    SkipEffect {
+        id: ActionId,
+    },
+    /// Answered by [`Response::Outbox`].
+    GetOutbox,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    /// A replica shows the request's result once its cursor has reached `position`.
+    Done {
+        position: Position,
+        now_ms: i64,
+    },
+    Verdict {
+        verdict: Verdict,
+        now_ms: i64,
+    },
+    Status(Box<ActionStatus>),
+    Effect(EffectState),
+    Outbox(Outbox),
+}
+
+impl Response {
+    pub(crate) fn is_decision(&self) -> bool {
+        match self {
+            Self::Verdict { verdict, .. } => matches!(verdict, Verdict::Decided { .. }),
+            Self::Status(status) => status.state != ActionState::Held,
+            _ => false,
+        }
+    }
+}
+
+/// A change in the household that held actions, budgets or effects may be waiting for.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The principal uploaded writes to these system keys.
+    SystemWrites(Vec<String>),
+    /// The cloud has lost part of its log.
+    RestoreBegan,
+    /// No store is awaited any more. It follows [`Self::RestoreBegan`] at once if none was.
+    RestoreEnded,
+    /// A store that was not awaited has uploaded what it had from before a restore.
+    LateReport,
+    /// A membership request removed this device.
+    DeviceRemoved(DeviceId),
+    /// The time that the last call of [`super::get_next_deadline_ms`] returned has come, or the server
+    /// asked for an evaluation.
+    Timer,
+}

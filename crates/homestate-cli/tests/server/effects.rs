@@ -240,7 +240,7 @@ async fn terminated_leader_records_the_outcome_of_its_running_webhook() {
     cluster.processes.signal_node(leader, libc::SIGTERM).unwrap();
     let log_path = cluster.processes.get_directory().get_node_directory(leader).join("node.log");
     let has_logged = |text: &str| std::fs::read_to_string(&log_path).unwrap().contains(text);
-    wait_until("the drain", async || has_logged("waiting for running webhooks")).await;
+    wait_until("the drain", async || has_logged("running webhooks")).await;
     device.sync().await.unwrap();
     assert!(!has_logged("handing over leadership"));
     responder.send(()).unwrap();

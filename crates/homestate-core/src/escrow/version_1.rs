@@ -79,3 +79,33 @@ pub(super) fn decode_ledger(document: &[u8]) -> Result<Ledger> {
         demand_decayed_at_ms: old.demand_decayed_at_ms,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::holder::HolderRecord, *};
+    use crate::system::{SystemValue, decode_value};
+
+    /// The values are from a store that release 0.1.0 wrote.
+    fn decode_hex<T: SystemValue>(hex: &str) -> T {
+        let parse_byte = |index| u8::from_str_radix(&hex[index..index + 2], 16).unwrap();
+        decode_value(&(0..hex.len()).step_by(2).map(parse_byte).collect::<Vec<_>>()).unwrap()
+    }
+
+    #[test]
+    fn ledger_keeps_its_definition_and_shares() {
+        let ledger: Ledger = decode_hex(
+            "010177e8070345555202d80403555443d2e294cede680102da98d4e839745415c8013e36f6e5833c585b90030080d0dee8d96880\
+             e087e3ed68000002cf8184b3a3b0f3ade8010564ac6c691b3be4c80100000000000000008bea9c878ed88b85d7013e36f6e5833c\
+             585b900300900300000000000000b2e294cede68",
+        );
+        assert_eq!((ledger.definition.limit, ledger.definition.escrow, ledger.get_outstanding()), (1000, 600, 400));
+        assert_eq!(ledger.get_account(HolderId(0xd70a_2ec0_e0e7_350b)).unwrap().granted, 400);
+        assert_eq!((ledger.counted_from_ms, ledger.period.start_ms), (1_798_761_600_000, 1_798_761_600_000));
+    }
+
+    #[test]
+    fn counters_keep_their_spend() {
+        let record: HolderRecord = decode_hex("01010177500000500180e087e3ed6850");
+        assert_eq!((record.counters.0["w"].spent, record.counters.0["w"].offline_demand), (80, 80));
+    }
+}

@@ -245,7 +245,10 @@ fn find_holder(
     let Some(saved) = saved else { return create_holder(transaction, candidates, None) };
     let store = transaction.get_store();
     let current = candidates.find_guard(store, saved.id, saved.sequence)?;
+    // A backup may be from before the successor's first sync, which only the successor's guard shows.
+    let is_successor_unused = !matches!(&current, Search::Found(_, guarded) if guarded.sequence > 1);
     if let Some(ReplacedHolder { document, is_guard_damaged: false }) = replaced
+        && is_successor_unused
         && let Search::Found(location, guarded) = candidates.find_guard(store, document.id, document.sequence)?
     {
         // A successor that has not synchronized has run nothing, and has no money.

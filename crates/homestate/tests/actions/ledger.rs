@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use homestate::{
-    action::{Action, BudgetDefinition, MemoryGuard, PeriodLength, Reason},
+    action::{Action, BudgetDefinition, MemoryGuard, PeriodLength, Reason, RollbackGuard},
     core::{
         contract::Request,
         escrow::{self, HOLDER_PREFIX, Period},
@@ -237,4 +237,20 @@ fn share_of_a_connected_device_cannot_be_written_off() {
     world.connect(WATCH);
     let request = Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) };
     assert!(world.send_request(request).unwrap_err().to_string().contains("is connected"));
+}
+
+#[test]
+fn guard_that_returns_to_a_backup_does_not_hide_what_its_successor_ran() {
+    let mut world = World::create_with_shares([0, 0, 200]);
+    let original_guard = world.devices[WATCH].guard.clone();
+    let holder =
+        escrow::list_ledgers(&mut world.log).unwrap()[0].get_active_account(get_device_id(WATCH)).unwrap().holder;
+    lose_guard(&mut world, WATCH);
+    let backup = world.take_backup(WATCH);
+    world.sync(WATCH);
+    assert_committed(&world.submit(WATCH, Action::new("first", "timer")));
+    let state = original_guard.load_state(holder, None).unwrap().unwrap();
+    world.devices[WATCH].guard.store_state(holder, None, &state).unwrap();
+    world.reopen_device(WATCH, Some(&backup));
+    assert_held(&world.submit(WATCH, Action::new("second", "timer")), Reason::StoreRestored);
 }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use homestate_core::Position;
+use homestate_fs::Location;
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
@@ -118,7 +119,7 @@ impl Signals {
 impl Node {
     /// Queues the households that are due for indexing or for erasing superseded values.
     pub(crate) fn queue_due_jobs(&self) {
-        let erase_cutoff_s = get_unix_time_s().saturating_sub(self.options.erase_interval.as_secs());
+        let erase_cutoff_s = get_unix_time_s(&self.directory).saturating_sub(self.options.erase_interval.as_secs());
         for household in self.list_all_households() {
             let log = household.state.lock().written.clone();
             if log.modified_since_s.is_some_and(|time_s| time_s <= erase_cutoff_s) {
@@ -201,7 +202,7 @@ impl Node {
             }
             drop(state);
             let is_checkpoint_due = Instant::now() >= checkpoint_time;
-            let result = if is_checkpoint_due { self.checkpoint() } else { self.flush() };
+            self.run_write_step(is_checkpoint_due);
             if is_checkpoint_due {
                 checkpoint_time = Instant::now() + interval;
             }
@@ -210,13 +211,17 @@ impl Node {
                 self.cache_budget.evict_idle();
                 self.queue_due_jobs();
             }
-            if let Err(error) = &result {
-                tracing::error!(%error, "cannot write household logs");
-            }
             state = signals.state.lock();
-            state.has_write_failure = result.is_err();
-            signals.buffer_released.notify_all();
         }
+    }
+
+    pub(crate) fn run_write_step(&self, is_checkpoint: bool) {
+        let result = if is_checkpoint { self.checkpoint() } else { self.flush() };
+        if let Err(error) = &result {
+            tracing::error!(%error, "cannot write household logs");
+        }
+        self.signals.state.lock().has_write_failure = result.is_err();
+        self.signals.buffer_released.notify_all();
     }
 }
 
@@ -272,6 +277,6 @@ fn lower_thread_priority() {
     }
 }
 
-pub fn get_unix_time_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
+pub fn get_unix_time_s(directory: &Location) -> u64 {
+    directory.get_file_system().get_time().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_secs())
 }

@@ -2,12 +2,9 @@
 //! that the catalog no longer names.
 
 use std::{
-    fs,
-    io::ErrorKind,
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
 };
-
-use rustc_hash::FxHashSet;
 
 use crate::{
     Result, StorageError,
@@ -72,7 +69,7 @@ impl Node {
                 // A new tail file takes the records, so that a damaged household delays no checkpoint.
                 Err(error @ StorageError::Corrupt { .. }) => {
                     self.report_error(household.id, error);
-                    household.state.lock().written.tail.push(TailFile::generate());
+                    household.state.lock().written.tail.push(TailFile::generate(&self.directory));
                     write_pending()?;
                 }
                 result => result?,
@@ -105,7 +102,12 @@ impl Node {
         writer.unsynced_paths.sync_all()?;
         catalog.write(&self.directory)?;
         for ((_, shard), entry) in shards.iter().zip(&catalog.shards) {
-            shard.durable_index.store(entry.applied_index, Ordering::Release);
+            let previous_index = shard.durable_index.swap(entry.applied_index, Ordering::Release);
+            assert!(
+                previous_index <= entry.applied_index,
+                "the durable index of shard {} fell from {previous_index}",
+                entry.shard
+            );
         }
         let is_committed = |household: &Household| {
             let shard = catalog.shards.iter().find(|entry| entry.shard == household.id.shard);
@@ -148,17 +150,13 @@ impl Node {
 
         let directory = self.get_household_directory(household);
         if !is_committed {
-            return match fs::remove_dir_all(&directory) {
-                Err(error) if error.kind() != ErrorKind::NotFound => Err(error).with_path(&directory),
-                _ => Ok(true),
-            };
+            return directory.remove_directory().map(|()| true).with_path(&directory);
         }
-        let used_paths: FxHashSet<_> =
+        let used_paths: BTreeSet<_> =
             list_files(&directory, &log)?.iter().map(|file| file.id.get_path(&directory)).collect();
-        for entry in fs::read_dir(&directory).with_path(&directory)? {
-            let path = entry.with_path(&directory)?.path();
+        for path in directory.list_directory().with_path(&directory)? {
             if !used_paths.contains(&path) {
-                fs::remove_file(&path).with_path(&path)?;
+                path.remove_file().with_path(&path)?;
             }
         }
         Ok(true)

@@ -1,18 +1,14 @@
 //! What a node keeps in memory for every household, active or not: enough to append without a read.
 
-use std::{
-    fs,
-    io::ErrorKind,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io::ErrorKind, sync::Arc};
 
 use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
+use homestate_fs::{File, Location, OpenMode};
 use parking_lot::Mutex;
 
 use crate::{
     Result, StorageError,
+    background::get_unix_time_s,
     cache::CacheSlot,
     error::PathContext,
     format::{
@@ -144,11 +140,11 @@ impl Household {
     }
 
     /// Returns a household with `log` and a directory name of its own.
-    pub fn generate(id: HouseholdId, log: LogState) -> Arc<Self> {
-        Self::new(HouseholdEntry { id, generation: rand::random(), log })
+    pub fn generate(directory: &Location, id: HouseholdId, log: LogState) -> Arc<Self> {
+        Self::new(HouseholdEntry { id, generation: directory.get_file_system().generate_id() as u32, log })
     }
 
-    pub fn get_directory(&self, households_directory: &Path) -> PathBuf {
+    pub fn get_directory(&self, households_directory: &Location) -> Location {
         households_directory.join(format!("{}.{:08x}", self.id, self.generation))
     }
 
@@ -160,7 +156,7 @@ impl Household {
     /// The caller holds the writer lock.
     pub fn write_pending(
         &self,
-        households_directory: &Path,
+        households_directory: &Location,
         write: &PendingWrite,
         buffer: &mut Vec<u8>,
         unsynced_paths: &mut UnsyncedPaths,
@@ -168,7 +164,7 @@ impl Household {
         let mut tail = {
             let files = &mut self.state.lock().written.tail;
             if files.is_empty() {
-                files.push(TailFile::generate());
+                files.push(TailFile::generate(households_directory));
             }
             files[files.len() - 1]
         };
@@ -176,14 +172,14 @@ impl Household {
         let path = tail.file.id.get_path(&directory);
         buffer.clear();
         let file = if tail.file.length == 0 {
-            match fs::create_dir(&directory) {
+            match directory.create_directory() {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error).with_path(&directory),
                 Err(_) => {}
                 Ok(()) => unsynced_paths.insert_directory(households_directory.to_owned()),
             }
             unsynced_paths.insert_directory(directory);
             buffer.extend(encode_file_header());
-            fs::File::create(&path).with_path(&path)?
+            path.open_file(OpenMode::Truncate).with_path(&path)?
         } else {
             open_truncated(&path, tail.file.length)?
         };
@@ -201,27 +197,27 @@ impl Household {
         written.tail.pop();
         written.tail.push(tail);
         (written.head, written.restore_attempt) = (write.head, write.restore_attempt);
-        written.modified_since_s.get_or_insert_with(crate::background::get_unix_time_s);
+        written.modified_since_s.get_or_insert_with(|| get_unix_time_s(households_directory));
         drop((state, written_frames));
         Ok(())
     }
 }
 
 /// Opens a tail file for writing and cuts off what follows its committed `length`.
-pub fn open_truncated(path: &Path, length: u64) -> Result<fs::File> {
-    let file = fs::File::options().write(true).open(path).with_committed_path(path)?;
-    let actual_length = file.metadata().with_path(path)?.len();
+pub fn open_truncated(path: &Location, length: u64) -> Result<File> {
+    let file = path.open_file(OpenMode::Write).with_committed_path(path)?;
+    let actual_length = file.get_length().with_path(path)?;
     if actual_length < length {
         return Err(StorageError::build_corrupt(path, format_args!("{actual_length} bytes, expected {length}")));
     }
     if actual_length > length {
-        file.set_len(length).with_path(path)?;
+        file.set_length(length).with_path(path)?;
     }
     Ok(file)
 }
 
 /// Returns every file that `log` refers to.
-pub fn list_files(directory: &Path, log: &LogState) -> Result<Vec<FileExtent>> {
+pub fn list_files(directory: &Location, log: &LogState) -> Result<Vec<FileExtent>> {
     let manifest = Manifest::read(&mut FileSet::new(directory.to_owned()), log.manifest)?;
     Ok(log.manifest.into_iter().chain(manifest.iter_files()).chain(log.iter_tail_files()).collect())
 }

@@ -1,6 +1,8 @@
 //! The limits and thresholds of the storage engine.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+
+use homestate_fs::{FileSystem, SystemFileSystem};
 
 use crate::blocking::{RunBlocking, run_directly};
 
@@ -31,10 +33,17 @@ pub struct StorageOptions {
     pub erase_interval: Duration,
     /// A household keeps at least this many tombstones.
     pub retained_tombstone_count: u64,
+    /// It also keeps at least this many for each of its items.
+    pub retained_tombstones_per_item: u64,
+    /// Lowers the size of each read of the log, and so of each chunk of a download.
+    pub max_read_bytes: usize,
+    /// A download of fewer writes is never staged in order to omit the superseded ones.
+    pub min_filtered_write_count: u64,
     /// The rate at which all files are verified, again and again.
     pub scrub_bytes_per_second: u64,
     /// Wraps every wait of a reader, for example in `tokio::task::block_in_place`. Calls may nest.
     pub run_blocking: RunBlocking,
+    pub file_system: Arc<dyn FileSystem>,
 }
 
 impl Default for StorageOptions {
@@ -52,8 +61,12 @@ impl Default for StorageOptions {
             block_bytes: 8 << 10,
             erase_interval: Duration::from_secs(7 * 24 * 3600),
             retained_tombstone_count: 50_000,
+            retained_tombstones_per_item: 1,
+            max_read_bytes: usize::MAX,
+            min_filtered_write_count: 256,
             scrub_bytes_per_second: 4 << 20,
             run_blocking: run_directly,
+            file_system: Arc::new(SystemFileSystem),
         }
     }
 }

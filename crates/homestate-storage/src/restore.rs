@@ -71,8 +71,11 @@ impl Storage {
             if step == RestoreStep::Begin && shard.is_visible(household) {
                 return false;
             }
-            let new =
-                Household::generate(household, LogState { restore_attempt: Some(attempt), ..LogState::default() });
+            let new = Household::generate(
+                &self.node.directory,
+                household,
+                LogState { restore_attempt: Some(attempt), ..LogState::default() },
+            );
             let byte_count = new.state.lock().push_metadata(Metadata::default());
             self.node.signals.charge_buffer(byte_count, &self.node.options);
             if let Some(old) = shard.households.insert(household, new) {

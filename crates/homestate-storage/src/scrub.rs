@@ -1,10 +1,11 @@
 //! Finds damage before a reader or a peer needs the bytes, by verifying every file at a bounded rate.
 
 use std::{
-    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
+
+use homestate_fs::Location;
 
 use crate::{
     Result, Storage,
@@ -48,7 +49,7 @@ impl Node {
         }
         // A node that restarts more often than a pass ends still covers every household.
         let mut households = self.list_all_households();
-        let first_index = rand::random_range(0..=households.len());
+        let first_index = self.directory.get_file_system().generate_id() as usize % (households.len() + 1);
         households.rotate_left(first_index);
         households.into_iter().all(|household| pace(self.scrub_household(household).max(MIN_COST_BYTES)))
     }
@@ -71,7 +72,7 @@ impl Node {
 }
 
 /// Reads every checksummed byte that `log` refers to.
-pub fn verify_files(directory: &Path, log: &LogState) -> Result<()> {
+pub fn verify_files(directory: &Location, log: &LogState) -> Result<()> {
     let mut files = FileSet::new(directory.to_owned());
     let manifest = Manifest::read(&mut files, log.manifest)?;
     for file in manifest.iter_files().chain(log.iter_tail_files()) {

@@ -3,16 +3,11 @@
 //! The stream is the length of a header, the header, and the files that the header lists. Neither
 //! side holds more than one chunk of the files in memory.
 
-use std::{
-    cell::Cell,
-    fs::{self, File},
-    io::{Seek, Write},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{cell::Cell, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use homestate_core::HouseholdId;
+use homestate_fs::{File, Location, OpenMode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -145,9 +140,10 @@ pub(crate) struct Contents {
     is_verified: bool,
     record: ShardRecord,
     pub households: Vec<Arc<Household>>,
-    /// The files still to come, last first, each with its missing bytes.
-    remaining_files: Vec<(PathBuf, u64)>,
-    current_file: Option<File>,
+    /// The files still to come, last first, each with its length.
+    remaining_files: Vec<(Location, u64)>,
+    /// With its received bytes.
+    current_file: Option<(File, u64)>,
 }
 
 impl ShardImport {
@@ -240,9 +236,9 @@ impl ShardImport {
         };
         let contents = self.contents.insert(contents);
         for (id, log, files) in households {
-            let household = Household::generate(id, log);
+            let household = Household::generate(&self.node.directory, id, log);
             let directory = self.node.get_household_directory(&household);
-            fs::create_dir(&directory).with_path(&directory)?;
+            directory.create_directory().with_path(&directory)?;
             contents.households.push(household);
             contents.remaining_files.extend(files.iter().map(|file| (file.id.get_path(&directory), file.length)));
         }
@@ -253,19 +249,18 @@ impl ShardImport {
 
 impl Contents {
     fn write_file_bytes(&mut self, bytes: &[u8]) -> Result<usize> {
-        let Some((path, missing_bytes)) = self.remaining_files.last_mut() else {
+        let Some((path, length)) = self.remaining_files.last() else {
             return Err(StorageError::InvalidSnapshot("bytes follow the last file".to_owned()));
         };
-        let file = match &mut self.current_file {
-            Some(file) => file,
-            empty => empty.insert(File::create_new(&path).with_path(path)?),
+        let (file, offset) = match &mut self.current_file {
+            Some(current) => current,
+            empty => empty.insert((path.open_file(OpenMode::CreateNew).with_path(path)?, 0)),
         };
-        let consumed_bytes = bytes.len().min(*missing_bytes as usize);
-        file.write_all(&bytes[..consumed_bytes]).with_path(path)?;
-        *missing_bytes -= consumed_bytes as u64;
-        if *missing_bytes == 0 {
-            let length = file.stream_position().with_path(path)?;
-            sync_files(self.current_file.take().map(|file| (file, 0..length)).as_slice()).with_path(path)?;
+        let consumed_bytes = bytes.len().min((length - *offset) as usize);
+        file.write_all_at(&bytes[..consumed_bytes], *offset).with_path(path)?;
+        *offset += consumed_bytes as u64;
+        if offset == length {
+            sync_files(self.current_file.take().map(|(file, length)| (file, 0..length)).as_slice()).with_path(path)?;
             self.remaining_files.pop();
         }
         Ok(consumed_bytes)
@@ -275,13 +270,13 @@ impl Contents {
 impl Drop for ShardImport {
     fn drop(&mut self) {
         for household in self.contents.iter().flat_map(|contents| &contents.households) {
-            if let Err(error) = fs::remove_dir_all(self.node.get_household_directory(household)) {
+            if let Err(error) = self.node.get_household_directory(household).remove_directory() {
                 tracing::warn!(household = %household.id, %error, "cannot delete an abandoned snapshot");
             }
         }
     }
 }
 
-fn sync_directory(directory: &Path) -> Result<()> {
-    File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
+fn sync_directory(directory: &Location) -> Result<()> {
+    directory.sync_directory().with_path(directory)
 }

@@ -2,8 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File, TryLockError},
-    path::{Path, PathBuf},
+    io::ErrorKind,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -11,8 +11,9 @@ use std::{
 };
 
 use homestate_core::{HouseholdId, record::Append};
+use homestate_fs::{File, Location, OpenMode};
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::{
     HouseholdHandle, Result, StorageError, StorageOptions,
@@ -41,8 +42,8 @@ pub struct Storage {
 
 /// Lock order: a household's `maintenance`, `writer`, `shards`, a shard, a household's `state`.
 pub(crate) struct Node {
-    pub directory: PathBuf,
-    pub households_directory: PathBuf,
+    pub directory: Location,
+    pub households_directory: Location,
     pub options: StorageOptions,
     shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
     pub writer: Mutex<Writer>,
@@ -85,9 +86,9 @@ impl Shard {
 impl Storage {
     /// Opens or creates `directory` in the state of its last checkpoint.
     pub fn open(directory: impl AsRef<Path>, options: StorageOptions) -> Result<Self> {
-        let directory = directory.as_ref();
+        let directory = &Location::new(options.file_system.clone(), directory.as_ref());
         let households_directory = directory.join("households");
-        fs::create_dir_all(&households_directory).with_path(&households_directory)?;
+        households_directory.create_directories().with_path(&households_directory)?;
         let lock_file = lock_directory(directory)?;
         let catalog = read_or_create_catalog(directory, &households_directory)?;
         let shards = catalog.shards.into_iter().map(|entry| {
@@ -145,6 +146,11 @@ impl Storage {
     /// Makes every entry applied so far durable. It blocks on disk syncs.
     pub fn checkpoint(&self) -> Result<()> {
         self.node.checkpoint()
+    }
+
+    /// Does one step of the background writer on the calling thread: a checkpoint, or else a write without a sync.
+    pub fn run_write_step(&self, is_checkpoint: bool) {
+        self.node.run_write_step(is_checkpoint);
     }
 
     /// Returns the index of the last entry applied to `shard`, or 0. Replay starts after it.
@@ -233,7 +239,7 @@ impl Storage {
 }
 
 impl Node {
-    pub fn get_household_directory(&self, household: &Household) -> PathBuf {
+    pub fn get_household_directory(&self, household: &Household) -> Location {
         household.get_directory(&self.households_directory)
     }
 
@@ -297,7 +303,7 @@ impl Node {
             let byte_count = match state.households.get(&id) {
                 Some(household) => household.state.lock().apply_entry(index, push)?,
                 None if id.shard == shard => {
-                    let household = Household::generate(id, LogState::default());
+                    let household = Household::generate(&self.directory, id, LogState::default());
                     let byte_count = push(&mut household.state.lock())?;
                     state.households.insert(id, household);
                     byte_count
@@ -344,38 +350,39 @@ impl Node {
     /// Deletes the directories that the catalog does not name, and reports those that are missing.
     fn reconcile_directories(&self) -> Result<()> {
         let root = &self.households_directory;
-        let entries = fs::read_dir(root).with_path(root)?.map(|entry| Ok(entry.with_path(root)?.path()));
-        let mut unnamed_paths: FxHashSet<PathBuf> = entries.collect::<Result<_>>()?;
+        let mut unnamed_paths: BTreeSet<_> = root.list_directory().with_path(root)?.into_iter().collect();
         for household in self.list_all_households() {
             let directory = self.get_household_directory(&household);
             if !unnamed_paths.remove(&directory) {
                 self.report_error(household.id, StorageError::build_corrupt(&directory, "the directory is missing"));
             }
         }
-        unnamed_paths.iter().try_for_each(|path| fs::remove_dir_all(path).with_path(path))
+        unnamed_paths.iter().try_for_each(|path| path.remove_directory().with_path(path))
     }
 }
 
-fn lock_directory(directory: &Path) -> Result<File> {
+fn lock_directory(directory: &Location) -> Result<File> {
     let path = directory.join("lock");
-    let file = File::create(&path).with_path(&path)?;
+    let file = path.open_file(OpenMode::Create).with_path(&path)?;
     match file.try_lock() {
         Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: directory.to_owned() }),
-        Err(TryLockError::Error(error)) => Err(error).with_path(&path),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {
+            Err(StorageError::Locked { path: directory.to_path_buf() })
+        }
+        Err(error) => Err(error).with_path(&path),
     }
 }
 
-fn read_or_create_catalog(directory: &Path, households_directory: &Path) -> Result<Catalog> {
+fn read_or_create_catalog(directory: &Location, households_directory: &Location) -> Result<Catalog> {
     if let Some(catalog) = Catalog::read(directory)? {
         return Ok(catalog);
     }
-    if fs::read_dir(households_directory).with_path(households_directory)?.next().is_some() {
+    if !households_directory.list_directory().with_path(households_directory)?.is_empty() {
         return Err(StorageError::build_corrupt(&directory.join(CATALOG_FILE_NAME), "the file is missing"));
     }
     let catalog = Catalog::default();
     catalog.write(directory)?;
     let parent = directory.join("..");
-    File::open(&parent).and_then(|parent| parent.sync_all()).with_path(&parent)?;
+    parent.sync_directory().with_path(&parent)?;
     Ok(catalog)
 }

@@ -4,7 +4,9 @@
 //! journal once for each file. So the data is first written back in small steps, and the syncs
 //! that follow for a group of files share one journal commit.
 
-use std::{collections::BTreeMap, fs::File, io, ops::Range, path::PathBuf};
+use std::{collections::BTreeMap, io, ops::Range};
+
+use homestate_fs::{File, Location, OpenMode};
 
 use crate::{Result, StorageError, error::PathContext};
 
@@ -17,16 +19,16 @@ const SYNC_GROUP_SIZE: usize = 128;
 #[derive(Default)]
 pub struct UnsyncedPaths {
     /// The changed bytes of each file. The range of a directory is empty.
-    ranges: BTreeMap<PathBuf, Range<u64>>,
+    ranges: BTreeMap<Location, Range<u64>>,
     failure: Option<String>,
 }
 
 impl UnsyncedPaths {
-    pub fn insert_file(&mut self, path: PathBuf, range: Range<u64>) {
+    pub fn insert_file(&mut self, path: Location, range: Range<u64>) {
         self.ranges.entry(path).or_insert(range.clone()).end = range.end;
     }
 
-    pub fn insert_directory(&mut self, path: PathBuf) {
+    pub fn insert_directory(&mut self, path: Location) {
         self.ranges.insert(path, 0..0);
     }
 
@@ -35,7 +37,7 @@ impl UnsyncedPaths {
         while self.failure.is_none() && !self.ranges.is_empty() {
             let mut files = Vec::new();
             for (path, range) in self.ranges.iter().take(SYNC_GROUP_SIZE) {
-                match File::open(path) {
+                match path.open_file(OpenMode::Read) {
                     // It belongs to a removed household, or its next reader reports it.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                     file => files.push((file.with_path(path)?, range.clone())),
@@ -55,34 +57,14 @@ pub fn sync_files(files: &[(File, Range<u64>)]) -> io::Result<()> {
             let step = start..range.end.min(start + MAX_IN_FLIGHT_BYTES);
             let cost_bytes = MIN_WRITE_COST_BYTES.max(step.end - step.start);
             if in_flight_bytes + cost_bytes > MAX_IN_FLIGHT_BYTES {
-                in_flight.drain(..).try_for_each(|(file, step)| write_back(file, step, true))?;
+                in_flight.drain(..).try_for_each(|(file, step): (&File, _)| file.write_back(step, true))?;
                 in_flight_bytes = 0;
             }
-            write_back(file, step.clone(), false)?;
+            file.write_back(step.clone(), false)?;
             in_flight.push((file, step));
             in_flight_bytes += cost_bytes;
         }
     }
-    in_flight.into_iter().try_for_each(|(file, step)| write_back(file, step, true))?;
+    in_flight.into_iter().try_for_each(|(file, step): (&File, _)| file.write_back(step, true))?;
     files.iter().try_for_each(|(file, _)| file.sync_data())
-}
-
-/// Starts writing `range`, or waits for that write. Neither makes it durable.
-#[cfg(target_os = "linux")]
-fn write_back(file: &File, range: Range<u64>, is_wait: bool) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-    let flags = if is_wait { libc::SYNC_FILE_RANGE_WAIT_BEFORE } else { libc::SYNC_FILE_RANGE_WRITE };
-    // SAFETY: the descriptor is open and no memory is passed.
-    if unsafe { libc::sync_file_range(file.as_raw_fd(), range.start as _, (range.end - range.start) as _, flags) } == 0
-    {
-        return Ok(());
-    }
-    // A wait consumes a write error, so the later sync would not report it.
-    let error = io::Error::last_os_error();
-    if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn write_back(_file: &File, _range: Range<u64>, _is_wait: bool) -> io::Result<()> {
-    Ok(())
 }

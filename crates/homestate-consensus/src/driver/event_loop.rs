@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use homestate_fs::Location;
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -20,7 +21,7 @@ use super::{
     scheduling::{RAFT_TIME_SLICE, set_time_slice},
     shared::Shared,
     transport::Transport,
-    wal::Wal,
+    wal::{DEFAULT_SEGMENT_BYTES, Wal},
     workers::Workers,
 };
 use crate::{
@@ -68,7 +69,7 @@ pub(super) fn start(
     state_machine: Arc<dyn StateMachine>,
 ) -> Result<(Arc<Shared>, mpsc::UnboundedSender<Event>)> {
     config.options.validate()?;
-    let (wal, stored) = Wal::open(&config.wal_directory)?;
+    let (wal, stored) = Wal::open(&Location::from_system_path(&config.wal_directory), DEFAULT_SEGMENT_BYTES)?;
     let mut owners = stored.replicas.values().map(|replica| replica.record.replica.get_node());
     if let Some(owner) = owners.find(|owner| *owner != config.node) {
         let directory = config.wal_directory.display();

@@ -13,7 +13,7 @@ mod handle;
 mod scheduling;
 mod shared;
 mod transport;
-mod wal;
+pub(crate) mod wal;
 mod workers;
 
 pub use config::{Clock, Config, FaultInjection, SystemClock};

@@ -7,10 +7,11 @@ use std::{
 
 use crate::{
     ClusterMap, CommittedEntry, Error, NodeId, ReplicaId, Result, ShardId,
-    memory::MemoryStateMachine,
     node::{Message, Packet, RaftMessageKind, Reply, Request, RequestId},
 };
 use bytes::Bytes;
+
+use super::SimulatedStateMachine;
 
 #[derive(Default)]
 pub struct Checker {
@@ -61,7 +62,12 @@ impl Checker {
         }
     }
 
-    pub fn check_reply(&mut self, request_id: RequestId, result: &Result<Reply>, state_machine: &MemoryStateMachine) {
+    pub fn check_reply(
+        &mut self,
+        request_id: RequestId,
+        result: &Result<Reply>,
+        state_machine: &dyn SimulatedStateMachine,
+    ) {
         match (self.requests.remove(&request_id), result) {
             (Some((Request::Propose { shard, data, .. }, earlier_index)), Ok(Reply::Index(index))) => {
                 assert!(*index > earlier_index, "shard {shard} reused index {index}");

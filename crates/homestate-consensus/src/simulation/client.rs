@@ -57,15 +57,11 @@ impl World {
         self.get_running(node)?.clock.get_time_ms(self.now_ms)
     }
 
-    pub fn get_median_time_ms(&self, node: NodeId, _shard: ShardId) -> Option<u64> {
-        Some(self.get_cluster_time_ms(node)?.max(self.get_time(node).wall_ms))
-    }
-
     /// Steps every wall clock forward, and confirms the step on each running node.
     pub fn advance_clocks(&mut self, duration_ms: u64) {
+        self.setup.wall_origin_ms += duration_ms;
         for node in self.list_nodes() {
-            self.get_machine(node).clock_offset_ms += duration_ms;
-            self.submit_request(node, Request::ConfirmTime { time_ms: self.get_time(node).wall_ms });
+            self.submit_request(node, Request::ConfirmTime { time_ms: self.setup.wall_origin_ms + self.now_ms });
         }
     }
 
@@ -125,7 +121,11 @@ impl World {
                 let machine = &world.machines[&node];
                 let payloads = machine.disk.state_machine.get_payloads(shard);
                 assert!(log.starts_with(&payloads), "node {node} has diverged in shard {shard}");
-                machine.process.is_none() || payloads.len() == if is_member { log.len() } else { 0 }
+                let expected_index = if is_member { log.len() as u64 } else { 0 };
+                machine
+                    .process
+                    .as_ref()
+                    .is_none_or(|process| process.state_machine.get_applied_index(shard) == expected_index)
             })
         });
     }

@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{Disk, Network, World, build_node_info};
-use crate::{ClusterChange, ClusterMap, NodeId, Options, StateMachine, node::Request};
+use super::{Disk, Network, Setup, World, build_node_info};
+use crate::{ClusterChange, ClusterMap, NodeId, Options, node::Request};
 
 const MAX_NODE_ID: NodeId = 7;
 
 /// The seed also chooses the cluster size, and shrinks limits so that rare paths run.
 pub fn generate_world(seed: u64) -> World {
+    generate_world_with(seed, Setup::default())
+}
+
+pub fn generate_world_with(seed: u64, setup: Setup) -> World {
     let mut random = SmallRng::seed_from_u64(!seed);
     let mut choose = |values: &[u64]| *values.choose(&mut random).unwrap();
     let options = Options {
@@ -26,7 +30,8 @@ pub fn generate_world(seed: u64) -> World {
     };
     let (replication_factor, spare_count) = (choose(&[3, 3, 3, 5]), choose(&[0, 0, 1, 2]));
     let nodes = (1..=replication_factor + spare_count).map(build_node_info).collect();
-    World::new(seed, ClusterMap::new(nodes, choose(&[1, 3]) as u32, replication_factor as u8).unwrap(), options)
+    let map = ClusterMap::new(nodes, choose(&[1, 3]) as u32, replication_factor as u8).unwrap();
+    World::with_setup(seed, map, options, Setup { wal_segment_bytes: choose(&[1 << 10, 16 << 10]), ..setup })
 }
 
 /// Starts or ends one random fault, or changes the cluster. Only `victim` gets an old, empty or corrupt disk,
@@ -36,7 +41,7 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
     let [node, other] = [(); 2].map(|()| *nodes.choose(&mut world.random).unwrap());
     let shard = world.random.random_range(0..world.map.shard_count);
     let mut change = None;
-    match world.random.random_range(0..31) {
+    match world.random.random_range(0..34) {
         0 => world.kill_node(node),
         1 => world.cut_power(node),
         2 => world.restart_with_disk(node, &world.machines[&node].disk.clone()),
@@ -71,8 +76,15 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
                 world.submit_request(leader.node, Request::TransferLeadership { shard, node });
             }
         }
-        27 => world.machines[&node].disk.state_machine.checkpoint().unwrap(),
-        28 => world.machines[&node].disk.state_machine.set_disk_full(world.random.random_bool(0.3)),
+        27 => {
+            _ = world.get_state_machine(node).map(|state_machine| state_machine.checkpoint());
+            world.crash_if_stopped(node);
+        }
+        28 => {
+            let (disk, is_full) = (&world.machines[&node].disk, world.random.random_bool(0.3));
+            disk.state_machine.set_disk_full(is_full);
+            disk.file_system.set_full(is_full);
+        }
         29 if world.random.random_bool(0.3) => {
             nodes.iter().for_each(|node| world.cut_power(*node));
             nodes.iter().for_each(|node| world.start_node(*node));
@@ -80,6 +92,8 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
         30 if world.get_replica(victim, shard).is_some() => {
             world.machines[&victim].disk.state_machine.mark_part_damaged(shard, node);
         }
+        31 | 32 => world.machines[&node].disk.file_system.stop_after(world.random.random_range(0..30)),
+        33 => world.machines[&node].disk.file_system.fail_sync_after(world.random.random_range(0..10)),
         _ => {}
     }
     if let Some(change) = change {
@@ -90,6 +104,7 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
 pub fn end_faults(world: &mut World) {
     world.network = Network::default();
     for node in world.list_nodes() {
+        world.machines[&node].disk.file_system.end_faults();
         world.start_node(node);
         world.set_paused(node, false);
         world.get_machine(node).sync_delay_ms = 0;

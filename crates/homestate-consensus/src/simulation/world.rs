@@ -6,29 +6,16 @@ use std::{
     sync::Arc,
 };
 
-use crate::{
-    ClusterMap, Leader, NodeId, NodeInfo, Options, Result, ShardId, StateMachine,
-    memory::{MemoryStateMachine, MemoryWal},
-    node::*,
-};
+use crate::{ClusterMap, Leader, NodeId, NodeInfo, Options, Result, ShardId, node::*};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use super::Checker;
+use super::{Checker, Disk, Setup, SimulatedStateMachine};
+use crate::driver::wal::Wal;
 
-#[derive(Clone, Default)]
-pub struct Disk {
-    pub wal: Arc<MemoryWal>,
-    pub state_machine: MemoryStateMachine,
-}
-
-impl Disk {
-    pub fn copy_durable_state(&self) -> Self {
-        Self { wal: Arc::new(MemoryWal::clone(&self.wal)), state_machine: self.state_machine.copy_durable_state() }
-    }
-}
+const WRITE_RETRY_INTERVAL_MS: u64 = 200;
 
 #[derive(Clone)]
-enum Event {
+pub(super) enum Event {
     Packet(NodeId, Packet),
     Disconnect(NodeId),
     Tick,
@@ -38,14 +25,16 @@ enum Event {
 
 pub(super) struct Process {
     pub node: Node,
-    boot_number: u64,
-    runner: TaskRunner,
-    last_task_ms: u64,
-    write: Vec<WalOperation>,
+    pub wal: Wal,
+    pub state_machine: Arc<dyn SimulatedStateMachine>,
+    pub boot_number: u64,
+    pub runner: TaskRunner,
+    pub last_task_ms: u64,
+    pub write: Vec<WalOperation>,
     pub leaders: BTreeMap<ShardId, Leader>,
     pub clock: ClusterClock,
     /// The events that arrived during a pause.
-    backlog: Option<Vec<Event>>,
+    pub backlog: Option<Vec<Event>>,
 }
 
 #[derive(Default)]
@@ -53,6 +42,10 @@ pub struct Machine {
     pub disk: Disk,
     pub sync_delay_ms: u64,
     pub clock_offset_ms: u64,
+    /// Added to the wall clock too.
+    pub clock_error_ms: i64,
+    /// Why the last start failed.
+    pub start_error: Option<String>,
     pub sent_packet_count: u64,
     pub sent_bytes: u64,
     pub write_count: u64,
@@ -87,7 +80,8 @@ pub struct World {
     pub snapshot_bytes: u64,
     /// When set, every message is recorded with its sender and lane.
     pub captured: Option<Vec<(NodeId, Lane, Message)>>,
-    initial_map: Arc<ClusterMap>,
+    pub setup: Setup,
+    pub(super) initial_map: Arc<ClusterMap>,
     /// By time: the recipient, the boot that a local event belongs to, and the event.
     events: BTreeMap<u64, Vec<(NodeId, Option<u64>, Event)>>,
     pub(super) next_id: u64,
@@ -107,6 +101,10 @@ pub fn build_node_info(id: NodeId) -> NodeInfo {
 
 impl World {
     pub fn new(seed: u64, initial_map: ClusterMap, options: Options) -> Self {
+        Self::with_setup(seed, initial_map, options, Setup::default())
+    }
+
+    pub fn with_setup(seed: u64, initial_map: ClusterMap, options: Options, setup: Setup) -> Self {
         let map = Arc::new(initial_map);
         let mut world = Self {
             now_ms: 0,
@@ -120,6 +118,7 @@ impl World {
             trace: DefaultHasher::new(),
             snapshot_bytes: 0,
             captured: None,
+            setup,
             initial_map: map.clone(),
             events: BTreeMap::new(),
             next_id: 0,
@@ -141,57 +140,13 @@ impl World {
     }
 
     pub(super) fn get_time(&self, node: NodeId) -> Time {
-        Time { monotonic_ms: self.now_ms, wall_ms: self.now_ms + self.machines[&node].clock_offset_ms }
+        let machine = &self.machines[&node];
+        let wall_ms = self.setup.wall_origin_ms + self.now_ms + machine.clock_offset_ms;
+        Time { monotonic_ms: self.now_ms, wall_ms: wall_ms.saturating_add_signed(machine.clock_error_ms) }
     }
 
-    fn schedule(&mut self, delay_ms: u64, node: NodeId, boot_number: Option<u64>, event: Event) {
+    pub(super) fn schedule(&mut self, delay_ms: u64, node: NodeId, boot_number: Option<u64>, event: Event) {
         self.events.entry(self.now_ms + delay_ms).or_default().push((node, boot_number, event));
-    }
-
-    /// Does nothing if the node is running.
-    pub fn start_node(&mut self, node: NodeId) {
-        if self.get_machine(node).process.is_some() {
-            return;
-        }
-        let (disk, boot_number) = (self.machines[&node].disk.clone(), self.random.random());
-        let (options, initial_map) = (self.options.clone(), self.initial_map.clone());
-        let config = NodeConfig { node, seed: boot_number, options, initial_map, log_reader: disk.wal.clone() };
-        self.get_machine(node).process = Some(Process {
-            node: Node::new(config, disk.wal.load_state(), &disk.state_machine, self.get_time(node)).unwrap(),
-            boot_number,
-            runner: TaskRunner::default(),
-            last_task_ms: 0,
-            write: Vec::new(),
-            leaders: BTreeMap::new(),
-            clock: ClusterClock::default(),
-            backlog: None,
-        });
-        let delay_ms = self.random.random_range(1..=self.options.tick_interval_ms);
-        self.schedule(delay_ms, node, Some(boot_number), Event::Tick);
-        self.flush_node(node);
-    }
-
-    /// A power loss: peers get no signal, and only a random prefix of the outstanding write survives.
-    pub fn cut_power(&mut self, node: NodeId) {
-        let machine = self.machines.get_mut(&node).unwrap();
-        let Some(process) = machine.process.take() else { return };
-        let durable_count = self.random.random_range(0..=process.write.len());
-        process.write.into_iter().take(durable_count).for_each(|operation| machine.disk.wal.apply_operation(operation));
-        machine.disk.state_machine = machine.disk.state_machine.copy_durable_state();
-    }
-
-    /// As `cut_power`, and the peers' connections close.
-    pub fn kill_node(&mut self, node: NodeId) {
-        self.cut_power(node);
-        for peer in self.list_nodes() {
-            self.schedule(1, peer, None, Event::Disconnect(node));
-        }
-    }
-
-    pub fn restart_with_disk(&mut self, node: NodeId, disk: &Disk) {
-        self.cut_power(node);
-        self.get_machine(node).disk = disk.copy_durable_state();
-        self.start_node(node);
     }
 
     pub fn set_paused(&mut self, node: NodeId, is_paused: bool) {
@@ -240,7 +195,7 @@ impl World {
 
     fn deliver_event(&mut self, node: NodeId, event: Event) {
         let time = self.get_time(node);
-        let Machine { disk, process: Some(process), .. } = self.get_machine(node) else { return };
+        let Some(Machine { process: Some(process), .. }) = self.machines.get_mut(&node) else { return };
         if let Some(backlog) = &mut process.backlog {
             return backlog.push(event);
         }
@@ -248,24 +203,34 @@ impl World {
         match event {
             Event::Packet(from, packet) => process.node.receive_packet(from, packet),
             Event::Disconnect(from) => process.node.handle_disconnect(from),
+            Event::WriteCompleted if process.wal.write_operations(&process.write).is_err() => {
+                let boot_number = process.boot_number;
+                self.schedule(WRITE_RETRY_INTERVAL_MS, node, Some(boot_number), Event::WriteCompleted);
+            }
             Event::WriteCompleted => {
-                process.write.drain(..).for_each(|operation| disk.wal.apply_operation(operation));
+                process.write.clear();
                 process.node.complete_write();
+                // The WAL's thread logs these errors and continues.
+                _ = match self.random.random_range(0..200) {
+                    0 => process.wal.start_erasure(),
+                    number => process.wal.reclaim_space(number < 20),
+                };
             }
             Event::Task(task) => {
-                if let Some(result) = process.runner.run_task(task, &disk.state_machine) {
+                if let Some(result) = process.runner.run_task(task, &*process.state_machine) {
                     process.node.complete_task(result);
                 }
             }
             Event::Tick => {
-                process.node.tick(&disk.state_machine);
+                process.node.tick(&*process.state_machine);
                 let boot_number = process.boot_number;
                 self.schedule(self.options.tick_interval_ms, node, Some(boot_number), Event::Tick);
             }
         }
     }
 
-    fn flush_node(&mut self, node: NodeId) {
+    pub(super) fn flush_node(&mut self, node: NodeId) {
+        self.crash_if_stopped(node);
         let Some(process) = &mut self.get_machine(node).process else { return };
         let boot_number = Some(process.boot_number);
         for output in process.node.flush() {
@@ -281,7 +246,7 @@ impl World {
                 }
                 Output::Apply { shard, entries } => {
                     self.checker.check_apply(node, shard, &entries);
-                    machine.disk.state_machine.apply(shard, &entries).unwrap();
+                    process.state_machine.apply(shard, &entries).unwrap();
                 }
                 Output::Task(task) => {
                     process.last_task_ms = process.last_task_ms.max(self.now_ms + self.random.random_range(1..=5));
@@ -289,7 +254,7 @@ impl World {
                     self.schedule(delay_ms, node, boot_number, Event::Task(task));
                 }
                 Output::Reply { request_id, result } => {
-                    self.checker.check_reply(request_id, &result, &machine.disk.state_machine);
+                    self.checker.check_reply(request_id, &result, &*process.state_machine);
                     assert!(self.replies.insert(request_id, result).is_none(), "two replies to one request");
                 }
                 Output::LeaderChanged { shard, leader: Some(leader) } => drop(process.leaders.insert(shard, leader)),

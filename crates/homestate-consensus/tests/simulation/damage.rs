@@ -70,7 +70,7 @@ fn follower_that_needs_a_damaged_entry_gets_a_snapshot_from_the_same_leader() {
     world.commit_entry(0, 8);
     let index = world.get_replica(leader, 0).unwrap().last_index;
     world.run_for(1_000);
-    world.machines[&leader].disk.wal.damage_entry(0, index);
+    world.damage_entry(leader, 0, index);
     world.start_node(lagging);
     world.check_convergence();
     assert!(world.snapshot_bytes > 0);

@@ -1,12 +1,9 @@
 //! The catalog: the durable state of every shard and household on the node.
 
-use std::{
-    fs::{self, File},
-    io::{ErrorKind, Write},
-    path::Path,
-};
+use std::{io::ErrorKind, path::Path};
 
 use homestate_core::{Cursor, HouseholdId};
+use homestate_fs::Location;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -67,8 +64,12 @@ pub struct TailFile {
 }
 
 impl TailFile {
-    pub fn generate() -> Self {
-        Self { file: FileExtent { id: FileId::generate(FileKind::Log), length: 0 }, frame_count: 0, write_count: 0 }
+    pub fn generate(directory: &Location) -> Self {
+        Self {
+            file: FileExtent { id: FileId::generate(directory, FileKind::Log), length: 0 },
+            frame_count: 0,
+            write_count: 0,
+        }
     }
 }
 
@@ -91,9 +92,9 @@ impl LogState {
 }
 
 impl Catalog {
-    pub fn read(directory: &Path) -> Result<Option<Self>> {
+    pub fn read(directory: &Location) -> Result<Option<Self>> {
         let path = directory.join(CATALOG_FILE_NAME);
-        match fs::read(&path) {
+        match path.read_file() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             bytes => Self::decode(&path, &bytes.with_path(&path)?).map(Some),
         }
@@ -116,15 +117,13 @@ impl Catalog {
     }
 
     /// Replaces the catalog atomically and durably.
-    pub fn write(&self, directory: &Path) -> Result<()> {
+    pub fn write(&self, directory: &Location) -> Result<()> {
         let path = directory.join(CATALOG_FILE_NAME);
-        let temporary_path = path.with_extension("new");
+        let temporary_path = directory.join(format!("{CATALOG_FILE_NAME}.new"));
         let replace = || {
-            let mut file = File::create(&temporary_path)?;
-            file.write_all(&encode_versioned_document(CATALOG_VERSION, self))?;
-            file.sync_data()?;
-            fs::rename(&temporary_path, &path)?;
-            File::open(directory)?.sync_all()
+            temporary_path.write_file(&encode_versioned_document(CATALOG_VERSION, self))?.sync_data()?;
+            temporary_path.rename_file(&path)?;
+            directory.sync_directory()
         };
         replace().with_path(&path)
     }

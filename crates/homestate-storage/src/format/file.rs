@@ -1,13 +1,9 @@
 //! Reads and writes the files of one household directory.
 
-use std::{
-    fs::File,
-    io::{BufWriter, Write},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use homestate_fs::{File, Location, OpenMode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +37,11 @@ pub struct FileId {
 }
 
 impl FileId {
-    pub fn generate(kind: FileKind) -> Self {
-        Self { kind, number: rand::random() }
+    pub fn generate(directory: &Location, kind: FileKind) -> Self {
+        Self { kind, number: directory.get_file_system().generate_id() }
     }
 
-    pub fn get_path(self, directory: &Path) -> PathBuf {
+    pub fn get_path(self, directory: &Location) -> Location {
         let extension = match self.kind {
             FileKind::Log => "log",
             FileKind::Index => "index",
@@ -74,16 +70,18 @@ pub struct Block {
 /// Writes a new file from start to end. The caller syncs it.
 pub struct FileWriter {
     extent: FileExtent,
-    path: PathBuf,
-    output: BufWriter<File>,
+    path: Location,
+    file: File,
+    /// The end of `extent`, not yet written.
+    buffer: Vec<u8>,
 }
 
 impl FileWriter {
-    pub fn create(directory: &Path, kind: FileKind) -> Result<Self> {
-        let id = FileId::generate(kind);
+    pub fn create(directory: &Location, kind: FileKind) -> Result<Self> {
+        let id = FileId::generate(directory, kind);
         let path = id.get_path(directory);
-        let output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create_new(&path).with_path(&path)?);
-        let mut writer = Self { extent: FileExtent { id, length: 0 }, path, output };
+        let file = path.open_file(OpenMode::CreateNew).with_path(&path)?;
+        let mut writer = Self { extent: FileExtent { id, length: 0 }, path, file, buffer: Vec::new() };
         writer.write_bytes(&encode_file_header())?;
         Ok(writer)
     }
@@ -94,7 +92,8 @@ impl FileWriter {
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.extent.length += bytes.len() as u64;
-        self.output.write_all(bytes).with_path(&self.path)
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= WRITE_BUFFER_BYTES { self.flush() } else { Ok(()) }
     }
 
     pub fn write_block(&mut self, bytes: &[u8], compression: Compression) -> Result<Block> {
@@ -107,7 +106,9 @@ impl FileWriter {
     }
 
     pub fn flush(&mut self) -> Result<()> {
-        self.output.flush().with_path(&self.path)
+        self.file.write_all_at(&self.buffer, self.extent.length - self.buffer.len() as u64).with_path(&self.path)?;
+        self.buffer.clear();
+        Ok(())
     }
 
     pub fn finish(mut self) -> Result<FileExtent> {
@@ -119,7 +120,7 @@ impl FileWriter {
 /// The open descriptors and cached index blocks of one household.
 pub struct FileSet {
     pub run_blocking: RunBlocking,
-    directory: PathBuf,
+    directory: Location,
     descriptors: FxHashMap<FileId, File>,
     blocks: FxHashMap<(FileId, u64), Bytes>,
     tables: FxHashMap<(FileId, u64), Arc<TableIndex>>,
@@ -128,12 +129,12 @@ pub struct FileSet {
 }
 
 impl FileSet {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(directory: Location) -> Self {
         let (descriptors, blocks, tables) = Default::default();
         Self { run_blocking: run_directly, directory, descriptors, blocks, tables, read_bytes: 0 }
     }
 
-    pub fn get_directory(&self) -> &Path {
+    pub fn get_directory(&self) -> &Location {
         &self.directory
     }
 
@@ -162,7 +163,7 @@ impl FileSet {
                 self.descriptors.clear();
             }
             let path = file.get_path(&self.directory);
-            let descriptor = call_blocking(self.run_blocking, || File::open(&path));
+            let descriptor = call_blocking(self.run_blocking, || path.open_file(OpenMode::Read));
             self.descriptors.insert(file, descriptor.with_committed_path(&path)?);
         }
         self.read_bytes += length;

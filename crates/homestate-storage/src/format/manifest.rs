@@ -1,8 +1,9 @@
 //! The manifest: the indexed part of one household's log.
 
-use std::{ops::Range, path::Path};
+use std::ops::Range;
 
 use homestate_core::{Position, knowledge::EpochHistory};
+use homestate_fs::Location;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -34,13 +35,13 @@ impl Manifest {
     pub fn read(files: &mut FileSet, extent: Option<FileExtent>) -> Result<Self> {
         let Some(extent) = extent else { return Ok(Self::default()) };
         let path = extent.id.get_path(files.get_directory());
-        decode_document(&path, &std::fs::read(&path).with_committed_path(&path)?)
+        decode_document(&path, &path.read_file().with_committed_path(&path)?)
     }
 
-    pub fn write(&self, directory: &Path) -> Result<FileExtent> {
-        let (id, bytes) = (FileId::generate(FileKind::Manifest), encode_document(self));
+    pub fn write(&self, directory: &Location) -> Result<FileExtent> {
+        let (id, bytes) = (FileId::generate(directory, FileKind::Manifest), encode_document(self));
         let path = id.get_path(directory);
-        std::fs::write(&path, &bytes).with_path(&path)?;
+        path.write_file(&bytes).with_path(&path)?;
         Ok(FileExtent { id, length: bytes.len() as u64 })
     }
 

@@ -87,8 +87,9 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
     let mut run =
         Run { file, last_position, entry_count, tables, actor_dictionary, live_positions, purgeable_tombstones: None };
 
-    let excess_count =
-        manifest.tombstone_count.saturating_sub(options.retained_tombstone_count.max(manifest.item_count));
+    let excess_count = manifest.tombstone_count.saturating_sub(
+        options.retained_tombstone_count.max(manifest.item_count * options.retained_tombstones_per_item),
+    );
     if excess_count > 0 {
         let runs = [&manifest.runs[..], std::slice::from_ref(&run)].concat();
         let mut bytes = Vec::new();

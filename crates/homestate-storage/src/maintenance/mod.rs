@@ -12,6 +12,7 @@ use std::sync::Arc;
 pub use self::policy::{is_indexing_due, is_indexing_postponable};
 use crate::{
     Result, StorageError,
+    background::get_unix_time_s,
     format::{
         catalog::{LogState, TailFile},
         compression::Compression,
@@ -50,7 +51,7 @@ impl Node {
         writer.schedule_cleanup(household);
         if job == Job::Erase && result.is_ok() {
             let written = &mut household.state.lock().written;
-            written.modified_since_s = (written.get_tail_bytes() > 0).then(crate::background::get_unix_time_s);
+            written.modified_since_s = (written.get_tail_bytes() > 0).then(|| get_unix_time_s(&self.directory));
         }
         self.mark_dirty();
         result.map_err(|error| self.report_error(household.id, error))
@@ -64,7 +65,7 @@ impl Node {
             return Err(StorageError::HouseholdRemoved(household.id));
         }
         if state.written.tail.last().is_none_or(|tail| tail.file.length > 0) {
-            state.written.tail.push(TailFile::generate());
+            state.written.tail.push(TailFile::generate(&self.directory));
         }
         let mut log = state.written.clone();
         log.tail.pop();

@@ -16,8 +16,6 @@ use crate::{
     },
 };
 
-/// Fewer writes than this are sent as they are, whatever share of them is superseded.
-const MIN_FILTERED_WRITES: u64 = 256;
 const MAX_SUPERSEDED_SHARE: f64 = 0.5;
 /// From behind the compaction horizon a catch-up is staged anyway, so filtering it costs less.
 const MAX_STAGED_SUPERSEDED_SHARE: f64 = 0.15;
@@ -79,8 +77,8 @@ impl LogCache {
 
     /// Estimates the superseded share of the stored bytes after `after`: from the index's counts for
     /// the segments, and from a sample for the tail.
-    pub(super) fn is_mostly_superseded(&mut self, after: Position) -> Result<bool> {
-        if self.head.position.saturating_sub(after) < MIN_FILTERED_WRITES {
+    pub(super) fn is_mostly_superseded(&mut self, after: Position, min_write_count: u64) -> Result<bool> {
+        if self.head.position.saturating_sub(after) < min_write_count {
             return Ok(false);
         }
         let tail_records = &self.tail[self.find_tail_index(after)..];

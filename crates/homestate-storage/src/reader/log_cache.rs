@@ -1,12 +1,11 @@
 //! The read cache of one household: its manifest, its tail and recently read segment spans.
 
-use std::path::PathBuf;
-
 use homestate_core::{
     ActorId, Cursor, Position,
     knowledge::EpochHistory,
     log::{ActorEntry, LiveWrite},
 };
+use homestate_fs::Location;
 use rustc_hash::FxHashMap;
 
 use super::overlay::Overlay;
@@ -62,7 +61,7 @@ pub struct LogCache {
 
 impl LogCache {
     /// Reads the manifest of `log` and the frame headers of its tail.
-    pub fn load(directory: PathBuf, log: &LogState) -> Result<Self> {
+    pub fn load(directory: Location, log: &LogState) -> Result<Self> {
         let mut files = FileSet::new(directory);
         let manifest = Manifest::read(&mut files, log.manifest)?;
         let mut cache = Self {

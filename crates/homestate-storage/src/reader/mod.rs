@@ -182,6 +182,7 @@ impl LogSource for HouseholdReader<'_> {
 
     fn read_records(&mut self, after: Position, max_bytes: usize) -> homestate_core::Result<Vec<Record>> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
+        let max_bytes = max_bytes.min(self.handle.node.options.max_read_bytes);
         self.read(|log| {
             log.visit_records(after, Columns::All, |record, files| {
                 let record = record.load_record(files)?;
@@ -212,6 +213,7 @@ impl HouseholdLog for HouseholdReader<'_> {
     }
 
     fn is_mostly_superseded(&mut self, after: Position) -> homestate_core::Result<bool> {
-        self.read(|log| log.is_mostly_superseded(after))
+        let min_write_count = self.handle.node.options.min_filtered_write_count;
+        self.read(|log| log.is_mostly_superseded(after, min_write_count))
     }
 }

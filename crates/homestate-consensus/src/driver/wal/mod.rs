@@ -6,21 +6,21 @@
 
 mod frame;
 mod index;
+#[cfg(test)]
+mod model;
 mod replay;
 #[cfg(test)]
 mod tests;
 
 use std::{
     collections::VecDeque,
-    fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
+use homestate_fs::{File, Location, OpenMode};
 use parking_lot::RwLock;
 
 use self::{
@@ -33,11 +33,11 @@ use crate::{
     node::{LogEntry, LogPosition, LogReader, StoredState, WalOperation},
 };
 
-const SEGMENT_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 4 << 20 };
+pub(crate) const DEFAULT_SEGMENT_BYTES: u64 = 4 << 20;
 /// Writes cover whole pages, so that overwriting a page that is not cached needs no read.
 const PAGE_BYTES: usize = 4 << 10;
-/// Live entries are relocated only when the segments exceed twice their bytes by this much.
-const SLACK_BYTES: u64 = 8 * SEGMENT_BYTES;
+/// Live entries are relocated only when the segments exceed twice their bytes by this many segments.
+const SLACK_SEGMENT_COUNT: u64 = 8;
 /// Free files beyond this count are deleted when they stay unused for `FREE_FILE_LIFETIME`, or the WAL is idle.
 const MIN_FREE_FILE_COUNT: usize = 2;
 const FREE_FILE_LIFETIME: Duration = Duration::from_secs(10);
@@ -50,18 +50,24 @@ struct Segment {
 }
 
 struct Reader {
-    directory: PathBuf,
+    directory: Location,
     index: RwLock<Index>,
 }
 
 impl Reader {
     fn read_location(&self, location: EntryLocation) -> io::Result<Bytes> {
         let mut data = vec![0; location.summary.length as usize];
-        File::open(get_file_path(&self.directory, location.file))?.read_exact_at(&mut data, location.offset)?;
+        get_file_path(&self.directory, location.file)
+            .open_file(OpenMode::Read)?
+            .read_exact_at(&mut data, location.offset)?;
         match crc32fast::hash(&data) == location.checksum {
             true => Ok(data.into()),
             false => Err(io::Error::new(ErrorKind::InvalidData, "an entry has the wrong checksum")),
         }
+    }
+
+    fn get_time(&self) -> SystemTime {
+        self.directory.get_file_system().get_time()
     }
 
     fn convert_error(&self, error: io::Error) -> Error {
@@ -84,8 +90,9 @@ impl LogReader for Reader {
     }
 }
 
-pub(super) struct Wal {
+pub(crate) struct Wal {
     reader: Arc<Reader>,
+    segment_bytes: u64,
     /// Oldest first.
     segments: VecDeque<Segment>,
     /// The file and the id of the last segment. Each start begins a new segment.
@@ -94,7 +101,7 @@ pub(super) struct Wal {
     buffer: Vec<u8>,
     next_number: u64,
     /// With the time at which each was freed, oldest first.
-    free_files: VecDeque<(FileId, Instant)>,
+    free_files: VecDeque<(FileId, SystemTime)>,
     next_file: FileId,
     /// The segments that start below this frame number are relocated, and their files are not reused.
     erased_number: u64,
@@ -103,12 +110,12 @@ pub(super) struct Wal {
 }
 
 impl Wal {
-    pub fn open(directory: &Path) -> Result<(Self, StoredState)> {
+    pub fn open(directory: &Location, segment_bytes: u64) -> Result<(Self, StoredState)> {
         let reader = Arc::new(Reader { directory: directory.to_owned(), index: RwLock::default() });
-        Self::load(reader.clone()).map_err(|error| reader.convert_error(error))
+        Self::load(reader.clone(), segment_bytes).map_err(|error| reader.convert_error(error))
     }
 
-    fn load(reader: Arc<Reader>) -> io::Result<(Self, StoredState)> {
+    fn load(reader: Arc<Reader>, segment_bytes: u64) -> io::Result<(Self, StoredState)> {
         let lock = replay::lock_directory(&reader.directory)?;
         let mut files = replay::list_files(&reader.directory)?;
         let replayed = replay::replay_files(&reader.directory, &files)?;
@@ -116,14 +123,15 @@ impl Wal {
             replay::quarantine_files(&reader.directory, &std::mem::take(&mut files))?;
         }
         // A crash may have left a file whose name is not durable.
-        replay::sync_directory(&reader.directory)?;
+        reader.directory.sync_directory()?;
         let Replayed { index, stored, segments, next_number } = replayed.unwrap_or_default();
         *reader.index.write() = index;
         let next_file = files.iter().max().map_or(0, |file| file + 1);
         files.retain(|file| segments.iter().all(|segment| segment.file != *file));
-        let free_files = files.into_iter().map(|file| (file, Instant::now())).collect();
+        let free_files = files.into_iter().map(|file| (file, reader.get_time())).collect();
         let wal = Self {
             reader,
+            segment_bytes,
             segments,
             active: None,
             buffer: Vec::new(),
@@ -141,6 +149,12 @@ impl Wal {
         self.reader.clone()
     }
 
+    /// Returns the file and the offset of an entry's payload.
+    pub fn locate_payload(&self, shard: ShardId, index: u64) -> Option<(Location, u64)> {
+        let location = self.reader.index.read().find_entry(shard, index)?;
+        Some((get_file_path(&self.reader.directory, location.file), location.offset))
+    }
+
     /// After an error, the same operations may be written again.
     pub fn write_operations(&mut self, operations: &[WalOperation]) -> Result<()> {
         let encode =
@@ -150,7 +164,7 @@ impl Wal {
 
     /// The frame declares the first `freed_count` segments free.
     fn write_frame(&mut self, freed_count: usize, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
-        if self.active.is_none() || self.segments.back().is_some_and(|segment| segment.length >= SEGMENT_BYTES) {
+        if self.active.is_none() || self.segments.back().is_some_and(|segment| segment.length >= self.segment_bytes) {
             self.start_segment()?;
         }
         let (file, segment_id) = self.active.as_ref().expect("started above");
@@ -174,11 +188,16 @@ impl Wal {
         self.next_number += 1;
         buffer.truncate(end);
         buffer.drain(..end - end % PAGE_BYTES);
-        buffer.shrink_to(SEGMENT_BYTES as usize);
+        buffer.shrink_to(self.segment_bytes as usize);
         for segment in self.segments.drain(..freed_count) {
+            assert!(
+                !self.reader.index.read().live_bytes.contains_key(&segment.file),
+                "freed file {} has live entries",
+                segment.file
+            );
             match segment.first_number < self.erased_number {
                 true => self.erased_files.push(segment.file),
-                false => self.free_files.push_back((segment.file, Instant::now())),
+                false => self.free_files.push_back((segment.file, self.reader.get_time())),
             }
         }
         Ok(())
@@ -188,13 +207,13 @@ impl Wal {
         let reused = self.free_files.back().map(|(file, _)| *file);
         let file_id = reused.unwrap_or(self.next_file);
         let path = get_file_path(&self.reader.directory, file_id);
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let file = path.open_file(OpenMode::Create)?;
         if self.free_files.pop_back().is_none() {
-            replay::sync_directory(&self.reader.directory)?;
+            self.reader.directory.sync_directory()?;
             self.next_file += 1;
         }
         self.segments.push_back(Segment { file: file_id, first_number: self.next_number, length: 0 });
-        self.active = Some((file, rand::random()));
+        self.active = Some((file, self.reader.directory.get_file_system().generate_id()));
         self.buffer.clear();
         Ok(())
     }
@@ -215,7 +234,7 @@ impl Wal {
         let mut start = || {
             replay::remove_old_quarantine(&self.reader.directory)?;
             while let Some((file, _)) = self.free_files.back() {
-                fs::remove_file(get_file_path(&self.reader.directory, *file))?;
+                get_file_path(&self.reader.directory, *file).remove_file()?;
                 self.free_files.pop_back();
             }
             (self.active, self.erased_number) = (None, self.next_number);
@@ -235,7 +254,8 @@ impl Wal {
         let mut files: Vec<_> = sealed.clone().take_while(|file| !index.live_bytes.contains_key(file)).collect();
         let mut entries = Vec::new();
         let total_bytes: u64 = self.segments.iter().map(|segment| segment.length).sum();
-        let is_sparse = total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_BYTES;
+        let is_sparse =
+            total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_SEGMENT_COUNT * self.segment_bytes;
         if files.is_empty()
             && (is_sparse || self.segments.front().is_some_and(|oldest| oldest.first_number < self.erased_number))
         {
@@ -259,14 +279,14 @@ impl Wal {
 
     fn delete_free_file(&mut self, is_idle: bool) -> io::Result<()> {
         if let Some(file) = self.erased_files.pop() {
-            return fs::remove_file(get_file_path(&self.reader.directory, file));
+            return get_file_path(&self.reader.directory, file).remove_file();
         }
         let has_surplus = self.free_files.len() > MIN_FREE_FILE_COUNT;
         match self
             .free_files
-            .pop_front_if(|(_, freed)| has_surplus && (is_idle || freed.elapsed() > FREE_FILE_LIFETIME))
+            .pop_front_if(|(_, freed)| has_surplus && (is_idle || *freed + FREE_FILE_LIFETIME < self.reader.get_time()))
         {
-            Some((file, _)) => fs::remove_file(get_file_path(&self.reader.directory, file)),
+            Some((file, _)) => get_file_path(&self.reader.directory, file).remove_file(),
             None => Ok(()),
         }
     }

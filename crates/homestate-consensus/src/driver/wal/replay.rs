@@ -3,13 +3,9 @@
 //! A damaged frame at the end is a torn write, and ends the log; if it had been synced after all, that is an old
 //! disk, which recovery handles. Damage anywhere else makes the whole WAL unusable.
 
-use std::{
-    collections::VecDeque,
-    fs::{self, File},
-    io::{self, Read},
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{collections::VecDeque, io, time::Duration};
+
+use homestate_fs::{File, Location, OpenMode};
 
 use super::{
     Segment,
@@ -26,45 +22,45 @@ const FORMAT_1: &str = "homestate-wal 1\n";
 const QUARANTINE_DIRECTORY: &str = "corrupt";
 const QUARANTINE_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
-pub(super) fn get_file_path(directory: &Path, file: FileId) -> PathBuf {
+pub(super) fn get_file_path(directory: &Location, file: FileId) -> Location {
     directory.join(format!("{file}.wal"))
 }
 
-pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
-
 /// Creates the directory if needed, checks its format version, and returns the lock.
-pub(super) fn lock_directory(directory: &Path) -> io::Result<File> {
-    fs::create_dir_all(directory)?;
+pub(super) fn lock_directory(directory: &Location) -> io::Result<File> {
+    directory.create_directories()?;
     let path = directory.join(FORMAT_FILE);
-    let lock = File::options().read(true).append(true).create(true).open(&path)?;
+    let lock = path.open_file(OpenMode::Create)?;
     lock.try_lock().map_err(|error| io::Error::other(format!("another process may have it open: {error}")))?;
-    let format = fs::read_to_string(&path)?;
-    if format.is_empty() || format == FORMAT_1 {
-        // A crash before the sync leaves an empty file or either version.
-        fs::write(&path, FORMAT)?;
-        lock.sync_all()?;
+    let format = String::from_utf8_lossy(&path.read_file()?).into_owned();
+    // A power loss before the sync leaves either version, or a part of this one and zeros.
+    let is_torn = format != FORMAT && FORMAT.starts_with(format.trim_end_matches('\0'));
+    if is_torn || format == FORMAT_1 {
         // The ancestors may be new too. One that cannot be opened was not created here.
-        for ancestor in fs::canonicalize(directory)?.ancestors().take(3) {
-            File::open(ancestor).map_or(Ok(()), |ancestor| ancestor.sync_all())?;
+        for ancestor in [".", "..", "../.."].map(|name| directory.join(name)) {
+            ancestor.open_file(OpenMode::Read).map_or(Ok(()), |ancestor| ancestor.sync_data())?;
         }
+        lock.write_all_at(FORMAT.as_bytes(), 0)?;
+        lock.sync_data()?;
     } else if format != FORMAT {
         return Err(io::Error::other(format!("its format is {format:?}, and this release reads {FORMAT:?}")));
     }
     Ok(lock)
 }
 
-pub(super) fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
-    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
-    Ok(names.iter().filter_map(|name| name.to_str()?.strip_suffix(".wal")?.parse().ok()).collect())
+pub(super) fn list_files(directory: &Location) -> io::Result<Vec<FileId>> {
+    let paths = directory.list_directory()?;
+    Ok(paths.iter().filter_map(|path| path.file_name()?.to_str()?.strip_suffix(".wal")?.parse().ok()).collect())
 }
 
-fn read_first_header(path: &Path) -> io::Result<Option<FrameHeader>> {
-    let (file, mut data) = (File::open(path)?, Vec::new());
-    (&file).take(HEADER_BYTES as u64).read_to_end(&mut data)?;
-    let Some(length) = frame::peek_frame_length(&data) else { return Ok(None) };
-    (&file).take((length - HEADER_BYTES) as u64).read_to_end(&mut data)?;
+fn read_first_header(path: &Location) -> io::Result<Option<FrameHeader>> {
+    let file = path.open_file(OpenMode::Read)?;
+    let file_length = file.get_length()? as usize;
+    let mut data = vec![0; HEADER_BYTES.min(file_length)];
+    file.read_exact_at(&mut data, 0)?;
+    let Some(length) = frame::peek_frame_length(&data).filter(|length| *length <= file_length) else { return Ok(None) };
+    data.resize(length, 0);
+    file.read_exact_at(&mut data, 0)?;
     Ok(frame::decode_frame(&data).map(|(header, _)| header))
 }
 
@@ -91,14 +87,14 @@ pub(super) struct Replayed {
 }
 
 /// Returns `None` if the WAL is corrupt.
-pub(super) fn replay_files(directory: &Path, files: &[FileId]) -> io::Result<Option<Replayed>> {
+pub(super) fn replay_files(directory: &Location, files: &[FileId]) -> io::Result<Option<Replayed>> {
     let mut segments = Vec::new();
     for &file in files {
         segments.extend(read_first_header(&get_file_path(directory, file))?.map(|first| (file, first)));
     }
     segments.sort_by_key(|(_, first)| first.number);
     let Some(&(newest_file, newest)) = segments.last() else { return Ok(Some(Replayed::default())) };
-    let data = fs::read(get_file_path(directory, newest_file))?;
+    let data = get_file_path(directory, newest_file).read_file()?;
     let oldest_number = iter_frames(&data, newest).last().map_or(newest, |(header, _, _)| header).oldest_number;
     segments.retain(|(_, first)| first.number >= oldest_number);
 
@@ -109,7 +105,7 @@ pub(super) fn replay_files(directory: &Path, files: &[FileId]) -> io::Result<Opt
         }
         let end_number = segments.get(segment_index + 1).map_or(u64::MAX, |(_, next)| next.number);
         let path = get_file_path(directory, file);
-        let (data, mut length) = (fs::read(&path)?, 0);
+        let (data, mut length) = (path.read_file()?, 0);
         for (_, offset, body) in iter_frames(&data, first).take_while(|(header, _, _)| header.number < end_number) {
             if replayed.index.apply_frame(file, offset as u64, body).is_none() {
                 return Ok(None);
@@ -119,7 +115,7 @@ pub(super) fn replay_files(directory: &Path, files: &[FileId]) -> io::Result<Opt
         }
         if file == newest_file {
             // After a process crash, the last frame may be only in the page cache, and the node will act on it.
-            File::open(&path)?.sync_data()?;
+            path.open_file(OpenMode::Read)?.sync_data()?;
         }
         replayed.segments.push_back(Segment { file, first_number: first.number, length: length as u64 });
     }
@@ -127,24 +123,23 @@ pub(super) fn replay_files(directory: &Path, files: &[FileId]) -> io::Result<Opt
 }
 
 /// Moves corrupt files to `corrupt/`, for inspection. The node then has an empty disk, and is rebuilt.
-pub(super) fn quarantine_files(directory: &Path, files: &[FileId]) -> io::Result<()> {
+pub(super) fn quarantine_files(directory: &Location, files: &[FileId]) -> io::Result<()> {
     let quarantine = directory.join(QUARANTINE_DIRECTORY);
-    tracing::error!(?quarantine, "the WAL is corrupt; moving it aside and rebuilding all replicas from their peers");
-    if quarantine.exists() {
-        fs::remove_dir_all(&quarantine)?;
-    }
-    fs::create_dir(&quarantine)?;
+    tracing::error!(quarantine = ?*quarantine, "the WAL is corrupt; moving it aside and rebuilding all replicas from their peers");
+    quarantine.remove_directory()?;
+    quarantine.create_directory()?;
     for &file in files {
-        fs::rename(get_file_path(directory, file), get_file_path(&quarantine, file))?;
+        get_file_path(directory, file).rename_file(&get_file_path(&quarantine, file))?;
     }
-    sync_directory(directory)
+    directory.sync_directory()
 }
 
-pub(super) fn remove_old_quarantine(directory: &Path) -> io::Result<()> {
+pub(super) fn remove_old_quarantine(directory: &Location) -> io::Result<()> {
     let quarantine = directory.join(QUARANTINE_DIRECTORY);
-    match quarantine.metadata().and_then(|metadata| metadata.modified()) {
-        Ok(time) if time.elapsed().is_ok_and(|age| age < QUARANTINE_LIFETIME) => Ok(()),
-        Ok(_) => fs::remove_dir_all(&quarantine),
+    let file_system = directory.get_file_system();
+    match file_system.get_modified_time(&quarantine) {
+        Ok(time) if file_system.get_time().duration_since(time).is_ok_and(|age| age < QUARANTINE_LIFETIME) => Ok(()),
+        Ok(_) => quarantine.remove_directory(),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error),
     }

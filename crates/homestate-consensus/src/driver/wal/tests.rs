@@ -1,14 +1,30 @@
 //! The WAL against its in-memory model, with segments of 16 KiB.
 
+use std::{fs, path::Path};
+
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 
-use super::*;
+use super::{model::MemoryWal, *};
 use crate::{
     ReplicaId,
-    memory::MemoryWal,
     node::{Membership, ReplicaRecord, Tombstone},
 };
+
+const SEGMENT_BYTES: u64 = 16 << 10;
+const SLACK_BYTES: u64 = SLACK_SEGMENT_COUNT * SEGMENT_BYTES;
+
+fn open_wal(directory: &Path) -> Result<(Wal, StoredState)> {
+    Wal::open(&Location::from_system_path(directory), SEGMENT_BYTES)
+}
+
+fn get_file_path(directory: &Path, file: FileId) -> Location {
+    replay::get_file_path(&Location::from_system_path(directory), file)
+}
+
+fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
+    replay::list_files(&Location::from_system_path(directory))
+}
 
 fn build_membership() -> Membership {
     let voters = vec![ReplicaId::new(1, 0)];
@@ -64,7 +80,7 @@ fn measure_directory_bytes(directory: &Path) -> u64 {
 fn replay_matches_the_model_and_space_is_bounded() {
     let (directory, model, mut random) = (TempDir::new().unwrap(), MemoryWal::default(), SmallRng::seed_from_u64(1));
     for _ in 0..30 {
-        let (mut wal, stored) = Wal::open(directory.path()).unwrap();
+        let (mut wal, stored) = open_wal(directory.path()).unwrap();
         assert_eq!(stored, model.load_state());
         for _ in 0..random.random_range(0..150) {
             let operation = generate_operation(&mut random, &model.load_state());
@@ -85,7 +101,7 @@ fn replay_matches_the_model_and_space_is_bounded() {
 
 /// Writes one entry per frame. Each is 5,000 bytes of its index, so 4 fill a segment.
 fn write_entries(directory: &Path, indexes: std::ops::RangeInclusive<u64>) -> Wal {
-    let (mut wal, _) = Wal::open(directory).unwrap();
+    let (mut wal, _) = open_wal(directory).unwrap();
     for index in indexes {
         wal.write_operations(&[build_update(0, 0, index, vec![vec![index as u8; 5_000].into()])]).unwrap();
     }
@@ -93,11 +109,11 @@ fn write_entries(directory: &Path, indexes: std::ops::RangeInclusive<u64>) -> Wa
 }
 
 fn damage_file(directory: &Path, file: FileId, offset: u64) {
-    File::options().write(true).open(get_file_path(directory, file)).unwrap().write_all_at(b"damage", offset).unwrap();
+    get_file_path(directory, file).open_file(OpenMode::Write).unwrap().write_all_at(b"damage", offset).unwrap();
 }
 
 fn count_entries(directory: &Path) -> Option<usize> {
-    Wal::open(directory).unwrap().1.replicas.get(&0).map(|replica| replica.entries.len())
+    open_wal(directory).unwrap().1.replicas.get(&0).map(|replica| replica.entries.len())
 }
 
 #[test]
@@ -121,7 +137,7 @@ fn damage_before_the_end_fails_the_read_and_quarantines_the_wal() {
         assert!(wal.get_reader().read_payload(0, index).unwrap_err().to_string().contains("checksum"));
         drop(wal);
         assert_eq!(count_entries(directory.path()), None);
-        assert_eq!(replay::list_files(&directory.path().join("corrupt")).unwrap().len(), 3);
+        assert_eq!(list_files(&directory.path().join("corrupt")).unwrap().len(), 3);
     }
 }
 
@@ -129,7 +145,7 @@ fn damage_before_the_end_fails_the_read_and_quarantines_the_wal() {
 fn failed_write_can_be_retried() {
     let directory = TempDir::new().unwrap();
     let mut wal = write_entries(directory.path(), 1..=2);
-    let read_only = File::open(get_file_path(directory.path(), 0)).unwrap();
+    let read_only = get_file_path(directory.path(), 0).open_file(OpenMode::Read).unwrap();
     let writable = std::mem::replace(&mut wal.active.as_mut().unwrap().0, read_only);
     let operations = [build_update(0, 0, 3, vec!["third".into()])];
     assert!(wal.write_operations(&operations).is_err());
@@ -145,19 +161,19 @@ fn truncated_log_shrinks_to_three_files() {
     let mut wal = write_entries(directory.path(), 1..=101);
     wal.write_operations(&[build_update(0, 101, 0, vec![])]).unwrap();
     (0..30).for_each(|_| wal.reclaim_space(true).unwrap());
-    assert_eq!(replay::list_files(directory.path()).unwrap().len(), 3);
+    assert_eq!(list_files(directory.path()).unwrap().len(), 3);
 }
 
 #[test]
 fn second_process_and_newer_format_are_refused() {
     let directory = TempDir::new().unwrap();
-    let get_error = || Wal::open(directory.path()).err().unwrap().to_string();
+    let get_error = || open_wal(directory.path()).err().unwrap().to_string();
     let wal = write_entries(directory.path(), 1..=1);
     assert!(get_error().contains("another process"));
     drop(wal);
     fs::write(directory.path().join("format"), "homestate-wal 3\n").unwrap();
     assert!(get_error().contains("homestate-wal 3"));
-    assert_eq!(replay::list_files(directory.path()).unwrap(), [0]);
+    assert_eq!(list_files(directory.path()).unwrap(), [0]);
 }
 
 #[test]
@@ -178,9 +194,9 @@ fn erasure_removes_truncated_entries_from_every_file_and_keeps_the_live_ones() {
     wal.write_operations(&[build_update(0, 22, 0, vec![])]).unwrap();
     (0..30).for_each(|_| wal.reclaim_space(true).unwrap());
     let list_stored_entries = || {
-        let files = replay::list_files(directory.path()).unwrap();
+        let files = list_files(directory.path()).unwrap();
         let contents: Vec<_> =
-            files.iter().map(|file| fs::read(get_file_path(directory.path(), *file)).unwrap()).collect();
+            files.iter().map(|file| get_file_path(directory.path(), *file).read_file().unwrap()).collect();
         let is_stored = |index: &u8| contents.iter().any(|bytes| bytes.windows(64).any(|run| run == [*index; 64]));
         (1..=30).filter(is_stored).collect::<Vec<u8>>()
     };
@@ -191,7 +207,7 @@ fn erasure_removes_truncated_entries_from_every_file_and_keeps_the_live_ones() {
     }
     assert_eq!(list_stored_entries(), Vec::from_iter(23..=30));
     drop(wal);
-    let (wal, stored) = Wal::open(directory.path()).unwrap();
+    let (wal, stored) = open_wal(directory.path()).unwrap();
     assert_eq!(stored.replicas[&0].entries.len(), 8);
     assert_eq!(wal.get_reader().read_payload(0, 23).unwrap(), vec![23; 5_000]);
 }

@@ -237,7 +237,9 @@ impl Wal {
                 get_file_path(&self.reader.directory, *file).remove_file()?;
                 self.free_files.pop_back();
             }
-            (self.active, self.erased_number) = (None, self.next_number);
+            // An empty segment may hold a frame whose write failed, and no two segments may start with the same number.
+            self.active.take_if(|_| self.segments.back().is_some_and(|segment| segment.length > 0));
+            self.erased_number = self.next_number;
             self.write_frame(0, |_| ())
         };
         start().map_err(|error| self.reader.convert_error(error))

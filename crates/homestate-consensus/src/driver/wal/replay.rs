@@ -105,19 +105,22 @@ pub(super) fn replay_files(directory: &Location, files: &[FileId]) -> io::Result
         }
         let end_number = segments.get(segment_index + 1).map_or(u64::MAX, |(_, next)| next.number);
         let path = get_file_path(directory, file);
-        let (data, mut length) = (path.read_file()?, 0);
+        let (data, mut last_frame) = (path.read_file()?, 0..0);
         for (_, offset, body) in iter_frames(&data, first).take_while(|(header, _, _)| header.number < end_number) {
             if replayed.index.apply_frame(file, offset as u64, body).is_none() {
                 return Ok(None);
             }
             replayed.next_number += 1;
-            length = offset + body.len();
+            last_frame = offset - HEADER_BYTES..offset + body.len();
         }
         if file == newest_file {
-            // After a process crash, the last frame may be only in the page cache, and the node will act on it.
-            path.open_file(OpenMode::Read)?.sync_data()?;
+            // After a process crash, the last frame may be only in the page cache, and the node will act on it. If its
+            // sync had failed, another one stores nothing unless the pages are written again.
+            let file = path.open_file(OpenMode::Write)?;
+            file.write_all_at(&data[last_frame.clone()], last_frame.start as u64)?;
+            file.sync_data()?;
         }
-        replayed.segments.push_back(Segment { file, first_number: first.number, length: length as u64 });
+        replayed.segments.push_back(Segment { file, first_number: first.number, length: last_frame.end as u64 });
     }
     Ok(replayed.index.build_stored_state().map(|stored| Replayed { stored, ..replayed }))
 }

@@ -1,7 +1,8 @@
 //! The WAL against its in-memory model, with segments of 16 KiB.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
+use homestate_fs::MemoryFileSystem;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 
@@ -210,4 +211,33 @@ fn erasure_removes_truncated_entries_from_every_file_and_keeps_the_live_ones() {
     let (wal, stored) = open_wal(directory.path()).unwrap();
     assert_eq!(stored.replicas[&0].entries.len(), 8);
     assert_eq!(wal.get_reader().read_payload(0, 23).unwrap(), vec![23; 5_000]);
+}
+
+/// Returns the entry count after each of many power losses that follow `run`.
+fn count_entries_after_power_loss(run: impl Fn(MemoryFileSystem) -> MemoryFileSystem) -> BTreeSet<Option<usize>> {
+    let count_entries = |seed| {
+        let file_system = run(MemoryFileSystem::default().copy_after_kill(seed)).copy_after_power_loss(seed);
+        let (_, stored) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
+        stored.replicas.get(&0).map(|replica| replica.entries.len())
+    };
+    (0..40).map(count_entries).collect()
+}
+
+fn write_entry(wal: &mut Wal, index: u64) -> Result<()> {
+    wal.write_operations(&[build_update(0, 0, index, vec![vec![index as u8; 5_000].into()])])
+}
+
+#[test]
+fn frame_whose_sync_failed_is_durable_once_the_next_process_has_replayed_it() {
+    let counts = count_entries_after_power_loss(|file_system| {
+        let (mut wal, _) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
+        write_entry(&mut wal, 1).unwrap();
+        file_system.fail_sync_after(0);
+        write_entry(&mut wal, 2).unwrap_err();
+        let file_system = file_system.copy_after_kill(0);
+        let (mut wal, _) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
+        write_entry(&mut wal, 3).unwrap();
+        file_system
+    });
+    assert_eq!(counts, [Some(3)].into());
 }

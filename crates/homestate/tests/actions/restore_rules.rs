@@ -384,6 +384,18 @@ fn owner_whose_removal_was_lost_changes_neither_membership_nor_policy() {
 }
 
 #[test]
+fn grant_by_an_owner_whose_removal_was_lost_is_flagged_when_the_removal_is_reported() {
+    let mut world = ArchivedWorld::create();
+    world.get_store(PHONE).put("grant/groceries", "before the removal").unwrap();
+    world.sync(PHONE);
+    lose_removal_of_phone(&mut world);
+    world.get_store(PHONE).put("grant/travel", "after the removal").unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    let is_flagged = |key| world.get_store(LAPTOP).get(key).unwrap().item.is_conflict();
+    assert_eq!((is_flagged("grant/groceries"), is_flagged("grant/travel")), (false, true));
+}
+
+#[test]
 fn only_the_operator_overrides_the_hold() {
     let mut world = ArchivedWorld::create();
     lose_removal_of_phone(&mut world);

@@ -95,7 +95,9 @@ impl Evaluator<'_> {
             return Ok(());
         }
         let restore_position = self.household.restore.start_position;
+        let removed_devices = membership::list_devices_removed_after(&mut self.overlay, recovery.start_position)?;
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            current.flag_writes_after_removal(overlay, &removed_devices, restore_position)?;
             duplicates::retire_duplicate_writes(overlay, &current, restore_position, recovery.start_position)?;
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {
@@ -110,7 +112,7 @@ impl Evaluator<'_> {
         *self.household = Household::load(&mut self.overlay)?;
         upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)?;
         // A device whose removal was lost may have submitted actions since the restore.
-        for device in membership::list_devices_removed_after(&mut self.overlay, recovery.start_position)? {
+        for device in removed_devices {
             self.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::DeviceRemoved(device))?;
         }
         self.apply_restore_input(Input::Upload)?;

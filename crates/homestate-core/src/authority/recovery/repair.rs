@@ -25,6 +25,7 @@ use crate::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     item::{Item, LiveVersion},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
+    token::SelectorSet,
     view::ItemView,
     wire::{RecoveryActor, decode_positions},
 };
@@ -150,6 +151,34 @@ impl Repair {
         })?;
         self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         Ok(self.scanned_position >= self.end_position)
+    }
+
+    /// Flags the puts that `removed_devices` have uploaded since `restore_position` and that the reporter of their removal
+    /// has not seen, as the lost log would have. A flagged grant is no grant.
+    pub(super) fn flag_writes_after_removal(
+        &self,
+        overlay: &mut Overlay<'_>,
+        removed_devices: &[DeviceId],
+        restore_position: Position,
+    ) -> Result<()> {
+        if removed_devices.is_empty() {
+            return Ok(());
+        }
+        let (user_keys, mut keys) = (SelectorSet { prefixes: vec![""], ..Default::default() }, BTreeSet::new());
+        overlay.log.scan_changes(restore_position, &user_keys, &mut |key, version| {
+            keys.extend(self.find_seen(version).is_none().then(|| key.to_owned()));
+        })?;
+        let mut flagged_keys = Vec::new();
+        for key in keys {
+            let item = overlay.log.get_item(&key)?;
+            let is_suspect = |live: &LiveVersion| {
+                live.value.is_some() && removed_devices.contains(&live.device) && self.find_seen(live.version).is_none()
+            };
+            if item.versions.iter().any(is_suspect) {
+                flagged_keys.push(key);
+            }
+        }
+        flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key, None))
     }
 
     /// Returns the actor's state if the device has seen `version`.

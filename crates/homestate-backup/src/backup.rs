@@ -1,132 +1,187 @@
-//! Backs up one shard from this node's replica while it keeps serving.
+//! Backs up one shard from its leader's replica while it keeps serving.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use homestate_core::{Cursor, Position, log::LogSource, record::Record, view::ItemView, wire::encode_positions};
-use homestate_storage::{HouseholdHandle, Storage, StorageError};
-use serde::{Deserialize, Serialize};
+use homestate_core::{Cursor, record::Record, view::ItemView};
+use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase, StorageError};
 
 use crate::{
-    BackupError, BackupId, Repository, Result,
-    repository::{Chunk, HouseholdBackup, HouseholdState, build_shard_name},
+    BackupError, BackupId, LedShard, Repository, Result, ShardEntry,
+    error::ignore_damage,
+    layout::{Chunk, HouseholdBackup, HouseholdState, Manifest, locate_data, locate_manifests},
+    repository::run_blocking,
+    segment::{IncrementEnd, IncrementReader, READ_BYTES, count_bytes},
 };
 
 const CHUNK_BYTES: usize = 4 << 20;
-/// The household's other readers wait for at most one read of this size.
-const READ_BYTES: usize = 256 << 10;
 /// A household is backed up in full again once its chunks are this many times its stored size,
 /// which bounds the time of a restore and the age of deleted values in new backups.
 const MAX_CHAIN_AMPLIFICATION: u64 = 2;
 const MAX_INCREMENT_COUNT: usize = 256;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BackupReport {
-    pub uploaded_bytes: u64,
-}
-
 impl Repository {
-    /// Uploads what `shard` has gained since the newest complete backup. It may be repeated.
+    /// Uploads what the shard has gained since its newest backup here, or everything if `is_full`, and returns the
+    /// uploaded bytes. With `archive_id`, the shard is archived here from then on. One call runs at a time for a shard.
     ///
     /// Each household is a consistent prefix of its log, as of some time during the call.
-    pub async fn back_up_shard(&self, storage: &Storage, shard: u32, id: BackupId) -> Result<BackupReport> {
-        let previous_households = match self.read_summary(None).await {
-            Ok(summary) if shard < summary.shard_count => self.read_shard(summary.id, shard).await?,
-            Ok(_) | Err(BackupError::NotFound(_)) => Vec::new(),
-            Err(error) => return Err(error),
+    pub async fn back_up_shard(
+        &self,
+        target: &impl LedShard,
+        backup: BackupId,
+        archive_id: Option<u64>,
+        is_full: bool,
+    ) -> Result<u64> {
+        let (shard, storage, cluster) = (target.get_shard(), target.get_storage(), Some(target.get_cluster_id()));
+        let status = storage.get_shard_status(shard);
+        self.check_mounted().await?;
+        self.check_generation(shard, status.generation).await?;
+        let previous_id = self.list_numbers(&locate_manifests(shard)).await?.pop();
+        let previous = match previous_id {
+            Some(id) => ignore_damage(self.read_manifest(shard, id).await)?.unwrap_or_default(),
+            None => Manifest::default(),
         };
-        let mut previous: HashMap<_, _> = previous_households.into_iter().map(|backup| (backup.id, backup)).collect();
-        let (mut report, mut households) = (BackupReport::default(), Vec::new());
-        for household_id in storage.list_households(shard) {
-            let Some(household) = storage.get_household(household_id) else { continue };
-            match self.back_up_household(&household, previous.remove(&household_id), id, &mut report).await {
-                Ok(backup) => households.push(backup),
-                Err(_) if storage.get_household(household_id).is_none() => {}
+        // Only a restore may continue another cluster's backup of the shard.
+        if previous.cluster.is_some() && previous.cluster != cluster && status.phase == ShardPhase::Serving {
+            return Err(BackupError::ForeignCluster(previous.cluster));
+        }
+        let (generation, sequence) = (status.generation, previous_id.map_or(0, |[_, sequence]| sequence + 1));
+        let sequence = sequence.max(target.get_time_ms()? as u64);
+        let session = archive_id.map(|archive_id| ArchiveSession { archive_id, generation });
+        let is_same_session = previous.session == session;
+        let mut manifest = Manifest { cluster, backup, generation, session, ..Manifest::default() };
+        if is_same_session {
+            manifest.stream_offsets = previous.stream_offsets;
+        }
+        // The barrier follows the listing, so this replica has whatever the listed segments hold.
+        let ranges = self.find_stream_ranges(shard, &manifest, false).await?;
+        manifest.stream_offsets = ranges.into_iter().map(|(stream, range)| (stream, range.end)).collect();
+        target.confirm_leadership().await?;
+        manifest.applied_index = storage.get_applied_index(shard);
+
+        let reusable = if is_full { HashMap::new() } else { self.select_intact(shard, previous.households).await? };
+        let uploaded_bytes = self.upload_households(target, sequence, reusable, &mut manifest).await?;
+        manifest.deleted_households = storage.list_deleted_households(shard);
+        manifest.households.retain(|household| !storage.is_deleted(household.id));
+        manifest.finished_at_ms = target.get_time_ms()? as u64;
+        if let Some(session) = session.filter(|_| !is_same_session || status.session != session) {
+            start_session(target, session, &manifest).await?;
+        }
+        // Otherwise the households of a replica that moved away would pass for deleted.
+        target.confirm_leadership().await?;
+        // A prune that follows another manifest may have deleted what this call uploaded or reused.
+        if self.list_numbers(&locate_manifests(shard)).await?.pop() != previous_id {
+            return Err(target.build_interruption("another backup of it was written meanwhile"));
+        }
+        let name = locate_manifests(shard).build_name([generation.0, sequence]);
+        Ok(uploaded_bytes + self.write_object(name, &manifest).await?.byte_count)
+    }
+
+    /// Returns the households whose objects are all present and unchanged.
+    async fn select_intact(&self, shard: u32, households: Vec<HouseholdBackup>) -> Result<ReusableBackups> {
+        let objects: HashSet<_> = self.list_objects(&locate_data(shard), None).await?.into_values().collect();
+        let intact = households.into_iter().filter(|backup| backup.iter_objects().all(|other| objects.contains(other)));
+        Ok(intact.map(|backup| (backup.id, backup)).collect())
+    }
+
+    async fn upload_households(
+        &self,
+        target: &impl LedShard,
+        sequence: u64,
+        mut reusable: ReusableBackups,
+        manifest: &mut Manifest,
+    ) -> Result<u64> {
+        let (storage, mut uploaded_bytes) = (target.get_storage(), 0);
+        for id in storage.list_households(target.get_shard()) {
+            let Some(household) = storage.get_household(id) else { continue };
+            match self.upload_household(&household, reusable.remove(&id), sequence, &mut uploaded_bytes).await {
+                Ok(backup) => manifest.households.push(backup),
+                Err(_) if storage.is_deleted(id) => {}
                 Err(BackupError::Storage(error @ StorageError::HouseholdRemoved(_))) => {
-                    return Err(BackupError::build_interrupted(shard, error));
+                    return Err(target.build_interruption(error));
                 }
                 Err(error) => return Err(error),
             }
         }
-        // Otherwise the households of a replica that moved away would pass for deleted.
-        if !storage.list_shards().contains(&shard) {
-            return Err(BackupError::build_interrupted(shard, "the replica has left this node"));
-        }
-        // A prune that follows a completed backup may have deleted what this call uploaded or reused.
-        self.check_newest(id, |newest_id| newest_id < id).await?;
-        report.uploaded_bytes += self.write_object(&build_shard_name(id, shard), &households).await?;
-        Ok(report)
+        Ok(uploaded_bytes)
     }
 
-    async fn back_up_household(
+    async fn upload_household(
         &self,
         household: &HouseholdHandle,
         previous: Option<HouseholdBackup>,
-        id: BackupId,
-        report: &mut BackupReport,
+        sequence: u64,
+        uploaded_bytes: &mut u64,
     ) -> Result<HouseholdBackup> {
-        let (mut after, mut chunks) = (0, Vec::new());
+        let (id, mut reader, mut chunks) = (household.get_id(), IncrementReader::new(0, true), Vec::new());
         if let Some(previous) = previous {
-            let previous_head = previous.head;
+            let (previous_head, handle) = (previous.head, household.clone());
             if previous_head == household.get_head() {
                 return Ok(previous);
             }
             if is_extensible(&previous, household.get_stored_bytes())
-                && run_blocking(household, move |household| Ok(household.lock()?.contains_cursor(previous_head)?))
-                    .await?
+                && run_blocking(move || Ok(handle.lock()?.contains_cursor(previous_head)?)).await?
             {
-                (after, chunks) = (previous_head.position, previous.chunks);
+                (reader, chunks) = (IncrementReader::new(previous_head.position, true), previous.chunks);
             }
         }
-        let build_name = || format!("data/{id}/{}/{:016x}", household.get_id(), rand::random::<u64>());
+        let build_name = || locate_data(id.shard).build_name([sequence, rand::random()]);
         loop {
-            let (records, end) = run_blocking(household, move |household| read_chunk(household, after)).await?;
-            if let Some(last_record) = records.last() {
-                let object = build_name();
-                let byte_count = self.write_object(&object, &records).await?;
-                report.uploaded_bytes += byte_count;
-                chunks.push(Chunk { after, object, byte_count });
-                after = last_record.positions.get_last();
+            let (after, handle, records, state);
+            (after, handle) = (reader.position, household.clone());
+            (reader, records, state) = run_blocking(move || read_chunk(&handle, reader)).await?;
+            if !records.is_empty() {
+                let records = self.write_object(build_name(), &records).await?;
+                *uploaded_bytes += records.byte_count;
+                chunks.push(Chunk { after, records });
             }
-            if let Some((head, state)) = end {
-                let state_object = build_name();
-                report.uploaded_bytes += self.write_object(&state_object, &state).await?;
-                return Ok(HouseholdBackup { id: household.get_id(), head, chunks, state_object });
+            if let Some(state) = state {
+                let head: Cursor = state.epochs.get_cursor(reader.position);
+                let state = self.write_object(build_name(), &state).await?;
+                *uploaded_bytes += state.byte_count;
+                return Ok(HouseholdBackup { id, head, chunks, state });
             }
         }
+    }
+}
+
+type ReusableBackups = HashMap<homestate_core::HouseholdId, HouseholdBackup>;
+
+/// Starts archiving from `manifest`, and waits until the archive has everything that was confirmed without one.
+async fn start_session(target: &impl LedShard, session: ArchiveSession, manifest: &Manifest) -> Result<()> {
+    let (shard, storage) = (target.get_shard(), target.get_storage());
+    let positions = manifest.households.iter().map(|household| (household.id, household.head.position)).collect();
+    let archived = ArchivedSet { positions, deletion_index: manifest.applied_index };
+    target.commit_entry(ShardEntry::Change(ShardChange::StartArchive(session, archived))).await?;
+    let unarchived = storage.list_unarchived(shard);
+    let heads = unarchived.households.iter().map(|(household, _)| (household.get_id(), household.get_head().position));
+    for (household, position) in heads.chain(unarchived.deletions.iter().map(|(id, _)| (*id, 0))).collect::<Vec<_>>() {
+        target.wait_until_archived(household, position).await?;
+    }
+    match storage.get_shard_status(shard).session == Some(session) {
+        true => Ok(()),
+        false => Err(target.build_interruption("its archive was stopped or replaced")),
     }
 }
 
 fn is_extensible(previous: &HouseholdBackup, stored_bytes: u64) -> bool {
-    let chain_bytes: u64 = previous.chunks.iter().map(|chunk| chunk.byte_count).sum();
+    let chain_bytes: u64 = previous.chunks.iter().map(|chunk| chunk.records.byte_count).sum();
     previous.chunks.len() < MAX_INCREMENT_COUNT + chain_bytes as usize / CHUNK_BYTES
         && chain_bytes <= MAX_CHAIN_AMPLIFICATION * stored_bytes.max(READ_BYTES as u64)
 }
 
-type LogEnd = (Cursor, HouseholdState);
-
 /// Returns the next records and, if they reach the head, the household's state at that same head.
-fn read_chunk(household: &HouseholdHandle, mut after: Position) -> Result<(Vec<Record>, Option<LogEnd>)> {
+fn read_chunk(
+    household: &HouseholdHandle,
+    mut reader: IncrementReader,
+) -> Result<(IncrementReader, Vec<Record>, Option<HouseholdState>)> {
     let (mut chunk, mut byte_count) = (Vec::new(), 0);
     while byte_count < CHUNK_BYTES {
-        let mut log = household.lock()?;
-        let (head, records) = (log.get_head()?, log.read_records(after, READ_BYTES)?);
-        after = records.last().map_or(head.position, |record| record.positions.get_last());
-        byte_count += records.iter().map(|record| record.batch.get_encoded_bytes()).sum::<usize>();
+        let (records, end) = reader.read_records(&mut household.lock()?)?;
+        byte_count += count_bytes(&records);
         chunk.extend(records);
-        if after == head.position {
-            let live_positions = encode_positions(&log.get_live_positions()?);
-            let state = HouseholdState { epochs: log.get_epochs()?, actors: log.get_actor_changes(0)?, live_positions };
-            return Ok((chunk, Some((head, state))));
+        if let Some(IncrementEnd::Compacted(state)) = end {
+            return Ok((reader, chunk, Some(state)));
         }
     }
-    Ok((chunk, None))
-}
-
-pub(crate) async fn run_blocking<A: Clone + Send + 'static, T: Send + 'static>(
-    argument: &A,
-    operation: impl FnOnce(&A) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let argument = argument.clone();
-    let result = tokio::task::spawn_blocking(move || operation(&argument)).await;
-    result.map_err(|error| homestate_core::Error::Storage(error.to_string()))?
+    Ok((reader, chunk, None))
 }

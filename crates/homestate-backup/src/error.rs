@@ -1,9 +1,9 @@
 //! The error type of backup and restore.
 
-use homestate_core::HouseholdId;
+use homestate_core::{HouseholdId, restore::Generation};
 use homestate_storage::StorageError;
 
-use crate::BackupId;
+use crate::{BackupId, ClusterId};
 
 pub type Result<T, E = BackupError> = std::result::Result<T, E>;
 
@@ -13,20 +13,34 @@ pub enum BackupError {
     InvalidLocation { location: String, cause: String },
     #[error("the backup location has no complete backup{}", .0.map(|id| format!(" with id {id}")).unwrap_or_default())]
     NotFound(Option<BackupId>),
+    #[error("the backup location has no household {0}")]
+    UnknownHousehold(HouseholdId),
+    #[error("the backup location has no backup of shard {shard} that was finished by Unix time {time_ms} ms")]
+    TooEarly { shard: u32, time_ms: u64 },
     #[error("the backup store failed: {0}")]
     ObjectStore(#[from] object_store::Error),
-    /// A backup object is damaged, or the node's own storage failed.
+    #[error("the backup object {object} is missing or damaged: {cause}")]
+    Damaged { object: String, cause: String },
+    #[error("the archive has a gap in household {household}: {cause}")]
+    Gap { household: HouseholdId, cause: String },
+    /// The node's own storage failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]
     Core(#[from] homestate_core::Error),
-    #[error("cannot restore household {household}: {cause}")]
-    Restore { household: HouseholdId, cause: String },
+    #[error("cannot use a temporary file: {0}")]
+    Spool(#[from] std::io::Error),
     /// Repeating the step, on the shard's current leader, continues it.
     #[error("the step for shard {shard} was interrupted: {cause}")]
     Interrupted { shard: u32, cause: String },
-    #[error("backup {id} cannot be changed, because backup {newest_id} is complete")]
-    Superseded { id: BackupId, newest_id: BackupId },
+    #[error(
+        "the location holds the backups of another cluster{}; run `cluster restore` if this cluster replaces it, or \
+         use another location",
+        .0.map(|id| format!(" ({id:016x})")).unwrap_or_default()
+    )]
+    ForeignCluster(Option<ClusterId>),
+    #[error("shard {shard} was restored elsewhere as generation {}, so this copy may not use the location", .generation.0)]
+    Fenced { shard: u32, generation: Generation },
 }
 
 impl BackupError {
@@ -34,7 +48,18 @@ impl BackupError {
         Self::Interrupted { shard, cause: cause.to_string() }
     }
 
-    pub(crate) fn build_restore(household: HouseholdId, cause: impl std::fmt::Display) -> Self {
-        Self::Restore { household, cause: cause.to_string() }
+    pub(crate) fn build_damaged(object: &str, cause: impl std::fmt::Display) -> Self {
+        Self::Damaged { object: object.to_owned(), cause: cause.to_string() }
+    }
+}
+
+/// Turns a missing or damaged object into `None`.
+pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error @ BackupError::Damaged { .. }) => {
+            tracing::warn!(%error, "continuing without a backup object");
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }

@@ -1,25 +1,48 @@
-//! Online incremental backup of household logs to a directory or an S3-compatible store.
+//! Backups and the continuous archive of household logs, in a directory or an S3-compatible store.
 //!
-//! A backup follows each household as a device does: it stores the records after the previous
-//! backup's cursor, then the live positions and the actor table at the new head. It therefore does
-//! not depend on which replica took the previous one, or on how that replica has compacted.
+//! Both follow each household as a device does: they store the records after a position, and the live positions and
+//! the actor table if compaction has left gaps. So neither depends on which replica wrote the previous part.
 //!
-//! | Object | Holds |
+//! The unit is the shard. Its state is its newest manifest, plus what the nodes' streams have gained since.
+//!
+//! | Object under `homestate-v2/` | Holds |
 //! |---|---|
-//! | `data/<backup>/<household>/<name>` | records, or a household's state at its head |
-//! | `shards/<backup>/<shard>` | each household's head and the names of its data objects |
-//! | `backups/<backup>` | the [`BackupSummary`]. A backup without one is incomplete |
+//! | `owners/<number>` | the id of a cluster. Only the last one may write |
+//! | `backups/<backup>` | a [`BackupSummary`]: the cluster's settings and each shard's manifest |
+//! | `shards/<shard>/manifests/<generation>-<sequence>` | each household's head and data objects, and the deletions |
+//! | `shards/<shard>/data/<sequence>-<random>` | records, or a household's state at its head |
+//! | `shards/<shard>/generations/<generation>` | the claim of one restore |
+//! | `shards/<shard>/streams/<archive>-<generation>-<stream>-<sequence>` | nothing: the shard joined the stream there |
+//! | `streams/<stream>/<sequence>` | a segment of one node's stream, or a fence |
+//! | `stopped/<archive>` | nothing: the cluster went on without that archive |
 //!
 //! Objects are immutable, versioned and checksummed. Later backups share earlier data objects.
 
 mod backup;
+mod catalog;
+mod collect;
 mod error;
+mod export;
+mod image;
+mod layout;
+mod legacy;
+mod prune;
+mod replay;
 mod repository;
 mod restore;
+mod schedule;
+mod segment;
+mod shard;
+mod stream;
 
 pub use self::{
-    backup::BackupReport,
+    collect::{Collector, Flush},
     error::{BackupError, Result},
-    repository::{BackupId, BackupSummary, Repository},
-    restore::{RestoreReport, RestoreTarget},
+    layout::{BackupId, BackupSummary, ClusterId},
+    replay::{ReplayOptions, VerifyReport},
+    repository::Repository,
+    restore::{RestoreReport, finish_restore, restore_from_replica},
+    schedule::FlushSchedule,
+    shard::{LedShard, ShardEntry},
+    stream::{StreamWriter, WriteOutcome},
 };

@@ -1,65 +1,37 @@
-//! The objects of a backup location: their names, their contents, and pruning.
+//! Opens a backup location, and reads, writes, lists and deletes its objects.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use homestate_core::{
-    Cursor, HouseholdId, Position, knowledge::EpochHistory, log::ActorEntry, membership::directory::is_directory,
-};
-use homestate_storage::{decode_document, encode_document};
+use homestate_storage::{StorageError, decode_document, decode_versioned_document, encode_versioned_document};
 use object_store::{
-    ObjectStore, ObjectStoreExt,
+    BackoffConfig, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{BackupError, Result};
+use crate::{
+    BackupError, Result,
+    layout::{DataObject, Directory, ROOT},
+};
 
-/// The Unix time in milliseconds at which a backup started. Later backups have greater ids.
-pub type BackupId = u64;
+const FORMAT_VERSION: u32 = 2;
+/// Callers repeat a failed step themselves, so the client gives up soon and an outage is reported promptly.
+const RETRY_CONFIG: RetryConfig = RetryConfig {
+    backoff: BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(1), base: 2.0 },
+    max_retries: 5,
+    retry_timeout: Duration::from_secs(60),
+};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BackupSummary {
-    pub id: BackupId,
-    pub shard_count: u32,
-    pub household_count: u64,
-    /// The cluster's own state that a restore must bring back. It is opaque here.
-    pub cluster_state: Bytes,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct HouseholdBackup {
-    pub id: HouseholdId,
-    pub head: Cursor,
-    /// In position order. Together they hold every write that is live at `head`.
-    pub chunks: Vec<Chunk>,
-    /// Names a [`HouseholdState`].
-    pub state_object: String,
-}
-
-/// Names a list of records, of which the writes after `after` count.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Chunk {
-    pub after: Position,
-    pub object: String,
-    pub byte_count: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct HouseholdState {
-    pub epochs: EpochHistory,
-    pub actors: Vec<ActorEntry>,
-    pub live_positions: Bytes,
-}
-
-/// A backup location. One backup or prune at a time may use it.
+/// A backup location.
 #[derive(Clone, Debug)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
+    directory: Option<PathBuf>,
 }
 
 impl Repository {
@@ -74,10 +46,10 @@ impl Repository {
                 return Err(build_error("expected an absolute directory or s3://BUCKET/PREFIX".to_owned()));
             }
             let store = LocalFileSystem::new_with_prefix(location).map_err(|error| build_error(error.to_string()))?;
-            return Ok(Self { store: Arc::new(store.with_fsync(true).with_automatic_cleanup(true)) });
+            return Ok(Self { store: Arc::new(store.with_fsync(true)), directory: Some(location.into()) });
         };
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
-        let mut builder = AmazonS3Builder::new();
+        let mut builder = AmazonS3Builder::new().with_retry(RETRY_CONFIG);
         for (name, value) in environment.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value);
@@ -93,103 +65,110 @@ impl Repository {
         #[allow(deprecated, reason = "ring builds with only a C compiler")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let store = builder.with_bucket_name(bucket).build().map_err(|error| build_error(error.to_string()))?;
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)) })
+        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None })
     }
 
-    /// Returns the id for a backup that starts at `now_ms`, even if the clock has moved backward.
-    pub async fn allocate_backup_id(&self, now_ms: u64) -> Result<BackupId> {
-        Ok(self.list_backup_ids().await?.last().map_or(now_ms, |last| now_ms.max(last + 1)))
+    /// Fails if the directory has no repository. A write would otherwise fill an empty mount point.
+    pub(crate) async fn check_mounted(&self) -> Result<()> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        tokio::fs::metadata(directory.join(ROOT)).await.map(drop).map_err(|error| BackupError::InvalidLocation {
+            location: directory.display().to_string(),
+            cause: format!("cannot find {ROOT} in it: {error}; every node must mount the same directory"),
+        })
     }
 
-    /// Completes a backup, once every shard has been backed up. Fails if one has not.
-    pub async fn complete_backup(&self, id: BackupId, shard_count: u32, cluster_state: Bytes) -> Result<BackupSummary> {
-        self.check_newest(id, |newest_id| newest_id <= id).await?;
-        let mut household_count = 0;
-        for shard in 0..shard_count {
-            let households = self.read_shard(id, shard).await?.into_iter();
-            household_count += households.filter(|household| !is_directory(household.id)).count() as u64;
+    pub(crate) async fn read_bytes(&self, name: &str) -> Result<Bytes> {
+        match self.store.get(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Err(BackupError::build_damaged(name, "it does not exist")),
+            result => Ok(result?.bytes().await?),
         }
-        let summary = BackupSummary { id, shard_count, household_count, cluster_state };
-        self.write_object(&format!("backups/{id}"), &summary).await?;
-        Ok(summary)
-    }
-
-    /// Returns the ids of the complete backups, oldest first.
-    pub async fn list_backup_ids(&self) -> Result<Vec<BackupId>> {
-        let objects: Vec<_> = self.store.list(Some(&"backups".into())).try_collect().await?;
-        let mut ids: Vec<_> = objects.iter().filter_map(|object| parse_backup_id(&object.location)).collect();
-        ids.sort_unstable();
-        Ok(ids)
-    }
-
-    /// Returns the complete backup `id`, or the newest one.
-    pub async fn read_summary(&self, id: Option<BackupId>) -> Result<BackupSummary> {
-        let found = self.list_backup_ids().await?.into_iter().rfind(|other| id.is_none_or(|id| id == *other));
-        self.read_object(&format!("backups/{}", found.ok_or(BackupError::NotFound(id))?)).await
-    }
-
-    /// Keeps the newest `keep_count` complete backups, at least one, and deletes every object that
-    /// only older or abandoned backups use. Returns the number of deleted objects.
-    pub async fn prune_backups(&self, keep_count: usize) -> Result<u64> {
-        let ids = self.list_backup_ids().await?;
-        let Some(&newest_id) = ids.last() else { return Ok(0) };
-        let mut used_objects = HashSet::new();
-        for &id in ids.iter().rev().take(keep_count.max(1)) {
-            used_objects.insert(format!("backups/{id}"));
-            for shard in 0..self.read_summary(Some(id)).await?.shard_count {
-                used_objects.insert(build_shard_name(id, shard));
-                for household in self.read_shard(id, shard).await? {
-                    used_objects.extend(household.chunks.into_iter().map(|chunk| chunk.object));
-                    used_objects.insert(household.state_object);
-                }
-            }
-        }
-        let mut deleted_count = 0;
-        // Summaries go first, so that an interrupted prune leaves no complete backup damaged.
-        for prefix in ["backups", "shards", "data"] {
-            let unused_paths =
-                self.store.list(Some(&prefix.into())).map_ok(|object| object.location).try_filter(|path| {
-                    let is_old = parse_backup_id(path).is_some_and(|id| id <= newest_id);
-                    std::future::ready(is_old && !used_objects.contains(path.as_ref()))
-                });
-            let unused_paths: Vec<_> = unused_paths.try_collect().await?;
-            deleted_count += unused_paths.len() as u64;
-            let deletions = self.store.delete_stream(futures::stream::iter(unused_paths).map(Ok).boxed());
-            deletions.try_for_each(|_| std::future::ready(Ok(()))).await?;
-        }
-        Ok(deleted_count)
-    }
-
-    /// Fails unless the newest complete backup, if any, permits a change to the backup `id`.
-    pub(crate) async fn check_newest(&self, id: BackupId, is_allowed: impl FnOnce(BackupId) -> bool) -> Result<()> {
-        match self.list_backup_ids().await?.pop() {
-            Some(newest_id) if !is_allowed(newest_id) => Err(BackupError::Superseded { id, newest_id }),
-            _ => Ok(()),
-        }
-    }
-
-    pub(crate) async fn read_shard(&self, id: BackupId, shard: u32) -> Result<Vec<HouseholdBackup>> {
-        self.read_object(&build_shard_name(id, shard)).await
     }
 
     pub(crate) async fn read_object<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        let bytes = self.store.get(&name.into()).await?.bytes().await?;
-        Ok(decode_document(name.as_ref(), &bytes)?)
+        decode_object(name, &self.read_bytes(name).await?)
     }
 
-    /// Returns the size of the object.
-    pub(crate) async fn write_object(&self, name: &str, value: &(impl Serialize + Sync)) -> Result<u64> {
-        let bytes = encode_document(value);
+    pub(crate) async fn write_object(&self, name: String, value: &(impl Serialize + Sync)) -> Result<DataObject> {
+        let bytes = encode_object(value);
         let byte_count = bytes.len() as u64;
-        self.store.put(&name.into(), bytes.into()).await?;
-        Ok(byte_count)
+        let result = self.store.put(&name.as_str().into(), bytes.into()).await?;
+        Ok(DataObject::new(name, byte_count, result.e_tag))
+    }
+
+    /// Writes the object only if it does not exist, and reports whether it did so.
+    pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    /// As [`Self::create_object`], but also true if an earlier attempt, whose reply was lost, wrote the same bytes.
+    pub(crate) async fn claim_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        Ok(self.create_object(name, bytes.clone()).await? || self.read_bytes(name).await? == bytes)
+    }
+
+    /// Returns the objects of `directory` that follow `after`. Objects with other names are not listed.
+    pub(crate) async fn list_objects<const N: usize>(
+        &self,
+        directory: &Directory<N>,
+        after: Option<[u64; N]>,
+    ) -> Result<BTreeMap<[u64; N], DataObject>> {
+        let prefix = Path::from(directory.0.as_str());
+        let listing = match after {
+            Some(after) => self.store.list_with_offset(Some(&prefix), &directory.build_name(after).into()),
+            None => self.store.list(Some(&prefix)),
+        };
+        let objects = listing.try_filter_map(|object| {
+            let numbers = directory.parse_name(object.location.as_ref());
+            let object = DataObject::new(object.location.into(), object.size, object.e_tag);
+            std::future::ready(Ok(numbers.map(|numbers| (numbers, object))))
+        });
+        Ok(objects.try_collect().await?)
+    }
+
+    pub(crate) async fn list_numbers<const N: usize>(&self, directory: &Directory<N>) -> Result<Vec<[u64; N]>> {
+        Ok(self.list_objects(directory, None).await?.into_keys().collect())
+    }
+
+    /// Returns the last parts of the names of the objects and the directories that are directly under `prefix`.
+    pub(crate) async fn list_children(&self, prefix: &str) -> Result<Vec<String>> {
+        let listing = self.store.list_with_delimiter(Some(&prefix.into())).await?;
+        let paths = listing.objects.into_iter().map(|object| object.location).chain(listing.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+
+    /// Returns the number of `names`. One that does not exist is no error.
+    pub(crate) async fn delete_objects(&self, names: Vec<String>) -> Result<u64> {
+        let object_count = names.len() as u64;
+        let mut results = self.store.delete_stream(futures::stream::iter(names).map(|name| Ok(name.into())).boxed());
+        while let Some(result) = results.next().await {
+            if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                result?;
+            }
+        }
+        Ok(object_count)
     }
 }
 
-pub(crate) fn build_shard_name(id: BackupId, shard: u32) -> String {
-    format!("shards/{id}/{shard}")
+pub(crate) fn encode_object(value: &impl Serialize) -> Bytes {
+    encode_versioned_document(FORMAT_VERSION, value).into()
 }
 
-fn parse_backup_id(path: &Path) -> Option<BackupId> {
-    path.parts().nth(1)?.as_ref().parse().ok()
+/// Objects of version 1 are read too. Only data objects, whose types are unchanged, are named by both versions.
+pub(crate) fn decode_object<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    let result = match decode_versioned_document(FORMAT_VERSION, name.as_ref(), bytes) {
+        Err(StorageError::UnsupportedVersion { version: 1, .. }) => decode_document(name.as_ref(), bytes),
+        result => result,
+    };
+    result.map_err(|error| match error {
+        StorageError::Corrupt { cause, .. } => BackupError::build_damaged(name, cause),
+        other => other.into(),
+    })
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(operation).await.map_err(|error| homestate_core::Error::Storage(error.to_string()))?
 }

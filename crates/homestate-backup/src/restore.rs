@@ -1,131 +1,233 @@
 //! Restores the households of one shard through its Raft log, on the shard's leader.
-
-use std::sync::Arc;
+//!
+//! The shard serves nothing from `BeginRestore` to `FinishRestore`. Between them it gets its households, each begins
+//! the new generation, and the caller backs it up, which starts the generation's archive. Every step may be repeated.
 
 use homestate_core::{
-    EpochId, HouseholdId, authority::prepare_restore_hold, membership::directory::is_directory, record::Record,
-    wire::decode_positions,
+    EpochId, HouseholdId,
+    authority::begin_generation,
+    membership::directory::is_directory,
+    record::Append,
+    restore::{Generation, RestoreSource},
+    view::ItemView,
 };
-use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, Storage};
-use serde::{Deserialize, Serialize};
+use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase};
 
 use crate::{
-    BackupError, BackupId, Repository, Result,
-    backup::run_blocking,
-    repository::{HouseholdBackup, HouseholdState},
+    BackupError, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    image::HouseholdImage,
+    layout::{Manifest, locate_manifests},
+    replay::{ReplayScope, ShardImage},
+    repository::run_blocking,
 };
 
-/// An entry takes no further record once it holds this much.
-const ENTRY_BYTES: usize = 256 << 10;
+/// Bounds the size of one Raft entry.
+const MAX_DELETIONS_PER_ENTRY: usize = 10_000;
 
-/// The shard that a restore writes to.
-pub trait RestoreTarget: Sync {
-    fn get_storage(&self) -> &Storage;
-
-    /// Returns the shard's clock, or `None` if this node no longer leads it.
-    fn get_time_ms(&self) -> Option<i64>;
-
-    /// Commits `entry` and resolves once [`Storage::apply_restore`] has had it on this node.
-    fn commit_entry(
-        &self,
-        household: HouseholdId,
-        entry: RestoreEntry,
-    ) -> impl Future<Output = Result<(), String>> + Send;
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RestoreReport {
     pub restored_count: u64,
     /// The households that the cluster already had. They were left as they are.
     pub existing_count: u64,
+    /// The restored households for which the archive was stopped, absent or incomplete.
+    pub snapshot_count: u64,
+}
+
+impl RestoreReport {
+    fn count_restored(&mut self, household: HouseholdId, source: RestoreSource) {
+        self.restored_count += u64::from(!is_directory(household));
+        self.snapshot_count += u64::from(!is_directory(household) && source == RestoreSource::Snapshot);
+    }
 }
 
 impl Repository {
-    /// Restores the households of `shard` that `target` lacks, or only `selected`, each with its
-    /// gate and escrow grants held. After a failure it may be repeated, and continues.
-    pub async fn restore_shard(
+    /// Restores the shard, unless it is serving and its newest backup is this cluster's own. If the shard is
+    /// then not in [`ShardPhase::Serving`], the caller backs it up and calls [`finish_restore`].
+    pub async fn restore_shard(&self, target: &impl LedShard, options: ReplayOptions) -> Result<RestoreReport> {
+        let (shard, storage, cluster) = (target.get_shard(), target.get_storage(), target.get_cluster_id());
+        self.check_mounted().await?;
+        target.confirm_leadership().await?;
+        let status = storage.get_shard_status(shard);
+        if status.phase == ShardPhase::Serving && self.has_own_manifest(target).await? {
+            let households = storage.list_households(shard).into_iter().filter(|id| !is_directory(*id));
+            return Ok(RestoreReport { existing_count: households.count() as u64, ..RestoreReport::default() });
+        }
+        let generation = match status.phase {
+            ShardPhase::Restoring { .. } => status.generation,
+            _ => self.claim_generation(cluster, shard, status.highest_generation, None).await?,
+        };
+        target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
+        let scope = ReplayScope { adds_fences: true, allows_gaps: options.allows_gaps, ..ReplayScope::default() };
+        let base = self.read_base(shard, options.backup).await?;
+        let image = self.replay_shard(shard, base, scope, target.get_spool_directory()).await?;
+        self.apply_image(target, image, generation).await
+    }
+
+    async fn has_own_manifest(&self, target: &impl LedShard) -> Result<bool> {
+        let Some(id) = self.list_numbers(&locate_manifests(target.get_shard())).await?.pop() else { return Ok(false) };
+        let manifest = crate::error::ignore_damage(self.read_manifest(target.get_shard(), id).await)?;
+        Ok(manifest.is_some_and(|manifest| manifest.cluster == Some(target.get_cluster_id())))
+    }
+
+    async fn apply_image(
         &self,
-        target: &impl RestoreTarget,
-        shard: u32,
-        id: BackupId,
-        selected: Option<HouseholdId>,
+        target: &impl LedShard,
+        image: ShardImage,
+        generation: Generation,
     ) -> Result<RestoreReport> {
+        let (shard, storage) = (target.get_shard(), target.get_storage());
+        let ShardImage { mut households, deleted_households, source } = image;
+        let is_rolled_back = storage.get_shard_status(shard).phase == ShardPhase::Restoring { is_rolled_back: true };
+        let deleted =
+            deleted_households.into_iter().filter(|id| is_rolled_back || storage.get_household(*id).is_none());
+        for households in deleted.collect::<Vec<_>>().chunks(MAX_DELETIONS_PER_ENTRY) {
+            target.commit_entry(ShardEntry::Change(ShardChange::DeleteHouseholds(households.to_vec()))).await?;
+        }
         let mut report = RestoreReport::default();
-        for backup in self.read_shard(id, shard).await? {
-            if selected.is_some_and(|selected| selected != backup.id) {
-                continue;
+        for id in storage.list_households(shard) {
+            let Some(household) = storage.get_household(id) else { continue };
+            if !is_rolled_back {
+                report.existing_count += u64::from(households.remove(&id).is_some() && !is_directory(id));
+            } else if is_replica_current(&household, households.get(&id), source).await? {
+                households.remove(&id);
+                begin_in_place(target, household, generation, source).await?;
+                report.count_restored(id, source);
             }
-            let count = u64::from(!is_directory(backup.id));
-            if target.get_storage().get_household(backup.id).is_some() {
-                report.existing_count += count;
-            } else {
-                self.restore_household(target, backup).await?;
-                report.restored_count += count;
-            }
+        }
+        for (id, image) in households.iter().filter(|(id, _)| !storage.is_deleted(**id)) {
+            self.rebuild_household(target, *id, image, RestoreStep::Replace, (generation, source)).await?;
+            report.count_restored(*id, source);
         }
         Ok(report)
     }
 
-    async fn restore_household(&self, target: &impl RestoreTarget, backup: HouseholdBackup) -> Result<()> {
-        let (id, head, attempt, storage) = (backup.id, backup.head.position, rand::random(), target.get_storage());
-        let commit_step = |step| async move {
-            let result = target.commit_entry(id, RestoreEntry { attempt, step }).await;
-            result.map_err(|cause| BackupError::build_interrupted(id.shard, cause))
-        };
-        let HouseholdState { epochs, actors, live_positions } = self.read_object(&backup.state_object).await?;
-        let live_positions = Arc::new(decode_positions(&live_positions)?);
-        commit_step(RestoreStep::Begin).await?;
+    /// Restores `household`, even if it was deleted, while its shard serves. One that exists is left as it is.
+    pub async fn restore_household(
+        &self,
+        target: &impl LedShard,
+        household: HouseholdId,
+        options: ReplayOptions,
+    ) -> Result<RestoreReport> {
+        let (shard, storage, mut report) = (target.get_shard(), target.get_storage(), RestoreReport::default());
+        target.confirm_leadership().await?;
+        // The deletion must precede the restored log in the archive.
+        target.wait_until_archived(household, 0).await?;
+        if storage.get_household(household).is_some() {
+            report.existing_count = 1;
+        } else {
+            let image = self.find_household_image(target, household, options).await?;
+            let known_generation = storage.get_shard_status(shard).highest_generation;
+            let generation = self.claim_generation(target.get_cluster_id(), shard, known_generation, Some(household));
+            let generation = generation.await?;
+            target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
+            // No stream is fenced and the log's last writes were deleted with it, so every device is awaited.
+            let restore = (generation, RestoreSource::Snapshot);
+            self.rebuild_household(target, household, &image, RestoreStep::Begin, restore).await?;
+            report.count_restored(household, RestoreSource::Snapshot);
+        }
+        let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
+        target.wait_until_archived(household, head).await.map(|()| report)
+    }
 
-        let (mut after, mut write_count) = (0, 0);
-        for chunk in backup.chunks {
-            let records: Vec<Record> = self.read_object(&chunk.object).await?;
-            let entries = run_blocking(&live_positions, move |live_positions| {
-                group_live_records(records, chunk.after, |position| live_positions.contains(position))
-            });
-            for records in entries.await? {
-                let last_position = records.last().map_or(after, |record| record.positions.get_last());
-                write_count += records.iter().map(|record| record.batch.get_write_count() as u64).sum::<u64>();
-                commit_step(RestoreStep::Records { after, records }).await?;
-                after = last_position;
+    async fn find_household_image(
+        &self,
+        target: &impl LedShard,
+        household: HouseholdId,
+        options: ReplayOptions,
+    ) -> Result<HouseholdImage> {
+        let base = match options.backup {
+            Some(_) => Some(self.read_base(household.shard, options.backup).await?),
+            // Version 1 did not record deletions.
+            None => {
+                let may_hold = |base: &Manifest| match base.session {
+                    Some(_) => !base.deleted_households.contains(&household),
+                    None => base.households.iter().any(|backup| backup.id == household),
+                };
+                self.find_base(household.shard, may_hold).await?
             }
-        }
-        if write_count != live_positions.len() {
-            let cause = format!("the backup has {write_count} of its {} live writes", live_positions.len());
-            return Err(BackupError::build_restore(id, cause));
-        }
-        commit_step(RestoreStep::End { after, head, epochs, actors }).await?;
+        };
+        let base = base.ok_or(BackupError::UnknownHousehold(household))?;
+        let scope = ReplayScope { household: Some(household), allows_gaps: options.allows_gaps, ..Default::default() };
+        let mut image = self.replay_shard(household.shard, base, scope, target.get_spool_directory()).await?;
+        image.households.remove(&household).ok_or(BackupError::UnknownHousehold(household))
+    }
 
-        let build_conflict =
-            || BackupError::build_interrupted(id.shard, "another restore or a change of leader interfered");
-        let household =
-            storage.get_restoring_household(id, attempt).filter(|household| household.get_head() == backup.head);
-        let (household, now_ms) =
-            (household.ok_or_else(build_conflict)?, target.get_time_ms().ok_or_else(build_conflict)?);
-        let epoch = EpochId(rand::random::<u64>().max(1));
-        let prepare_hold =
-            move |household: &HouseholdHandle| Ok(prepare_restore_hold(&mut household.lock()?, epoch, now_ms)?);
-        let append = if is_directory(id) { None } else { run_blocking(&household, prepare_hold).await? };
-        commit_step(RestoreStep::Publish { after: head, append }).await?;
+    async fn rebuild_household(
+        &self,
+        target: &impl LedShard,
+        id: HouseholdId,
+        image: &HouseholdImage,
+        first_step: RestoreStep,
+        (generation, source): (Generation, RestoreSource),
+    ) -> Result<()> {
+        let (attempt, storage) = (rand::random(), target.get_storage());
+        let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
+        commit_step(first_step).await?;
+        image.emit_steps(self, id, commit_step).await?;
+        let build_conflict = || target.build_interruption("another restore or a change of leader interfered");
+        let household = storage.get_restoring_household(id, attempt).filter(|other| other.get_head() == image.head);
+        let append = prepare_beginning(target, household.ok_or_else(build_conflict)?, generation, source).await?;
+        commit_step(RestoreStep::Publish { after: image.head.position, append }).await?;
         storage.get_household(id).map(drop).ok_or_else(build_conflict)
     }
 }
 
-/// Returns the live writes of `records` that follow `after`, as the record lists of Raft entries.
-fn group_live_records(records: Vec<Record>, mut after: u64, is_live: impl Fn(u64) -> bool) -> Result<Vec<Vec<Record>>> {
-    let (mut entries, mut entry_bytes) = (Vec::<Vec<Record>>::new(), ENTRY_BYTES);
-    for record in records {
-        // A compaction between two reads can make a record overlap the previous one.
-        let first_position = std::mem::replace(&mut after, record.positions.get_last()) + 1;
-        let is_retained = |position| position >= first_position && is_live(position);
-        let is_whole = record.positions.iter().all(is_retained);
-        let record = if is_whole { Some(record) } else { record.filter(|position, _| is_retained(position))? };
-        let Some(record) = record else { continue };
-        if entry_bytes >= ENTRY_BYTES {
-            entries.push(Vec::new());
-            entry_bytes = 0;
-        }
-        entry_bytes += record.batch.get_encoded_bytes();
-        entries.last_mut().expect("an entry was pushed above").push(record);
+/// Restores a shard that was rolled back, in a cluster without an archive. The caller then calls [`finish_restore`].
+pub async fn restore_from_replica(target: &impl LedShard) -> Result<RestoreReport> {
+    let (shard, storage, mut report) = (target.get_shard(), target.get_storage(), RestoreReport::default());
+    let status = storage.get_shard_status(shard);
+    let generation = match status.phase {
+        ShardPhase::RolledBack => Generation(status.highest_generation.0 + 1),
+        _ => status.generation,
+    };
+    target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
+    for household in storage.list_households(shard).into_iter().filter_map(|id| storage.get_household(id)) {
+        report.count_restored(household.get_id(), RestoreSource::Snapshot);
+        begin_in_place(target, household, generation, RestoreSource::Snapshot).await?;
     }
-    Ok(entries)
+    Ok(report)
+}
+
+/// Lets the shard serve its households again.
+pub async fn finish_restore(target: &impl LedShard) -> Result<()> {
+    target.commit_entry(ShardEntry::Change(ShardChange::FinishRestore)).await
+}
+
+/// Reports whether the surviving replica's log is to be kept in place of `image`.
+async fn is_replica_current(
+    household: &HouseholdHandle,
+    image: Option<&HouseholdImage>,
+    source: RestoreSource,
+) -> Result<bool> {
+    let (Some(head), household) = (image.map(|image| image.head), household.clone()) else { return Ok(true) };
+    match source {
+        // A longer log may end in entries that were never committed.
+        RestoreSource::ArchiveEnd => run_blocking(move || Ok(household.lock()?.contains_cursor(head)?)).await,
+        RestoreSource::Snapshot => Ok(household.get_head().position >= head.position),
+    }
+}
+
+async fn begin_in_place(
+    target: &impl LedShard,
+    household: HouseholdHandle,
+    generation: Generation,
+    source: RestoreSource,
+) -> Result<()> {
+    let Some(append) = prepare_beginning(target, household.clone(), generation, source).await? else { return Ok(()) };
+    let epoch = append.epoch;
+    target.commit_entry(ShardEntry::Append(household.get_id(), append)).await?;
+    (household.get_head().epoch == epoch).then_some(()).ok_or_else(|| target.build_interruption("its log has changed"))
+}
+
+async fn prepare_beginning(
+    target: &impl LedShard,
+    household: HouseholdHandle,
+    generation: Generation,
+    source: RestoreSource,
+) -> Result<Option<Append>> {
+    if is_directory(household.get_id()) {
+        return Ok(None);
+    }
+    let (epoch, now_ms) = (EpochId(rand::random_range(1..=u64::MAX)), target.get_time_ms()?);
+    run_blocking(move || Ok(begin_generation(&mut household.lock()?, generation, source, epoch, now_ms)?)).await
 }

@@ -273,10 +273,13 @@ pub enum CloseReason {
     Unavailable,
     #[error("this device was removed from the household; its unsent writes can still be exported")]
     DeviceRemoved,
-    #[error("the household does not exist")]
+    #[error("the cloud does not know the household; it may be waiting for a restore")]
     UnknownHousehold,
     #[error(transparent)]
     Failed(Error),
+    /// Sent only for a stored record of the deletion.
+    #[error("the household was deleted; this device's items can still be exported")]
+    HouseholdDeleted,
     #[error("this cluster was replaced by a restore that the device has already seen; connect to the restored cluster")]
     StaleGeneration,
 }

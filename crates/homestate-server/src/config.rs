@@ -37,6 +37,8 @@ pub struct Config {
     pub shutdown_delay_ms: Option<u64>,
     /// The threads that serve connections. By default, one per available core.
     pub worker_thread_count: Option<usize>,
+    /// A restore does not await a device that has had no session for this long. By default, 7 days.
+    pub store_idle_timeout_s: Option<std::num::NonZeroU32>,
     /// Enables fault injection through the admin API, and holds the current
     /// [`crate::test_controls::TestControls`]. Never set it in production.
     pub test_controls_file: Option<PathBuf>,

@@ -11,6 +11,7 @@
 pub mod admin;
 mod admission;
 mod announcements;
+mod archive;
 pub mod config;
 mod connection;
 pub mod credentials;

@@ -149,7 +149,10 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ),
     ];
     let mut sampled = Registry::with_prefix("homestate");
-    samples.into_iter().for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
+    samples
+        .into_iter()
+        .chain(node.sample_archive_metrics())
+        .for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
     node.outbox.register_metrics(&mut sampled);
     let mut text = String::new();
     prometheus_client::encoding::text::encode_registry(&mut text, &node.metrics.registry)

@@ -36,6 +36,7 @@ pub struct Node {
     pub(crate) storage: Storage,
     pub(crate) households: Households,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) archive: crate::archive::Archive,
     pub(crate) backup_tasks: crate::admin::BackupTasks,
     /// Bounds the replica digests that run at once. Each takes a thread and tens of megabytes.
     pub(crate) digest_permits: tokio::sync::Semaphore,
@@ -72,6 +73,7 @@ impl Node {
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
     ) -> NodeResult<T> {
         self.consensus.read_barrier(household.shard, self.require_led_term(household.shard)?).await?;
+        self.check_serving(household.shard)?;
         let mut read = Some(read);
         loop {
             let result = self.read_replica(household, |log| {
@@ -141,6 +143,10 @@ impl Node {
         household: HouseholdId,
         build_command: impl FnOnce(oneshot::Sender<T>) -> Command,
     ) -> NodeResult<T> {
+        self.check_serving(household.shard)?;
+        if self.storage.is_deleted(household) {
+            return Err(Error::NotFound(format!("household {household}, which was deleted")).into());
+        }
         let (reply, receiver) = oneshot::channel();
         match self.households.send_command(self, household, Box::new(build_command(reply))) {
             Ok(()) => receiver.await.map_err(|_| self.build_not_leader(household.shard)),

@@ -152,6 +152,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
         households: Default::default(),
+        archive: Default::default(),
         backup_tasks: Default::default(),
         digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
@@ -166,6 +167,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     });
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
+    tokio::spawn(crate::archive::supervise_archive(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(announcements::report_settings(node.clone()));
     tokio::spawn(announcements::announce_addresses(node.clone()));

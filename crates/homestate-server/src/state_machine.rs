@@ -5,7 +5,7 @@ use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
 use homestate_core::{HouseholdId, record::Append};
-use homestate_storage::{HouseholdRepair, RestoreEntry, ShardExport, ShardImport, Storage};
+use homestate_storage::{HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, Storage};
 use serde::{Deserialize, Serialize};
 
 const ENTRY_FORMAT_VERSION: u8 = 1;
@@ -16,6 +16,7 @@ pub enum Entry {
     Append { household: HouseholdId, append: Append },
     DeleteHousehold { household: HouseholdId },
     Restore { household: HouseholdId, entry: RestoreEntry },
+    ChangeShard(ShardChange),
 }
 
 impl Entry {
@@ -54,6 +55,7 @@ impl StateMachine for StorageStateMachine {
                 Some(Entry::DeleteHousehold { household }) => {
                     self.storage.delete_household(*index, household);
                 }
+                Some(Entry::ChangeShard(change)) => self.storage.apply_shard_change(shard, *index, change),
                 Some(Entry::Restore { household, entry }) => {
                     self.storage.apply_restore(*index, household, entry)?;
                 }

@@ -59,6 +59,8 @@ pub enum Command {
     },
     /// Reopen the gate after a restore without waiting for every device
     OverrideRestoreHold(Target),
+    /// Print a household's items as of a past time, as JSON Lines that `import` applies as new writes
+    Export(super::household_export::ExportArgs),
     /// Delete a household from every node. Its devices keep their copies
     Delete {
         #[command(flatten)]
@@ -78,7 +80,12 @@ pub struct Target {
 }
 
 impl Target {
-    async fn call<T: DeserializeOwned>(&self, method: Method, suffix: &str, body: &impl serde::Serialize) -> Result<T> {
+    pub(super) async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        suffix: &str,
+        body: &impl serde::Serialize,
+    ) -> Result<T> {
         let path = format!("/v1/admin/households/{}{suffix}", self.household);
         Ok(self.cluster.build_client()?.call(method, &path, body).await?)
     }
@@ -111,6 +118,7 @@ pub fn run_command(command: Command) -> Result<Output> {
                 target.delete(&format!("/devices/{device}"), "The device is removed.").await
             }
             Command::OverrideRestoreHold(target) => target.delete("/restore-hold", "The gate is open.").await,
+            Command::Export(args) => super::household_export::export_household(args).await,
             Command::Delete { target, yes } => {
                 ensure!(yes, "deleting household {} cannot be undone; add --yes", target.household);
                 target.delete("", "The household is deleted.").await

@@ -5,6 +5,7 @@ mod budget;
 mod cluster;
 mod device;
 mod household;
+mod household_export;
 mod item;
 mod server;
 mod store;

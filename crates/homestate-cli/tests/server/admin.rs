@@ -101,7 +101,7 @@ async fn deletion_removes_every_copy_closes_sessions_and_frees_the_external_id()
     assert_eq!(cluster.run_command(&format!("household delete --household {household}")).await.0, 1);
     assert_eq!(cluster.run_command(&format!("household delete --household {household} --yes")).await.0, 0);
     client.wait_for_close().await;
-    assert_eq!(cluster.connect(2, household, 1).await.wait_for_close().await, Some(CloseReason::UnknownHousehold));
+    assert_eq!(cluster.connect(2, household, 1).await.wait_for_close().await, Some(CloseReason::HouseholdDeleted));
     for node in 1..=3 {
         wait_until("the copy is deleted", async || cluster.list_keys(node, household).await.is_none()).await;
     }

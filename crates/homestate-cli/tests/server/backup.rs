@@ -75,6 +75,7 @@ async fn devices_upload_what_a_restored_cloud_lost_and_no_action_runs_again() {
     }
     let listed = cluster.run_command(&format!("cluster list-backups {location}")).await.1;
     assert_eq!(listed["backups"].as_array().unwrap().len(), 1);
+    assert_eq!(cluster.run_command("cluster stop-archive").await.0, 0);
     laptop.run_command(&["put", "lost", "value"]).await;
     laptop.run_command(&["delete", "deleted"]).await;
     assert_eq!(laptop.submit_booking("first", "trip").await["state"], "committed");
@@ -128,6 +129,7 @@ async fn the_cloud_service_sees_a_large_recovery_upload_at_once() {
     let household = cluster.create_household().await;
     let (laptop, phone) = (Device::join(&cluster, household).await, Device::join(&cluster, household).await);
     assert_eq!(cluster.run_command(&format!("cluster backup {location}")).await.0, 0);
+    assert_eq!(cluster.run_command("cluster stop-archive").await.0, 0);
     let (path, mut value) = (laptop.0.path().join("value"), vec![0; 1 << 20]);
     laptop.run_command(&["put", "edge/first", "value"]).await;
     for index in 0..16 {

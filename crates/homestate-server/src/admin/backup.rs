@@ -1,4 +1,4 @@
-//! The handlers for backup and restore. The client drives them, one request for each shard.
+//! The handlers for backups and the archive. The client drives them, one request for each shard.
 //!
 //! A step can outlast any HTTP timeout, so it runs as a task. A repeated request joins the task,
 //! and on another node starts the step again, which is harmless.
@@ -9,52 +9,86 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use homestate_backup::{BackupError, Repository, RestoreTarget};
-use homestate_consensus::{Clock, ClusterChange, Priority, ShardId, SystemClock};
-use homestate_core::{Error, HouseholdId, system};
-use homestate_storage::{RestoreEntry, Storage};
+use futures::StreamExt;
+use homestate_backup::{BackupError, Repository};
+use homestate_consensus::{Clock, ShardId, SystemClock};
+use homestate_core::system;
 use serde::{Deserialize, Serialize};
 
-use super::types::*;
-use crate::{Node, NodeError, NodeResult, http::JsonBody, state_machine::Entry};
+use super::backup_types::*;
+use crate::{
+    Node, NodeError, NodeResult,
+    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository},
+    http::JsonBody,
+    settings::BACKED_UP_RECORDS,
+};
+
+/// The households by which a cluster is recognized as the writer of backups that have no cluster id.
+const LEGACY_SAMPLE_COUNT: usize = 32;
 
 /// What a backup holds of the cluster itself.
 #[derive(Serialize, Deserialize)]
-struct ClusterState {
-    initial_shard_count: u32,
-    records: BTreeMap<String, Vec<u8>>,
+pub(super) struct ClusterState {
+    pub initial_shard_count: u32,
+    pub records: BTreeMap<String, Vec<u8>>,
 }
 
 impl system::SystemValue for ClusterState {}
 
-impl From<BackupError> for NodeError {
-    fn from(error: BackupError) -> Self {
-        match error {
-            BackupError::InvalidLocation { .. } => Self::from_invalid_input(error),
-            BackupError::NotFound(_) => Error::NotFound(error.to_string()).into(),
-            BackupError::Interrupted { .. } => Self::from_unavailable(error),
-            _ => Self::from_storage(error),
+pub async fn start_backup(
+    State(node): State<Arc<Node>>,
+    JsonBody(StartBackup { location, full, move_archive }): JsonBody<StartBackup>,
+) -> NodeResult<Json<BackupPlan>> {
+    let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
+    check_not_restoring(setting.as_ref())?;
+    check_legacy_ownership(&node, &repository).await?;
+    repository.acquire_ownership(node.get_cluster_id().await?).await?;
+    let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
+    let archive = match setting.filter(|setting| setting.phase != ArchivePhase::Stopped) {
+        Some(setting) if is_archive_location(&setting, &location, &repository).await? => Some(setting.id),
+        Some(_) if !move_archive => None,
+        previous => {
+            if let Some(previous) = previous {
+                node.stop_archive(previous).await?;
+            }
+            Some(node.create_archive(location.clone(), ArchivePhase::Starting).await?)
         }
+    };
+    let shard_count = node.consensus.get_cluster_map().shard_count;
+    Ok(Json(BackupPlan { location, backup, shard_count, archive, full, ..BackupPlan::default() }))
+}
+
+pub(super) fn check_not_restoring(setting: Option<&ArchiveSetting>) -> NodeResult<()> {
+    match setting.filter(|setting| setting.phase == ArchivePhase::Restoring) {
+        Some(ArchiveSetting { location, .. }) => Err(NodeError::Conflict(format!(
+            "the restore from {location} has not finished; if it was interrupted, run `cluster restore` again"
+        ))),
+        None => Ok(()),
     }
 }
 
-fn open_repository(location: &str) -> NodeResult<Repository> {
-    let environment =
-        std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    Ok(tokio::task::block_in_place(|| Repository::open(location, environment))?)
+pub(super) async fn is_archive_location(
+    setting: &ArchiveSetting,
+    location: &str,
+    repository: &Repository,
+) -> NodeResult<bool> {
+    if setting.location == location {
+        return Ok(true);
+    }
+    let Ok(archive_repository) = open_repository(&setting.location).await else { return Ok(false) };
+    Ok(repository.is_same_location(&archive_repository).await?)
 }
 
-pub async fn start_backup(
-    State(node): State<Arc<Node>>,
-    JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
-) -> NodeResult<Json<BackupPlan>> {
-    let backup = open_repository(&location)?.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
-    Ok(Json(BackupPlan {
-        location,
-        backup,
-        shard_count: node.consensus.get_cluster_map().shard_count,
-        household: None,
-    }))
+/// Backups of format version 1 name no cluster. They are this one's if it has at least half of their households.
+async fn check_legacy_ownership(node: &Arc<Node>, repository: &Repository) -> NodeResult<()> {
+    let households = repository.sample_legacy_households(LEGACY_SAMPLE_COUNT).await?;
+    let probes = futures::stream::iter(households).map(|household| node.probe_household(household));
+    let results: Vec<_> = probes.buffer_unordered(LEGACY_SAMPLE_COUNT).collect().await;
+    let count = |is_known: bool| results.iter().filter(|result| **result == Ok(is_known)).count();
+    match results.is_empty() || count(true) >= count(false).max(1) {
+        true => Ok(()),
+        false => Err(BackupError::ForeignCluster(None).into()),
+    }
 }
 
 pub async fn back_up_shard(
@@ -64,11 +98,26 @@ pub async fn back_up_shard(
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("back up {shard} {plan:?}"), node.clone());
     let task = async move {
-        task_node.consensus.read_barrier(shard, task_node.require_led_term(shard)?).await?;
-        let report = open_repository(&plan.location)?.back_up_shard(&task_node.storage, shard, plan.backup).await?;
-        Ok(BackupProgress { uploaded_bytes: report.uploaded_bytes, ..BackupProgress::default() })
+        let (repository, target) =
+            (open_repository(&plan.location).await?, NodeShard::acquire(&task_node, shard).await?);
+        task_node.check_serving(shard)?;
+        require_archive(&task_node, &plan).await?;
+        let uploaded_bytes = repository.back_up_shard(&target, plan.backup, plan.archive, plan.full).await?;
+        Ok(BackupProgress { uploaded_bytes, ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_task(name, task).await.map(Json)
+    node.backup_tasks.poll_progress(name, task).await
+}
+
+/// Returns the setting of the plan's archive, if it has one. Fails if that was stopped or replaced.
+pub(super) async fn require_archive(node: &Node, plan: &BackupPlan) -> NodeResult<Option<ArchiveSetting>> {
+    let Some(id) = plan.archive else { return Ok(None) };
+    let setting = match node.get_archive_setting().filter(|setting| setting.id >= id) {
+        None => node.read_archive_setting().await,
+        current => current,
+    };
+    let setting = setting.filter(|setting| setting.id == id && setting.phase != ArchivePhase::Stopped);
+    let build_conflict = || NodeError::Conflict("the archive was stopped or moved; start again".to_owned());
+    setting.map(Some).ok_or_else(build_conflict)
 }
 
 pub async fn complete_backup(
@@ -78,89 +127,59 @@ pub async fn complete_backup(
     if keep_count == Some(0) {
         return Err(NodeError::from_invalid_input("keep_count must be at least 1"));
     }
-    let mut records = node.consensus.get_cluster_map().records.clone();
-    records.retain(|key, _| crate::settings::BACKED_UP_RECORDS.contains(&key.as_str()));
-    let state = ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records };
-    let name = format!("complete {plan:?} {keep_count:?}");
+    let (name, task_node) = (format!("complete {plan:?} {keep_count:?}"), node.clone());
     let task = async move {
-        let repository = open_repository(&plan.location)?;
-        let summary = repository.complete_backup(plan.backup, plan.shard_count, system::encode_value(&state)?).await?;
-        tracing::info!(backup = plan.backup, household_count = summary.household_count, "completed a backup");
-        if let Some(keep_count) = keep_count {
-            repository.prune_backups(keep_count).await?;
+        let (node, repository) = (task_node, open_repository(&plan.location).await?);
+        let (cluster, mut records) = (node.get_cluster_id().await?, node.consensus.get_cluster_map().records.clone());
+        records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
+        let state = ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records };
+        let summary =
+            repository.complete_backup(cluster, plan.backup, plan.shard_count, system::encode_value(&state)?).await?;
+        let (household_count, missed_shards) = (summary.household_count, summary.missed_shards);
+        tracing::info!(backup = plan.backup, household_count, ?missed_shards, "completed a backup");
+        let setting = require_archive(&node, &plan).await?;
+        if let Some(setting) = setting.filter(|setting| setting.phase == ArchivePhase::Starting) {
+            node.set_archive_phase(setting, ArchivePhase::Running).await?;
         }
-        Ok(BackupProgress { household_count: summary.household_count, ..BackupProgress::default() })
+        if let Some(keep_count) = keep_count {
+            repository.prune_backups(cluster, keep_count).await?;
+        }
+        Ok(BackupProgress { household_count, missed_shards, ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_task(name, task).await.map(Json)
+    node.backup_tasks.poll_progress(name, task).await
 }
 
 pub async fn list_backups(JsonBody(body): JsonBody<BackupLocation>) -> NodeResult<Json<BackupList>> {
-    Ok(Json(BackupList { backups: open_repository(&body.location)?.list_backup_ids().await? }))
+    let repository = open_repository(&body.location).await?;
+    let (backups, mut shard_count) = (repository.list_backup_ids().await?, repository.count_shards().await?);
+    if let Ok(summary) = repository.read_summary(None).await {
+        shard_count = shard_count.max(summary.shard_count);
+    }
+    Ok(Json(BackupList { backups, shard_count }))
 }
 
-/// Gives the cluster the backup's shards and, for a whole restore, the settings that it lacks.
-pub async fn start_restore(
+pub async fn verify_shard(
     State(node): State<Arc<Node>>,
-    JsonBody(StartRestore { location, backup, household }): JsonBody<StartRestore>,
-) -> NodeResult<Json<BackupPlan>> {
-    let summary = open_repository(&location)?.read_summary(backup).await?;
-    let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
-    if initial_shard_count != node.config.cluster.initial_shard_count {
-        return Err(NodeError::Conflict(format!(
-            "the backup needs a cluster whose initial_shard_count is {initial_shard_count}; this one has {}",
-            node.config.cluster.initial_shard_count
-        )));
-    }
-    let map = node.consensus.get_cluster_map();
-    if map.shard_count < summary.shard_count {
-        node.consensus.change_cluster(ClusterChange::SetShardCount(summary.shard_count)).await?;
-    }
-    for (key, value) in records.into_iter().filter(|(key, _)| household.is_none() && !map.records.contains_key(key)) {
-        node.consensus.change_cluster(ClusterChange::SetRecord { key, value: Some(value) }).await?;
-    }
-    tracing::warn!(backup = summary.id, ?household, "the operator started a restore");
-    Ok(Json(BackupPlan { location, backup: summary.id, shard_count: summary.shard_count, household }))
-}
-
-pub async fn restore_shard(
-    State(node): State<Arc<Node>>,
-    Path(shard): Path<ShardId>,
-    JsonBody(plan): JsonBody<BackupPlan>,
+    JsonBody(body): JsonBody<VerifyShard>,
 ) -> NodeResult<Json<BackupProgress>> {
-    let target = LedShard { node: node.clone(), shard, term: node.require_led_term(shard)? };
-    let name = format!("restore {shard} {} {plan:?}", target.term);
+    let (name, spool_directory) = (format!("verify {body:?}"), node.config.data_directory.clone());
     let task = async move {
-        target.node.consensus.read_barrier(shard, target.term).await?;
-        let report =
-            open_repository(&plan.location)?.restore_shard(&target, shard, plan.backup, plan.household).await?;
-        let (household_count, existing_count) = (report.restored_count, report.existing_count);
-        Ok(BackupProgress { household_count, existing_count, ..BackupProgress::default() })
+        let repository = open_repository(&body.location).await?;
+        let report = repository.verify_shard(body.shard, body.backup, &spool_directory).await?;
+        let snapshot_count = if report.is_continuous { 0 } else { report.household_count };
+        Ok(BackupProgress { household_count: report.household_count, snapshot_count, ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_task(name, task).await.map(Json)
+    node.backup_tasks.poll_progress(name, task).await
 }
 
-struct LedShard {
-    node: Arc<Node>,
-    shard: ShardId,
-    term: u64,
+pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {
+    let setting = node.read_archive_setting().await.filter(|setting| setting.phase != ArchivePhase::Stopped);
+    let restoring = setting.as_ref().is_some_and(|setting| setting.phase == ArchivePhase::Restoring);
+    Ok(Json(ArchiveStatus { location: setting.map(|setting| setting.location), restoring }))
 }
 
-impl RestoreTarget for LedShard {
-    fn get_storage(&self) -> &Storage {
-        &self.node.storage
-    }
-
-    fn get_time_ms(&self) -> Option<i64> {
-        self.node.get_time_ms(self.shard).ok()
-    }
-
-    async fn commit_entry(&self, household: HouseholdId, entry: RestoreEntry) -> Result<(), String> {
-        let data = Entry::Restore { household, entry }.encode();
-        self.node
-            .consensus
-            .propose(self.shard, self.term, data, Priority::Bulk)
-            .await
-            .map(drop)
-            .map_err(|error| error.to_string())
-    }
+pub async fn stop_archive(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStopped>> {
+    let Some(setting) = node.read_archive_setting().await else { return Ok(Json(ArchiveStopped::default())) };
+    check_not_restoring(Some(&setting))?;
+    Ok(Json(ArchiveStopped { location: Some(setting.location.clone()), marked: node.stop_archive(setting).await? }))
 }

@@ -1,7 +1,8 @@
 //! The backup and restore steps that are running on this node.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{any::Any, collections::HashMap, sync::Arc, time::Duration};
 
+use axum::Json;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -24,8 +25,11 @@ const ABANDON_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RUNNING_COUNT: usize = 2;
 const MAX_TASK_COUNT: usize = 1024;
 
+/// The tasks with one name have one result type.
+type TaskResult = NodeResult<Arc<dyn Any + Send + Sync>>;
+
 struct Task {
-    result: Shared<BoxFuture<'static, NodeResult<BackupProgress>>>,
+    result: Shared<BoxFuture<'static, TaskResult>>,
     abort_handle: AbortHandle,
     poll_time: Instant,
 }
@@ -48,12 +52,23 @@ impl Default for BackupTasks {
 }
 
 impl BackupTasks {
-    /// Starts `step` unless a task called `name` exists, and waits briefly for that task.
-    pub async fn poll_task(
+    /// As [`Self::poll_task`], with the result in the form that a client polls.
+    pub async fn poll_progress(
         &self,
         name: String,
         step: impl Future<Output = NodeResult<BackupProgress>> + Send + 'static,
-    ) -> NodeResult<BackupProgress> {
+    ) -> NodeResult<Json<BackupProgress>> {
+        let progress = self.poll_task(name, step).await?.map(|progress| BackupProgress { done: true, ..progress });
+        Ok(Json(progress.unwrap_or_default()))
+    }
+
+    /// Starts `step` unless a task called `name` exists, and waits briefly for that task. `None` means not done.
+    pub async fn poll_task<T: Any + Clone + Send + Sync>(
+        &self,
+        name: String,
+        step: impl Future<Output = NodeResult<T>> + Send + 'static,
+    ) -> NodeResult<Option<T>> {
+        let step = step.map(|result| result.map(|value| Arc::new(value) as Arc<dyn Any + Send + Sync>));
         let result = {
             let mut tasks = self.tasks.lock();
             tasks.retain(|_, task| task.poll_time.elapsed() < ABANDON_TIMEOUT);
@@ -64,12 +79,12 @@ impl BackupTasks {
             task.poll_time = Instant::now();
             task.result.clone()
         };
-        let Ok(result) = timeout(POLL_TIMEOUT, result).await else { return Ok(BackupProgress::default()) };
+        let Ok(result) = timeout(POLL_TIMEOUT, result).await else { return Ok(None) };
         self.tasks.lock().remove(&name);
-        result.map(|progress| BackupProgress { done: true, ..progress })
+        Ok(result?.downcast().ok().map(Arc::unwrap_or_clone))
     }
 
-    fn spawn_task(&self, step: impl Future<Output = NodeResult<BackupProgress>> + Send + 'static) -> Task {
+    fn spawn_task(&self, step: impl Future<Output = TaskResult> + Send + 'static) -> Task {
         let permits = self.permits.clone();
         let handle = tokio::spawn(async move {
             let _permit = permits.acquire().await;

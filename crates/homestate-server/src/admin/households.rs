@@ -6,19 +6,18 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use homestate_consensus::Priority;
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
     contract::{self, Policy},
     escrow::{self, BudgetDefinition, Period, PeriodLength},
     item::Item,
-    membership::{self, directory::get_directory_id},
+    membership,
     request::Request,
 };
 use homestate_net::{Invite, InviteSecret};
 
 use super::types::*;
-use crate::{Node, NodeError, NodeResult, http::JsonBody, node::build_not_found, state_machine::Entry};
+use crate::{Node, NodeError, NodeResult, http::JsonBody, node::build_not_found};
 
 const DEFAULT_INVITE_LIFETIME_S: u32 = 7 * 86_400;
 const SHARD_DRAW_COUNT: usize = 20;
@@ -65,7 +64,7 @@ pub async fn choose_household_id(State(node): State<Arc<Node>>) -> Json<Househol
 /// An `external_id` that is already reserved replaces `household`.
 async fn submit_creation(
     node: &Arc<Node>,
-    mut household: HouseholdId,
+    household: HouseholdId,
     body: CreateHousehold,
 ) -> NodeResult<Json<HouseholdCreated>> {
     let CreateHousehold { name, external_id, time_zone, policy, budgets } = body;
@@ -81,45 +80,8 @@ async fn submit_creation(
         setup.push(contract::Request::SetPolicy(policy.map_err(NodeError::from_invalid_input)?));
     }
 
-    if let Some(external_id) = external_id.clone() {
-        let directory = find_directory(node, &external_id);
-        let request = membership::Request::ReserveExternalId { external_id, candidate: household };
-        household = match node.submit_membership_request(directory, request).await? {
-            membership::Response::HouseholdId(reserved) => reserved,
-            other => return Err(NodeError::from_unexpected(other)),
-        };
-    }
-    let request = membership::Request::CreateHousehold { name, external_id, time_zone, setup };
-    node.submit_membership_request(household, request).await?;
-    Ok(Json(HouseholdCreated { household }))
-}
-
-/// Only the initial shards hold directories, so adding shards moves no external id.
-fn find_directory(node: &Node, external_id: &str) -> HouseholdId {
-    get_directory_id(crc32fast::hash(external_id.as_bytes()) % node.config.cluster.initial_shard_count)
-}
-
-/// The external id is released first, so a retry after a failure still finds the household.
-pub async fn delete_household(
-    State(node): State<Arc<Node>>,
-    Path(household): Path<HouseholdId>,
-) -> NodeResult<Json<Done>> {
-    let record = node.read_household(household, |log| membership::get_household(log)).await?;
-    if let Some(external_id) = record.and_then(|record| record.external_id) {
-        let directory = find_directory(&node, &external_id);
-        node.submit_membership_request(directory, membership::Request::ReleaseExternalId { external_id, household })
-            .await?;
-    }
-    let (term, entry) = (node.require_led_term(household.shard)?, Entry::DeleteHousehold { household }.encode());
-    // A task of its own closes the sessions even if the client disconnects meanwhile.
-    let deletion = tokio::spawn(async move {
-        let result = node.consensus.propose(household.shard, term, entry, Priority::Interactive).await;
-        node.households.stop_driver(household);
-        result
-    });
-    deletion.await.map_err(NodeError::from_unavailable)??;
-    tracing::info!(%household, "deleted a household");
-    Ok(Json(Done {}))
+    let request = membership::Request::CreateHousehold { name, external_id: external_id.clone(), time_zone, setup };
+    Ok(Json(HouseholdCreated { household: node.place_household(household, external_id, request).await? }))
 }
 
 pub async fn create_invite(

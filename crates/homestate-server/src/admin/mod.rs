@@ -2,10 +2,13 @@
 
 mod backup;
 mod backup_tasks;
+mod backup_types;
 mod client;
 mod cluster;
 mod configuration;
 mod households;
+mod life_cycle;
+mod restore;
 mod routes;
 mod types;
 
@@ -18,6 +21,7 @@ pub use hyper::Method;
 pub(crate) use self::backup_tasks::BackupTasks;
 use self::routes::{Binary, Routes};
 pub use self::{
+    backup_types::*,
     client::{AdminClient, AdminError},
     configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
     types::*,
@@ -31,6 +35,8 @@ fn build_routes() -> Routes {
     use cluster::*;
     use configuration::*;
     use households::*;
+    use life_cycle::*;
+    use restore::*;
     Routes::new()
         .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
             "Report the cluster's health, its stalled shards, and which nodes are safe to stop.")
@@ -75,7 +81,9 @@ fn build_routes() -> Routes {
         .add::<(), HouseholdReport, _>(Method::GET, "/households/{household}", inspect_household,
             "Report a household's devices, budgets and size, without its items.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}", delete_household,
-            "Delete a household from every node.")
+            "Delete a household from every node. It succeeds once the deletion is archived.")
+        .add::<ExportHousehold, HouseholdExport, _>(Method::POST, "/households/{household}/export", export_household,
+            "Read a household's items as of a past time from the backups and the archive. Repeat until `done`.")
         .add::<CreateInvite, InviteCreated, _>(Method::POST, "/households/{household}/invites", create_invite,
             "Create a single-use invite.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/devices/{device}", remove_device,
@@ -84,7 +92,7 @@ fn build_routes() -> Routes {
             "Replace a household's policy.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/restore-hold", override_restore_hold,
             "Reopen the gate after a restore without waiting for every device.")
-        .add::<BackupLocation, BackupPlan, _>(Method::POST, "/backups/start", start_backup,
+        .add::<StartBackup, BackupPlan, _>(Method::POST, "/backups/start", start_backup,
             "Choose the id of a new backup. Then back up each shard, and complete it.")
         .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/backup", back_up_shard,
             "Upload what the shard has gained since the newest complete backup. Repeat until `done`.")
@@ -92,10 +100,24 @@ fn build_routes() -> Routes {
             "Make a backup restorable, and optionally delete older ones. Repeat until `done`.")
         .add::<BackupLocation, BackupList, _>(Method::POST, "/backups/list", list_backups,
             "List the complete backups at a location.")
+        .add::<VerifyShard, BackupProgress, _>(Method::POST, "/backups/verify", verify_shard,
+            "Read and check everything that a restore of one shard would use. Repeat until `done`.")
+        .add::<(), ArchiveStatus, _>(Method::GET, "/archive", get_archive_status,
+            "Report where the cluster archives its log.")
+        .add::<(), ArchiveStopped, _>(Method::DELETE, "/archive", stop_archive,
+            "Stop the archive until the next backup, and release what waits for it.")
         .add::<StartRestore, BackupPlan, _>(Method::POST, "/restores/start", start_restore,
-            "Prepare the cluster for a restore. Then restore each shard.")
+            "Prepare the cluster for a restore. Then restore each shard, then its external ids, and complete it.")
         .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/restore", restore_shard,
             "Restore the shard's missing households, each with its gate held. Repeat until `done`.")
+        .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/external-ids", restore_external_ids,
+            "Register the external ids of the shard's households, once every shard is restored. Repeat until `done`.")
+        .add::<BackupPlan, Done, _>(Method::POST, "/restores/complete", complete_restore,
+            "End a restore, so that backups and new households are accepted again.")
+        .add::<RecreateGroup, Done, _>(Method::POST, "/node/recreate-group", recreate_group,
+            "Make this node the only voter of a shard that has lost its quorum for good. Then recover the shard.")
+        .add::<RecoverShard, BackupProgress, _>(Method::POST, "/shards/{shard}/recover", recover_shard,
+            "Restore a shard whose group was recreated, from its replica and the archive. Repeat until `done`.")
 }
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {

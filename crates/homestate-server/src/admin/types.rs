@@ -1,6 +1,6 @@
 //! The request and response documents of the admin API.
 
-pub use homestate_consensus::{METADATA_SHARD, ReplicaStatus};
+pub use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus};
 use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version, escrow::BudgetStatus};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -215,60 +215,4 @@ pub struct VersionDigest {
 pub struct ValueDigest {
     pub byte_count: u32,
     pub crc32: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct BackupLocation {
-    /// `s3://BUCKET/PREFIX`, or an absolute directory that every node has mounted.
-    pub location: String,
-}
-
-/// A backup or restore in progress. Pass it unchanged to the step of each shard.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct BackupPlan {
-    pub location: String,
-    /// The backup's id: the Unix time in milliseconds at which it started.
-    pub backup: u64,
-    pub shard_count: u32,
-    /// Limits a restore to one household.
-    #[schemars(with = "Option<String>")]
-    pub household: Option<HouseholdId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct CompleteBackup {
-    pub plan: BackupPlan,
-    /// Deletes all but this many of the newest backups. By default all are kept.
-    pub keep_count: Option<usize>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct StartRestore {
-    pub location: String,
-    /// By default, the newest complete backup.
-    pub backup: Option<u64>,
-    /// By default, every household that the cluster lacks.
-    #[schemars(with = "Option<String>")]
-    pub household: Option<HouseholdId>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct BackupProgress {
-    /// While it is false, repeat the request. The counts are 0 until then.
-    pub done: bool,
-    pub uploaded_bytes: u64,
-    /// The households in the completed backup, or those that were restored.
-    pub household_count: u64,
-    /// The households that a restore left as they are, because the cluster has them.
-    pub existing_count: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct BackupList {
-    /// The ids of the complete backups, oldest first.
-    pub backups: Vec<u64>,
 }

@@ -86,6 +86,15 @@ async fn exchange_restarts(framed: &mut SessionFrames) -> homestate_net::Result<
 
 /// Returns the connection if this node does not lead the household's shard.
 fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Connection>) -> Option<Box<Connection>> {
+    let household = identity.household;
+    let refusal = match node.check_serving(household.shard) {
+        Ok(()) => node.storage.is_deleted(household).then_some(CloseReason::HouseholdDeleted),
+        Err(_) => Some(CloseReason::Unavailable),
+    };
+    if refusal.is_some() && node.get_led_term(household.shard).is_some() {
+        tokio::spawn(connection.close(refusal));
+        return None;
+    }
     let command = Box::new(Command::OpenSession { principal: identity.principal, connection });
     let (is_overloaded, command) = match node.households.send_command(node, identity.household, command).err()? {
         SendError::NotLeader(command) => (false, command),

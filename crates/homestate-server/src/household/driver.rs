@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Fuse, FusedFuture},
+};
 use homestate_core::{EpochId, HouseholdId, Position};
 use tokio::{
     sync::{mpsc, watch},
@@ -42,6 +45,8 @@ pub(super) struct Driver {
     round: Option<(BoxFuture<'static, homestate_consensus::Result<()>>, Instant)>,
     permit_request: Option<BoxFuture<'static, Option<Permit>>>,
     permit: Option<Permit>,
+    /// With the position for whose archiving it waits.
+    archive_wait: Option<(Position, Fuse<BoxFuture<'static, ()>>)>,
     /// With the host's time for which it is armed.
     timer: Option<(u64, Pin<Box<Sleep>>)>,
 }
@@ -65,6 +70,7 @@ impl Driver {
             round: None,
             permit_request: None,
             permit: None,
+            archive_wait: None,
             timer: None,
         }
     }
@@ -95,8 +101,12 @@ impl Driver {
             self.poll_permit(context);
             let (round_result, permit) = (self.poll_round(context, now), self.permit.take());
             let io = NodeIo { node: &self.node, household: self.household, waker: context.waker() };
+            let previous_head = self.host.get_head();
             let step = self.host.run_step(&io, Input { now_ms, round_result, has_permit: permit.is_some() })?;
             drop(permit);
+            if self.host.get_head() > previous_head {
+                self.node.record_commit_time(self.household, self.host.get_head());
+            }
             if let Some(sender) = &self.head_sender {
                 let head = self.host.get_head();
                 sender.send_if_modified(|sent_head| std::mem::replace(sent_head, head) != head);
@@ -115,7 +125,8 @@ impl Driver {
                     wake_ms = wake_ms.into_iter().chain([request.keepalive_ms]).min();
                 }
             }
-            if !step.has_more && self.permit.is_none() && !self.poll_timer(context, wake_ms) {
+            let has_more = self.poll_archive(context, step.awaited_archive_position) || step.has_more;
+            if !has_more && self.permit.is_none() && !self.poll_timer(context, wake_ms) {
                 return Poll::Pending;
             }
         }
@@ -169,6 +180,21 @@ impl Driver {
         if let Some(Poll::Ready(permit)) = self.permit_request.as_mut().map(|request| request.poll_unpin(context)) {
             (self.permit_request, self.permit) = (None, permit);
         }
+    }
+
+    /// Returns true once when the archive reaches `awaited_position`.
+    fn poll_archive(&mut self, context: &mut Context<'_>, awaited_position: Option<Position>) -> bool {
+        let (node, household) = (&self.node, self.household);
+        self.archive_wait.take_if(|(position, wait)| {
+            Some(*position) != awaited_position
+                || wait.is_terminated() && node.storage.get_archive_progress(household).get_position() < *position
+        });
+        let Some(position) = awaited_position else { return false };
+        let (_, wait) = self.archive_wait.get_or_insert_with(|| {
+            let node = node.clone();
+            (position, async move { node.wait_until_archived(household, position).await }.boxed().fuse())
+        });
+        wait.poll_unpin(context).is_ready()
     }
 
     /// Returns whether the time has come. A timer that is already armed for an earlier time is kept.

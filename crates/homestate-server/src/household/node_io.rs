@@ -70,7 +70,8 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn get_store_idle_timeout_ms(&self) -> u64 {
-        DEFAULT_STORE_IDLE_TIMEOUT_MS
+        let timeout_s = self.node.config.store_idle_timeout_s;
+        timeout_s.map_or(DEFAULT_STORE_IDLE_TIMEOUT_MS, |timeout_s| u64::from(timeout_s.get()) * 1000)
     }
 
     fn has_log(&self) -> bool {

@@ -61,6 +61,7 @@ pub struct ClusterOptions {
     #[serde(default)]
     pub public_addresses: Vec<String>,
     pub worker_thread_count: Option<usize>,
+    pub store_idle_timeout_s: Option<std::num::NonZeroU32>,
     #[serde(default)]
     pub enable_test_controls: bool,
     #[serde(default)]
@@ -80,6 +81,7 @@ impl ClusterOptions {
             http_tls: true,
             public_addresses: Vec::new(),
             worker_thread_count: None,
+            store_idle_timeout_s: None,
             enable_test_controls: false,
             admission: AdmissionConfig::default(),
             consensus: Default::default(),
@@ -239,6 +241,7 @@ impl ClusterDirectory {
             public_addresses: options.public_addresses.clone(),
             shutdown_delay_ms: None,
             worker_thread_count: options.worker_thread_count,
+            store_idle_timeout_s: options.store_idle_timeout_s,
             test_controls_file: options.enable_test_controls.then(|| TEST_CONTROLS_FILE.into()),
             node: node.clone(),
             cluster: self.manifest.bootstrap.clone(),

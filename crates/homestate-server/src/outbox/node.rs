@@ -36,7 +36,14 @@ impl OutboxAuthority for NodeAuthority {
                 true => self.0.submit_request(household, operator, request).await?,
                 false => self.0.submit_at_leader(household, operator, request).await?,
             };
-            let Response::Contract(response) = response else { bail!("the authority answered {response:?}") };
+            let Response::Contract(mut response) = response else { bail!("the authority answered {response:?}") };
+            // The dispatcher's timer is replaced by a wait that ends as soon as the archive has the commit.
+            if let contract::Response::Effect(contract::EffectState::AwaitingArchive { retry_after_ms }) = &mut response
+            {
+                let head = self.0.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
+                let time_limit = Duration::from_millis(std::mem::take(retry_after_ms));
+                let _ = tokio::time::timeout(time_limit, self.0.wait_until_archived(household, head)).await;
+            }
             Ok(response)
         })
     }

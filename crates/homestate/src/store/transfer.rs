@@ -75,6 +75,14 @@ impl Line {
 }
 
 impl Store {
+    /// Writes the lines that an export has for `item`.
+    pub fn write_export_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
+        item.versions.iter().try_for_each(|live| {
+            serde_json::to_writer(&mut *output, &Line::from_version(item, live))?;
+            output.write_all(b"\n")
+        })
+    }
+
     /// Saves every line of `input`, or none if one is invalid, and returns their number. Each line
     /// replicates as a transaction of its own.
     pub fn import(&self, mut input: impl BufRead) -> Result<u64> {
@@ -107,10 +115,9 @@ impl Store {
             let (mut after_key, mut line_count) = (None, 0);
             loop {
                 let mut items = transaction.list_items("", after_key.as_deref(), EXPORT_PAGE_ITEMS)?;
-                for (item, live) in items.iter().flat_map(|item| item.versions.iter().map(move |live| (item, live))) {
-                    serde_json::to_writer(&mut output, &Line::from_version(item, live)).map_err(io::Error::from)?;
-                    output.write_all(b"\n")?;
-                    line_count += 1;
+                for item in &items {
+                    Self::write_export_lines(item, &mut output)?;
+                    line_count += item.versions.len() as u64;
                 }
                 match items.pop() {
                     Some(last) => after_key = Some(last.key),

@@ -1,10 +1,12 @@
-//! `homestate cluster backup`, `list-backups` and `restore`.
+//! `homestate cluster backup`, `list-backups`, `verify-backup` and the commands for the archive.
+
+use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
-use homestate_core::HouseholdId;
 use homestate_server::admin::{
-    AdminClient, BackupList, BackupLocation, BackupPlan, BackupProgress, CompleteBackup, Method, StartRestore,
+    AdminClient, AdminError, ArchiveStatus, ArchiveStopped, BackupList, BackupLocation, BackupPlan, BackupProgress,
+    CompleteBackup, Method, StartBackup, VerifyShard,
 };
 use serde_json::json;
 
@@ -16,104 +18,164 @@ pub struct LocationArgs {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// s3://BUCKET/PREFIX, or an existing directory that every node has mounted at the same path
-    #[arg(long)]
+    #[arg(long, value_parser = resolve_location)]
     location: String,
 }
 
-impl LocationArgs {
-    fn resolve_location(&self) -> Result<String> {
-        if self.location.contains("://") {
-            return Ok(self.location.clone());
-        }
-        Ok(std::path::absolute(&self.location)?.to_string_lossy().into_owned())
+pub fn resolve_location(location: &str) -> std::io::Result<String> {
+    if location.contains("://") {
+        return Ok(location.to_owned());
     }
+    Ok(std::path::absolute(location)?.to_string_lossy().into_owned())
 }
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
     #[command(flatten)]
     target: LocationArgs,
-    /// Afterwards, delete all but this many of the newest backups
+    /// Afterwards, delete all but this many of the newest backups, and the archive before them
     #[arg(long, value_name = "COUNT")]
-    keep: Option<std::num::NonZeroUsize>,
+    keep: Option<NonZeroUsize>,
+    /// Upload everything again, and reuse no object of an earlier backup
+    #[arg(long)]
+    full: bool,
     /// The shards in progress at once
     #[arg(long, default_value = "16")]
-    concurrency: std::num::NonZeroUsize,
+    concurrency: NonZeroUsize,
 }
 
 #[derive(clap::Args)]
-pub struct RestoreArgs {
+pub struct VerifyArgs {
     #[command(flatten)]
     source: LocationArgs,
     /// The backup's id. By default, the newest
     #[arg(long)]
     backup: Option<u64>,
-    /// Restore only this household
-    #[arg(long)]
-    household: Option<HouseholdId>,
     /// The shards in progress at once
     #[arg(long, default_value = "16")]
-    concurrency: std::num::NonZeroUsize,
+    concurrency: NonZeroUsize,
 }
 
-pub async fn back_up_cluster(args: BackupArgs) -> Result<Output> {
-    let (client, location) = (args.target.cluster.build_client()?, args.target.resolve_location()?);
-    let plan: BackupPlan = client.call(Method::POST, "/v1/admin/backups/start", &BackupLocation { location }).await?;
-    let uploaded_bytes = run_shard_steps(&client, &plan, "backup", args.concurrency.get()).await?.uploaded_bytes;
-    let (backup, completion) = (plan.backup, CompleteBackup { plan, keep_count: args.keep.map(usize::from) });
-    let household_count = run_step(&client, "/v1/admin/backups/complete", &completion).await?.household_count;
-    Ok(Output::new(
-        &json!({ "backup": backup, "household_count": household_count, "uploaded_bytes": uploaded_bytes }),
-        format!("Backup {backup} has {household_count} households; {uploaded_bytes} bytes were uploaded."),
-    ))
+pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Output> {
+    let client = args.target.cluster.build_client()?;
+    let request = StartBackup { location: args.target.location, full: args.full, move_archive };
+    let plan: BackupPlan = client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
+    // A shard that is already stalled gets one attempt.
+    let stalled_shards = client.get_cluster_status().await?.stalled_shards;
+    let single_attempt_client = client.clone().with_retry_timeout(Duration::ZERO);
+    let back_up_shard = async |shard| {
+        let client = if stalled_shards.contains(&shard) { &single_attempt_client } else { &client };
+        match run_step(client, &format!("/v1/admin/shards/{shard}/backup"), &plan).await {
+            Err(AdminError::Refused { status: 503, .. } | AdminError::Unreachable { .. }) => Ok(Default::default()),
+            result => result,
+        }
+    };
+    let uploaded_bytes =
+        run_shard_steps(0..plan.shard_count, "backup", args.concurrency, back_up_shard).await?.uploaded_bytes;
+    let (backup, is_archived) = (plan.backup, plan.archive.is_some());
+    let completion = CompleteBackup { plan, keep_count: args.keep.map(usize::from) };
+    let BackupProgress { household_count, missed_shards, .. } =
+        run_step(&client, "/v1/admin/backups/complete", &completion).await?;
+    let mut text = format!("Backup {backup} has {household_count} households; {uploaded_bytes} bytes were uploaded.\n");
+    if !is_archived {
+        text += "The archive is at another location, so a restore from here ends at this backup.\n";
+    }
+    let document = json!({
+        "backup": backup,
+        "household_count": household_count,
+        "uploaded_bytes": uploaded_bytes,
+        "archived": is_archived,
+        "missed_shards": missed_shards,
+    });
+    let mut output = Output::new(&document, text);
+    if !missed_shards.is_empty() {
+        eprintln!(
+            "error: backup {backup} does not cover shards {missed_shards:?}, which are unavailable; their earlier \
+             backups are kept"
+        );
+        output.exit_code = 1;
+    }
+    Ok(output)
 }
 
 pub async fn list_backups(args: LocationArgs) -> Result<Output> {
-    let body = BackupLocation { location: args.resolve_location()? };
-    let list: BackupList = args.cluster.build_client()?.call(Method::POST, "/v1/admin/backups/list", &body).await?;
+    let list = request_list(&args.cluster.build_client()?, &args.location).await?;
     Ok(Output::new(&list, list.backups.iter().map(u64::to_string).collect::<Vec<_>>().join("\n")))
 }
 
-pub async fn restore_cluster(args: RestoreArgs) -> Result<Output> {
-    let (client, location) = (args.source.cluster.build_client()?, args.source.resolve_location()?);
-    let request = StartRestore { location, backup: args.backup, household: args.household };
-    let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;
-    let total = run_shard_steps(&client, &plan, "restore", args.concurrency.get()).await?;
-    let (backup, restored_count, existing_count) = (plan.backup, total.household_count, total.existing_count);
-    if let Some(household) = args.household {
-        ensure!(restored_count + existing_count > 0, "backup {backup} has no household {household}");
-    }
+async fn request_list(client: &AdminClient, location: &str) -> Result<BackupList> {
+    Ok(client.call(Method::POST, "/v1/admin/backups/list", &BackupLocation { location: location.to_owned() }).await?)
+}
+
+pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
+    let (client, location) = (args.source.cluster.build_client()?, args.source.location);
+    let list = request_list(&client, &location).await?;
+    let backup = args.backup.or(list.backups.last().copied()).context("the location has no complete backup")?;
+    ensure!(list.backups.contains(&backup), "the location has no complete backup with id {backup}");
+    let verify_shard = async |shard| {
+        let request = VerifyShard { location: location.clone(), backup: args.backup, shard };
+        run_step(&client, "/v1/admin/backups/verify", &request).await
+    };
+    let BackupProgress { household_count, snapshot_count, .. } =
+        run_shard_steps(0..list.shard_count, "verification", args.concurrency, verify_shard).await?;
     Ok(Output::new(
-        &json!({ "backup": backup, "restored_count": restored_count, "existing_count": existing_count }),
+        &json!({ "backup": backup, "household_count": household_count, "snapshot_count": snapshot_count }),
         format!(
-            "Restored {restored_count} households from backup {backup}; {existing_count} already existed.\n\
-             A restored household's gate is held until each of its devices has synchronized."
+            "Backup {backup} and the archive restore {household_count} households, of which {snapshot_count} have no \
+             continuous archive."
         ),
     ))
 }
 
-/// Runs the step called `operation` for each shard of `plan`, and adds up the results.
-async fn run_shard_steps(
-    client: &AdminClient,
-    plan: &BackupPlan,
+pub async fn show_archive(cluster: ClusterArgs) -> Result<Output> {
+    let status: ArchiveStatus = cluster.build_client()?.call(Method::GET, "/v1/admin/archive", &()).await?;
+    let text = match &status.location {
+        Some(location) if status.restoring => format!("A restore from {location} has not finished."),
+        Some(location) => format!("The cluster archives its log to {location}."),
+        None => "The cluster has no archive. The next backup starts one.".to_owned(),
+    };
+    Ok(Output::new(&status, text))
+}
+
+pub async fn stop_archive(cluster: ClusterArgs) -> Result<Output> {
+    let stopped: ArchiveStopped = cluster.build_client()?.call(Method::DELETE, "/v1/admin/archive", &()).await?;
+    let mut text = "The cluster has no archive now. The next backup starts one.\n".to_owned();
+    if let Some(location) = stopped.location.as_ref().filter(|_| !stopped.marked) {
+        text += &format!("{location} is unreachable. Repeat this command when it is back, before any restore from it.");
+    }
+    Ok(Output::new(&stopped, text))
+}
+
+/// Runs `run_step` for each of `shards`, and adds up the results.
+pub(super) async fn run_shard_steps(
+    shards: impl IntoIterator<Item = u32>,
     operation: &str,
-    concurrency: usize,
+    concurrency: NonZeroUsize,
+    run_step: impl AsyncFn(u32) -> Result<BackupProgress, AdminError>,
 ) -> Result<BackupProgress> {
-    let shards = (0..plan.shard_count).filter(|shard| plan.household.is_none_or(|household| household.shard == *shard));
+    let run_step = &run_step;
     let steps = futures::stream::iter(shards).map(|shard| async move {
-        let result = run_step(client, &format!("/v1/admin/shards/{shard}/{operation}"), plan).await;
-        result.with_context(|| format!("the {operation} of shard {shard} failed; the command may be repeated"))
+        run_step(shard)
+            .await
+            .with_context(|| format!("the {operation} of shard {shard} failed; the command may be repeated"))
     });
-    let total = steps.buffer_unordered(concurrency).try_fold(BackupProgress::default(), |mut total, step| async move {
-        total.uploaded_bytes += step.uploaded_bytes;
-        total.household_count += step.household_count;
-        total.existing_count += step.existing_count;
-        Ok(total)
-    });
+    let total =
+        steps.buffer_unordered(concurrency.get()).try_fold(BackupProgress::default(), |mut total, step| async move {
+            total.uploaded_bytes += step.uploaded_bytes;
+            total.household_count += step.household_count;
+            total.existing_count += step.existing_count;
+            total.snapshot_count += step.snapshot_count;
+            total.external_id_conflicts.extend(step.external_id_conflicts);
+            Ok(total)
+        });
     total.await
 }
 
-async fn run_step(client: &AdminClient, path: &str, body: &impl serde::Serialize) -> Result<BackupProgress> {
+pub(super) async fn run_step(
+    client: &AdminClient,
+    path: &str,
+    body: &impl serde::Serialize,
+) -> Result<BackupProgress, AdminError> {
     loop {
         let progress: BackupProgress = client.call(Method::POST, path, body).await?;
         if progress.done {

@@ -3,6 +3,7 @@
 mod backup;
 mod maintenance;
 mod nodes;
+mod restore;
 mod status;
 mod up;
 
@@ -15,6 +16,7 @@ use homestate_server::{
     launcher::ClusterDirectory,
 };
 
+pub use self::backup::resolve_location;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -64,12 +66,20 @@ pub enum Command {
     PauseOutbox(ClusterArgs),
     /// Send webhooks again
     ResumeOutbox(ClusterArgs),
-    /// Back up every household while the cluster serves. Only changes since the last backup are uploaded
+    /// Back up what has changed since the last backup, while the cluster serves. The first backup starts the archive
     Backup(backup::BackupArgs),
     /// List the complete backups at a location
     ListBackups(backup::LocationArgs),
-    /// Restore the households that the cluster lacks from a backup
-    Restore(backup::RestoreArgs),
+    /// Read and check everything that a restore would use, and change nothing
+    VerifyBackup(backup::VerifyArgs),
+    /// Restore the cluster, its stalled shards or one household. The replaced cluster can then no longer archive
+    Restore(restore::RestoreArgs),
+    /// Show where the cluster archives its log
+    ShowArchive(ClusterArgs),
+    /// Back up to another location, and archive there from now on
+    MoveArchive(backup::BackupArgs),
+    /// Stop the archive until the next backup. What waits for it proceeds, and a restore then loses more
+    StopArchive(ClusterArgs),
 }
 
 #[derive(clap::Args)]
@@ -125,9 +135,13 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::ConfirmClock(cluster) => maintenance::confirm_clock(cluster).await,
             Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
             Command::ConfirmDisk(args) => maintenance::confirm_disk(args).await,
-            Command::Backup(args) => backup::back_up_cluster(args).await,
+            Command::Backup(args) => backup::back_up_cluster(args, false).await,
+            Command::MoveArchive(args) => backup::back_up_cluster(args, true).await,
+            Command::ShowArchive(cluster) => backup::show_archive(cluster).await,
+            Command::StopArchive(cluster) => backup::stop_archive(cluster).await,
+            Command::VerifyBackup(args) => backup::verify_backup(args).await,
             Command::ListBackups(args) => backup::list_backups(args).await,
-            Command::Restore(args) => backup::restore_cluster(args).await,
+            Command::Restore(args) => restore::run_restore(args).await,
             Command::RevokeEscrow(cluster) => {
                 let text = "Shares are being recalled. An offline device releases its share at its next sync.";
                 cluster.put_setting("escrow", &EscrowSetting { revoked: true }, text).await

@@ -1,0 +1,166 @@
+//! Who may write to a location, which backups it has, and which generations have been claimed.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
+
+use crate::{
+    BackupError, BackupId, BackupSummary, ClusterId, Repository, Result, error::ignore_damage, layout::*,
+    repository::encode_object,
+};
+
+/// The requests of one operation that are in flight at once.
+pub(crate) const REQUEST_CONCURRENCY: usize = 16;
+
+impl Repository {
+    /// Fails if another cluster owns the location. An unused location becomes the property of `cluster`.
+    pub async fn acquire_ownership(&self, cluster: ClusterId) -> Result<()> {
+        match self.read_owner().await? {
+            (_, Some(owner)) if owner != cluster => Err(BackupError::ForeignCluster(Some(owner))),
+            _ => self.take_ownership(cluster).await,
+        }
+    }
+
+    /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here.
+    pub async fn take_ownership(&self, cluster: ClusterId) -> Result<()> {
+        let (last_number, owner) = self.read_owner().await?;
+        if last_number > 0 && owner == Some(cluster) {
+            return Ok(());
+        }
+        let (name, bytes) = (locate_owners().build_name([last_number + 1]), encode_object(&cluster));
+        if !self.claim_object(&name, bytes.clone()).await? {
+            return Err(BackupError::ForeignCluster(None));
+        }
+        if self.create_object(&name, bytes).await? {
+            self.delete_objects(vec![name.clone()]).await?;
+            let cause = "the store ignores conditional writes (If-None-Match), which restores rely on".to_owned();
+            return Err(BackupError::InvalidLocation { location: name, cause });
+        }
+        Ok(())
+    }
+
+    /// Returns the number of the last owner record, or 0, and the owner.
+    pub async fn read_owner(&self) -> Result<(u64, Option<ClusterId>)> {
+        if let Some(last) = self.list_numbers(&locate_owners()).await?.pop() {
+            return Ok((last[0], Some(self.read_object(&locate_owners().build_name(last)).await?)));
+        }
+        // A lifecycle rule may have deleted the record, which is the oldest object.
+        match self.list_summary_ids().await?.pop() {
+            Some(id) => Ok((0, self.read_summary(Some(id)).await?.cluster)),
+            None => Ok((0, None)),
+        }
+    }
+
+    /// Reports whether `other` is this location under another name.
+    pub async fn is_same_location(&self, other: &Self) -> Result<bool> {
+        let probe = self.write_object(locate_probes().build_name([rand::random()]), &()).await?;
+        let is_visible = other.read_bytes(&probe.name).await.is_ok();
+        self.delete_objects(vec![probe.name]).await.map(|_| is_visible)
+    }
+
+    /// Returns the id for a backup that starts at `now_ms`, even if the clock has moved backward.
+    pub async fn allocate_backup_id(&self, now_ms: u64) -> Result<BackupId> {
+        Ok(self.list_backup_ids().await?.last().map_or(now_ms, |last| now_ms.max(last + 1)))
+    }
+
+    /// Completes a backup. A shard that was not backed up is listed as missed.
+    pub async fn complete_backup(
+        &self,
+        cluster: ClusterId,
+        id: BackupId,
+        shard_count: u32,
+        cluster_state: Bytes,
+    ) -> Result<BackupSummary> {
+        self.acquire_ownership(cluster).await?;
+        let reads = futures::stream::iter(0..shard_count).map(|shard| async move {
+            let Some(manifest_id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else {
+                return Ok((None, None));
+            };
+            let manifest = ignore_damage(self.read_manifest(shard, manifest_id).await)?;
+            let covering = manifest.filter(|manifest| manifest.cluster == Some(cluster) && manifest.backup >= id);
+            let count = |manifest: Manifest| manifest.households.iter().filter(|other| !is_directory(other.id)).count();
+            Ok::<_, BackupError>((Some(manifest_id), covering.map(count)))
+        });
+        let (manifests, counts): (Vec<_>, Vec<_>) = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+        let missed_shards: Vec<_> = (0..shard_count).filter(|shard| counts[*shard as usize].is_none()).collect();
+        if missed_shards.len() == counts.len() {
+            return Err(BackupError::NotFound(Some(id)));
+        }
+        let (cluster, household_count) = (Some(cluster), counts.iter().flatten().sum::<usize>() as u64);
+        let summary =
+            BackupSummary { id, cluster, shard_count, household_count, missed_shards, cluster_state, manifests };
+        self.write_object(locate_summaries().build_name([id]), &summary).await?;
+        Ok(summary)
+    }
+
+    pub(crate) async fn list_summary_ids(&self) -> Result<Vec<BackupId>> {
+        Ok(self.list_numbers(&locate_summaries()).await?.concat())
+    }
+
+    /// Returns the ids of the complete backups, oldest first.
+    pub async fn list_backup_ids(&self) -> Result<Vec<BackupId>> {
+        let mut ids = self.list_summary_ids().await?;
+        ids.extend(self.list_legacy_summaries().await?.iter().map(|summary| summary.id));
+        ids.sort_unstable();
+        Ok(ids)
+    }
+
+    /// Returns the complete backup `id`, or the newest one.
+    pub async fn read_summary(&self, id: Option<BackupId>) -> Result<BackupSummary> {
+        let is_selected = |other: BackupId| id.is_none_or(|id| id == other);
+        if let Some(found) = self.list_summary_ids().await?.into_iter().rfind(|other| is_selected(*other)) {
+            return self.read_object(&locate_summaries().build_name([found])).await;
+        }
+        let mut summaries = self.list_legacy_summaries().await?.into_iter();
+        summaries.rfind(|summary| is_selected(summary.id)).ok_or(BackupError::NotFound(id))
+    }
+
+    /// Returns a number above every shard that the location has, those added since the last backup included.
+    pub async fn count_shards(&self) -> Result<u32> {
+        let names = self.list_children(&format!("{ROOT}/shards")).await?;
+        let last_shard = names.iter().filter_map(|name| name.parse::<u32>().ok()).max();
+        Ok(last_shard.map_or(0, |shard| shard.saturating_add(1)))
+    }
+
+    pub(crate) async fn read_manifest(&self, shard: u32, id: ManifestId) -> Result<Manifest> {
+        self.read_object(&locate_manifests(shard).build_name(id)).await
+    }
+
+    /// Records that the cluster goes on without the archive, so that a restore from here relies on no activation.
+    pub async fn mark_archive_stopped(&self, archive_id: u64) -> Result<()> {
+        self.check_mounted().await?;
+        self.write_object(locate_stopped_archives().build_name([archive_id]), &()).await.map(drop)
+    }
+
+    /// Takes a generation of `shard` above `known_generation` and every other one, by a conditional write.
+    pub(crate) async fn claim_generation(
+        &self,
+        cluster: ClusterId,
+        shard: u32,
+        known_generation: Generation,
+        household: Option<HouseholdId>,
+    ) -> Result<Generation> {
+        let directory = locate_generations(shard);
+        let claimed = self.list_numbers(&directory).await?.pop().map_or(0, |[generation]| generation);
+        let backed_up =
+            self.list_numbers(&locate_manifests(shard)).await?.pop().map_or(0, |[generation, _]| generation);
+        let generation = known_generation.0.max(claimed).max(backed_up) + 1;
+        let claim = GenerationClaim { cluster, nonce: rand::random(), household };
+        match self.claim_object(&directory.build_name([generation]), encode_object(&claim)).await? {
+            true => Ok(Generation(generation)),
+            false => {
+                Err(BackupError::build_interrupted(shard, format!("another restore took generation {generation}")))
+            }
+        }
+    }
+
+    /// Fails if a restore has replaced the copy of `shard` that has `generation`.
+    pub(crate) async fn check_generation(&self, shard: u32, generation: Generation) -> Result<()> {
+        for ([later], object) in self.list_objects(&locate_generations(shard), Some([generation.0])).await? {
+            if self.read_object::<GenerationClaim>(&object.name).await?.household.is_none() {
+                return Err(BackupError::Fenced { shard, generation: Generation(later) });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! Reads a household's items as of a past time.
+
+use std::{collections::BTreeMap, path::Path};
+
+use bytes::Bytes;
+use homestate_core::{
+    Error, HouseholdId,
+    item::{Item, LiveVersion},
+    record::Record,
+    system::is_system_key,
+};
+use homestate_storage::RestoreStep;
+
+use crate::{BackupError, Repository, Result, layout::Manifest, replay::ReplayScope};
+
+impl Repository {
+    /// Returns the user items, in key order, as the archive had them at Unix time `time_ms`. No later write is included.
+    pub async fn export_household(
+        &self,
+        household: HouseholdId,
+        time_ms: u64,
+        spool_directory: &Path,
+    ) -> Result<Vec<Item>> {
+        let shard = household.shard;
+        let is_suitable =
+            |base: &Manifest| base.finished_at_ms <= time_ms && !base.deleted_households.contains(&household);
+        let base = self.find_base(shard, is_suitable).await?.ok_or(BackupError::TooEarly { shard, time_ms })?;
+        let scope = ReplayScope { household: Some(household), until_ms: Some(time_ms), ..ReplayScope::default() };
+        let image = self.replay_shard(shard, base, scope, spool_directory).await?;
+        let image = image.households.get(&household).ok_or(BackupError::UnknownHousehold(household))?;
+        let mut versions = BTreeMap::new();
+        let apply_step = |step| {
+            std::future::ready(match step {
+                RestoreStep::Records { records, .. } | RestoreStep::Tail { records, .. } => {
+                    records.iter().try_for_each(|record| apply_record(&mut versions, record))
+                }
+                _ => Ok(()),
+            })
+        };
+        image.emit_steps(self, household, apply_step).await?;
+        let items = versions.into_iter().map(|(key, versions)| Item::new(key, versions));
+        Ok(items.filter(|item| !item.is_absent()).collect())
+    }
+}
+
+fn apply_record(versions: &mut BTreeMap<String, Vec<LiveVersion>>, record: &Record) -> Result<()> {
+    Ok(record.visit_writes(|position, entry, value| {
+        if is_system_key(entry.header.key) {
+            return Ok(());
+        }
+        let versions = versions.entry(entry.header.key.to_owned()).or_default();
+        entry.header.apply_to(versions, Some(position), || Ok::<_, Error>(Bytes::copy_from_slice(value)))
+    })?)
+}

@@ -1,0 +1,181 @@
+//! One household as a backup and the archive give it, and the restore steps that rebuild it.
+
+use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+
+use futures::{Stream, StreamExt, TryStreamExt};
+use homestate_core::{Cursor, HouseholdId, Position, knowledge::Epoch, record::Record, wire::decode_positions};
+use homestate_storage::RestoreStep;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    BackupError, Repository, Result,
+    layout::{HouseholdBackup, HouseholdState},
+    repository::{decode_object, encode_object, run_blocking},
+};
+
+/// An entry takes no further record once it holds this much.
+const ENTRY_BYTES: usize = 256 << 10;
+/// The chunks that are downloaded ahead of the one in use.
+const PREFETCH_COUNT: usize = 4;
+
+/// An anonymous file that holds a shard's part of the archive, which may exceed the memory.
+#[derive(Debug)]
+pub(crate) struct Spool {
+    file: Arc<File>,
+    length: u64,
+}
+
+impl Spool {
+    pub fn create(directory: &Path) -> Result<Self> {
+        Ok(Self { file: Arc::new(tempfile::tempfile_in(directory)?), length: 0 })
+    }
+
+    pub fn append_value(&mut self, value: &impl Serialize) -> Result<Source> {
+        let (bytes, offset) = (encode_object(value), self.length);
+        self.file.write_all_at(&bytes, offset)?;
+        self.length += bytes.len() as u64;
+        Ok(Source::Spool { file: self.file.clone(), offset, byte_count: bytes.len() })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Source {
+    Object(String),
+    Spool { file: Arc<File>, offset: u64, byte_count: usize },
+}
+
+impl Source {
+    async fn load_value<T: DeserializeOwned + Send + 'static>(self, repository: &Repository) -> Result<T> {
+        match self {
+            Self::Object(name) => repository.read_object(&name).await,
+            Self::Spool { file, offset, byte_count } => {
+                run_blocking(move || {
+                    let mut bytes = vec![0; byte_count];
+                    file.read_exact_at(&mut bytes, offset)?;
+                    decode_object("the temporary file", &bytes)
+                })
+                .await
+            }
+        }
+    }
+}
+
+/// A list of records, of which the writes in `(after, through]` count.
+#[derive(Clone, Debug)]
+pub(crate) struct Part {
+    pub after: Position,
+    pub through: Position,
+    pub records: Source,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct HouseholdImage {
+    pub head: Cursor,
+    /// In position order, without overlap.
+    pub parts: Vec<Part>,
+    /// A [`HouseholdState`] and its position. Only live writes count up to it, and after it none is missing.
+    pub state: Option<(Position, Source)>,
+    /// Includes the epochs that start after the state.
+    pub epochs: Vec<Epoch>,
+}
+
+impl From<HouseholdBackup> for HouseholdImage {
+    fn from(HouseholdBackup { head, chunks, state, .. }: HouseholdBackup) -> Self {
+        let ends: Vec<_> = chunks.iter().skip(1).map(|chunk| chunk.after).chain([head.position]).collect();
+        let parts = chunks.into_iter().zip(ends).map(|(chunk, through)| Part {
+            after: chunk.after,
+            through,
+            records: Source::Object(chunk.records.name),
+        });
+        let state = Some((head.position, Source::Object(state.name)));
+        Self { head, parts: parts.collect(), state, epochs: Vec::new() }
+    }
+}
+
+impl HouseholdImage {
+    /// Passes each step between `Begin` and `Publish` to `sink`. Fails if the image lacks a write.
+    pub async fn emit_steps<F: Future<Output = Result<()>>>(
+        &self,
+        repository: &Repository,
+        household: HouseholdId,
+        mut sink: impl FnMut(RestoreStep) -> F,
+    ) -> Result<()> {
+        let check_count = |write_count: u64, expected_count: u64| match write_count == expected_count {
+            true => Ok(()),
+            false => {
+                Err(BackupError::Gap { household, cause: format!("it has {write_count} of {expected_count} writes") })
+            }
+        };
+        let state_position = self.state.as_ref().map_or(0, |(position, _)| *position);
+        let (compacted, tail) = self.parts.split_at(self.parts.partition_point(|part| part.after < state_position));
+        if let Some((_, source)) = &self.state {
+            let HouseholdState { epochs, actors, live_positions } = source.clone().load_value(repository).await?;
+            let live_positions = Arc::new(decode_positions(&live_positions)?);
+            let (mut after, mut write_count, expected_count) = (0, 0, live_positions.len());
+            let is_live = move |position| live_positions.contains(position);
+            let mut entries = std::pin::pin!(load_entries(repository, compacted.to_vec(), is_live));
+            while let Some((records, last_position, record_write_count)) = entries.try_next().await? {
+                sink(RestoreStep::Records { after, records }).await?;
+                (after, write_count) = (last_position, write_count + record_write_count);
+            }
+            check_count(write_count, expected_count)?;
+            sink(RestoreStep::End { after, head: state_position, epochs, actors }).await?;
+        }
+        let mut after = state_position;
+        let mut entries = std::pin::pin!(load_entries(repository, tail.to_vec(), |_| true));
+        while let Some((records, last_position, write_count)) = entries.try_next().await? {
+            check_count(write_count, last_position - after)?;
+            let starts_here = |epoch: &&Epoch| (after + 1..=last_position).contains(&epoch.first_position);
+            let epochs = self.epochs.iter().filter(starts_here).copied().collect();
+            sink(RestoreStep::Tail { after, records, epochs }).await?;
+            after = last_position;
+        }
+        check_count(after, self.head.position)
+    }
+}
+
+/// Yields the selected writes of `parts` as the records of Raft entries, each with its last position and write count.
+fn load_entries(
+    repository: &Repository,
+    parts: Vec<Part>,
+    is_selected: impl Fn(Position) -> bool + Clone + Send + 'static,
+) -> impl Stream<Item = Result<(Vec<Record>, Position, u64)>> {
+    let loads = futures::stream::iter(parts).map(move |Part { after, through, records }| {
+        let is_selected = is_selected.clone();
+        async move {
+            let records = records.load_value(repository).await?;
+            run_blocking(move || {
+                filter_records(records, after, |position| position <= through && is_selected(position))
+            })
+            .await
+        }
+    });
+    let records = loads.buffered(PREFETCH_COUNT).map_ok(|records| futures::stream::iter(records).map(Ok)).try_flatten();
+    futures::stream::try_unfold(Box::pin(records.fuse()), |mut records| async move {
+        let (mut entry, mut byte_count, mut write_count) = (Vec::<Record>::new(), 0, 0);
+        while byte_count < ENTRY_BYTES {
+            let Some(record) = records.try_next().await.map_err(|error: BackupError| error)? else { break };
+            byte_count += record.batch.get_encoded_bytes();
+            write_count += record.batch.get_write_count() as u64;
+            entry.push(record);
+        }
+        let last_position = entry.last().map(|record| record.positions.get_last());
+        Ok(last_position.map(|last_position| ((entry, last_position, write_count), records)))
+    })
+}
+
+fn filter_records(
+    records: Vec<Record>,
+    mut after: Position,
+    is_selected: impl Fn(Position) -> bool,
+) -> Result<Vec<Record>> {
+    let mut selected = Vec::new();
+    for record in records {
+        // A compaction between two reads can make a record overlap the previous one.
+        let is_retained = |position| position > after && is_selected(position);
+        let (last_position, is_whole) = (record.positions.get_last(), record.positions.iter().all(is_retained));
+        selected.extend(if is_whole { Some(record) } else { record.filter(|position, _| is_retained(position))? });
+        after = after.max(last_position);
+    }
+    Ok(selected)
+}

@@ -1,0 +1,161 @@
+//! The names and contents of a location's objects. Every number in a name is 16 hexadecimal digits.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use homestate_core::{Cursor, HouseholdId, Position, knowledge::EpochHistory, log::ActorEntry, restore::Generation};
+use homestate_storage::ArchiveSession;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const ROOT: &str = "homestate-v2";
+
+/// The Unix time in milliseconds at which a backup started. Later backups have greater ids.
+pub type BackupId = u64;
+/// Random. A cluster whose disks were all emptied has a new one.
+pub type ClusterId = u64;
+/// Random. Each process of a node has its own stream.
+pub(crate) type StreamId = u64;
+
+/// A list of objects whose names are `N` numbers.
+pub(crate) struct Directory<const N: usize>(pub String);
+
+impl<const N: usize> Directory<N> {
+    pub fn build_name(&self, numbers: [u64; N]) -> String {
+        format!("{}/{}", self.0, numbers.map(|number| format!("{number:016x}")).join("-"))
+    }
+
+    /// Returns `None` for any name that [`Self::build_name`] does not produce.
+    pub fn parse_name(&self, name: &str) -> Option<[u64; N]> {
+        let parts = name.strip_prefix(&self.0)?.strip_prefix('/')?.split('-');
+        let numbers: Vec<_> = parts.map(|part| u64::from_str_radix(part, 16).ok()).collect::<Option<_>>()?;
+        numbers.try_into().ok().filter(|numbers| self.build_name(*numbers) == name)
+    }
+}
+
+pub(crate) fn locate_owners() -> Directory<1> {
+    Directory(format!("{ROOT}/owners"))
+}
+
+/// Objects that exist only while two locations are compared.
+pub(crate) fn locate_probes() -> Directory<1> {
+    Directory(format!("{ROOT}/probes"))
+}
+
+pub(crate) fn locate_summaries() -> Directory<1> {
+    Directory(format!("{ROOT}/backups"))
+}
+
+pub(crate) fn locate_stopped_archives() -> Directory<1> {
+    Directory(format!("{ROOT}/stopped"))
+}
+
+pub(crate) fn locate_segments(stream: StreamId) -> Directory<1> {
+    Directory(format!("{ROOT}/streams/{stream:016x}"))
+}
+
+pub(crate) fn locate_manifests(shard: u32) -> Directory<2> {
+    Directory(format!("{ROOT}/shards/{shard}/manifests"))
+}
+
+pub(crate) fn locate_data(shard: u32) -> Directory<2> {
+    Directory(format!("{ROOT}/shards/{shard}/data"))
+}
+
+pub(crate) fn locate_generations(shard: u32) -> Directory<1> {
+    Directory(format!("{ROOT}/shards/{shard}/generations"))
+}
+
+pub(crate) fn locate_registrations(shard: u32) -> Directory<4> {
+    Directory(format!("{ROOT}/shards/{shard}/streams"))
+}
+
+/// The generation, then a sequence that is at least the Unix time in milliseconds at which its upload started.
+pub(crate) type ManifestId = [u64; 2];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupSummary {
+    pub id: BackupId,
+    /// `None` in a backup of format version 1.
+    pub cluster: Option<ClusterId>,
+    pub shard_count: u32,
+    /// The households of the shards that were not missed.
+    pub household_count: u64,
+    /// The shards that were unavailable. A restore takes each from its previous backup and the archive.
+    pub missed_shards: Vec<u32>,
+    /// The cluster's own state that a restore must bring back. It is opaque here.
+    pub cluster_state: Bytes,
+    /// By shard, the newest manifest when the backup was completed.
+    pub(crate) manifests: Vec<Option<ManifestId>>,
+}
+
+/// The backup of one shard. The default is an empty shard.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub cluster: Option<ClusterId>,
+    pub backup: BackupId,
+    pub generation: Generation,
+    /// The session whose segments continue this backup.
+    pub session: Option<ArchiveSession>,
+    /// The backup includes the effect of every Raft entry through this index.
+    pub applied_index: u64,
+    /// It includes nothing that was committed after this Unix time.
+    pub finished_at_ms: u64,
+    /// For each stream, the first segment that it may not include.
+    pub stream_offsets: BTreeMap<StreamId, u64>,
+    pub households: Vec<HouseholdBackup>,
+    pub deleted_households: Vec<HouseholdId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HouseholdBackup {
+    pub id: HouseholdId,
+    pub head: Cursor,
+    /// In position order. Together they hold every write that is live at `head`.
+    pub chunks: Vec<Chunk>,
+    /// A [`HouseholdState`].
+    pub state: DataObject,
+}
+
+impl HouseholdBackup {
+    pub fn iter_objects(&self) -> impl Iterator<Item = &DataObject> {
+        self.chunks.iter().map(|chunk| &chunk.records).chain([&self.state])
+    }
+}
+
+/// A list of records, of which the writes after `after` count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub after: Position,
+    pub records: DataObject,
+}
+
+/// An object as the store described it. One that is described otherwise later has been changed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct DataObject {
+    pub name: String,
+    pub byte_count: u64,
+    pub entity_tag: Option<String>,
+}
+
+impl DataObject {
+    pub fn new(name: String, byte_count: u64, entity_tag: Option<String>) -> Self {
+        Self { name, byte_count, entity_tag: entity_tag.map(|tag| tag.trim_matches('"').to_owned()) }
+    }
+}
+
+/// What the records of a compacted log do not show.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HouseholdState {
+    pub epochs: EpochHistory,
+    pub actors: Vec<ActorEntry>,
+    pub live_positions: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GenerationClaim {
+    pub cluster: ClusterId,
+    /// Tells a repeated write of this claim from another restore's.
+    pub nonce: u64,
+    /// The restore of one household leaves the shard's session running.
+    pub household: Option<HouseholdId>,
+}

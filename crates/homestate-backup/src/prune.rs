@@ -1,0 +1,117 @@
+//! Deletes old backups, and the part of the archive that only they need.
+//!
+//! Only the location's owner prunes, and only objects whose names this crate builds or a backup lists.
+
+use std::collections::{BTreeMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt};
+
+use crate::{
+    BackupError, BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY, error::ignore_damage,
+    layout::*, stream::encode_fence,
+};
+
+/// What one shard needs of the streams.
+#[derive(Default)]
+struct StreamUse {
+    /// Each stream with the first segment that is needed, which is `u64::MAX` if none is.
+    starts: Vec<(StreamId, u64)>,
+    /// To delete after the segments, because they are the only record of whose streams those are.
+    unused_registrations: Vec<String>,
+    deleted_count: u64,
+}
+
+impl Repository {
+    /// Keeps the newest `keep_count` complete backups, at least one, and the archive since the oldest of them.
+    /// Returns the number of deleted objects.
+    pub async fn prune_backups(&self, cluster: ClusterId, keep_count: usize) -> Result<u64> {
+        self.acquire_ownership(cluster).await?;
+        let ids = self.list_backup_ids().await?;
+        let Some(&first_kept_id) = ids.get(ids.len().saturating_sub(keep_count.max(1))) else { return Ok(0) };
+        let (removed_ids, kept_ids): (Vec<_>, Vec<_>) =
+            self.list_summary_ids().await?.into_iter().partition(|id| *id < first_kept_id);
+        let mut kept = Vec::new();
+        for id in kept_ids {
+            kept.push(self.read_summary(Some(id)).await?);
+        }
+        // Summaries go first, so that an interrupted prune leaves no complete backup damaged.
+        let summary_names = removed_ids.into_iter().map(|id| locate_summaries().build_name([id])).collect();
+        let mut deleted_count = self.delete_objects(summary_names).await?;
+        // A backup of version 1 may be the only one of a missed shard.
+        if kept.last().is_some_and(|summary| summary.manifests.iter().all(Option::is_some)) {
+            deleted_count += self.prune_legacy_backups(first_kept_id).await?;
+        }
+
+        // The ends are found first, so a shard that joins a stream during the prune writes only after them.
+        let mut segments = BTreeMap::new();
+        let stream_names = self.list_children(&format!("{ROOT}/streams")).await?;
+        for stream in stream_names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect::<Vec<_>>() {
+            segments.insert(stream, self.list_objects(&locate_segments(stream), None).await?);
+        }
+        let shards = futures::stream::iter(0..self.count_shards().await?).map(|shard| self.prune_shard(shard, &kept));
+        let uses: Vec<_> = shards.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+        let mut starts = BTreeMap::new();
+        for &(stream, start) in uses.iter().flat_map(|stream_use| &stream_use.starts) {
+            starts.entry(stream).and_modify(|other: &mut u64| *other = start.min(*other)).or_insert(start);
+        }
+        let fence_bytes = encode_fence().len() as u64;
+        for (stream, start) in starts {
+            // A fence stays, because the node that it stops may be paused for any time.
+            let unused = segments.remove(&stream).into_iter().flatten();
+            let unused = unused.filter(|([sequence], object)| *sequence < start && object.byte_count != fence_bytes);
+            deleted_count += self.delete_objects(unused.map(|(_, object)| object.name).collect()).await?;
+        }
+        for stream_use in uses {
+            deleted_count += stream_use.deleted_count + self.delete_objects(stream_use.unused_registrations).await?;
+        }
+        Ok(deleted_count)
+    }
+
+    /// Deletes the manifests before those that `kept` names, and the data objects that no other manifest uses.
+    async fn prune_shard(&self, shard: u32, kept: &[BackupSummary]) -> Result<StreamUse> {
+        let (manifests, mut stream_use) =
+            (self.list_objects(&locate_manifests(shard), None).await?, StreamUse::default());
+        let newest_id = manifests.keys().next_back().copied();
+        let named_ids = kept.iter().map(|summary| summary.manifests.get(shard as usize).copied().flatten());
+        let first_kept_id = named_ids.chain([newest_id]).min().flatten();
+        let (mut used_names, mut sessions, mut unused_names) = (HashSet::new(), HashSet::new(), Vec::new());
+        for (id, object) in manifests {
+            if Some(id) < first_kept_id {
+                unused_names.push(object.name);
+                continue;
+            }
+            let Some(manifest) = ignore_damage(self.read_manifest(shard, id).await)? else {
+                // Nothing can be restored from an older one. The newest is needed to tell what is unused.
+                if Some(id) == newest_id {
+                    return Err(BackupError::build_damaged(&object.name, "the prune needs it"));
+                }
+                continue;
+            };
+            let objects = manifest.households.iter().flat_map(HouseholdBackup::iter_objects);
+            used_names.extend(objects.map(|object| object.name.clone()));
+            if manifest.session.is_some_and(|session| sessions.insert([session.generation.0, session.archive_id])) {
+                stream_use.starts.extend(self.find_stream_starts(shard, &manifest).await?);
+            }
+        }
+        stream_use.deleted_count = self.delete_objects(unused_names).await?;
+        let data = self.list_objects(&locate_data(shard), None).await?.into_iter();
+        // A later sequence belongs to a backup that is still running.
+        let finished = data.filter(|([sequence, _], _)| newest_id.is_some_and(|[_, newest]| *sequence <= newest));
+        let unused_names = finished.map(|(_, object)| object.name).filter(|name| !used_names.contains(name));
+        stream_use.deleted_count += self.delete_objects(unused_names.collect()).await?;
+
+        let oldest_session = sessions.iter().min().copied();
+        for ([archive_id, generation, stream, sequence], object) in
+            self.list_objects(&locate_registrations(shard), None).await?
+        {
+            if oldest_session.is_some_and(|oldest| [generation, archive_id] < oldest) {
+                stream_use.starts.push((stream, u64::MAX));
+                stream_use.unused_registrations.push(object.name);
+            } else if !sessions.contains(&[generation, archive_id]) {
+                // The session's first manifest is still being written.
+                stream_use.starts.push((stream, sequence));
+            }
+        }
+        Ok(stream_use)
+    }
+}

@@ -1,0 +1,47 @@
+//! What a backup or a restore needs from the leader of a shard.
+
+use std::path::Path;
+
+use homestate_core::{HouseholdId, Position, record::Append};
+use homestate_storage::{RestoreEntry, ShardChange, Storage};
+
+use crate::{BackupError, ClusterId, Result};
+
+#[derive(Clone, Debug)]
+pub enum ShardEntry {
+    Append(HouseholdId, Append),
+    Restore(HouseholdId, RestoreEntry),
+    Change(ShardChange),
+}
+
+/// A shard on its leader, in one term. An error means that the term has ended.
+pub trait LedShard: Sync {
+    fn get_shard(&self) -> u32;
+
+    fn get_cluster_id(&self) -> ClusterId;
+
+    fn get_storage(&self) -> &Storage;
+
+    /// Returns a directory for temporary files.
+    fn get_spool_directory(&self) -> &Path;
+
+    /// Returns the shard's clock.
+    fn get_time_ms(&self) -> Result<i64>;
+
+    /// Resolves once this node has applied every entry that was committed before the call.
+    fn confirm_leadership(&self) -> impl Future<Output = Result<()>> + Send;
+
+    /// Resolves once `entry` is committed and applied on this node.
+    fn commit_entry(&self, entry: ShardEntry) -> impl Future<Output = Result<()>> + Send;
+
+    /// Resolves once the archive has the deletion of `household`, if any, and its log through `position`.
+    fn wait_until_archived(
+        &self,
+        household: HouseholdId,
+        position: Position,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    fn build_interruption(&self, cause: impl std::fmt::Display) -> BackupError {
+        BackupError::build_interrupted(self.get_shard(), cause)
+    }
+}

@@ -1,0 +1,177 @@
+//! The continuous archive: leader changes, outages, gaps, deletions, surviving replicas and exports.
+
+use std::fs;
+
+use homestate_backup::*;
+use homestate_core::{log::LogSource, system::is_system_key};
+use homestate_storage::ShardChange;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tempfile::TempDir;
+
+use crate::{node::*, support::*};
+
+async fn start_archive(directory: &TempDir) -> Node {
+    let node = Node::with_household(&open_directory(directory));
+    node.back_up().await;
+    node
+}
+
+#[tokio::test]
+async fn a_restore_reaches_the_archived_position_after_any_mix_of_events() {
+    for seed in 0..24 {
+        let (directory, mut random) = (TempDir::new().unwrap(), StdRng::seed_from_u64(seed));
+        let mut node = start_archive(&directory).await;
+        for _ in 0..25 {
+            match random.random_range(0..12) {
+                0..4 => node.write_items(0..random.random_range(1..30), 100),
+                4 | 5 => _ = node.flush_logs(true).await,
+                // The segment is written, and the next leader does not know that.
+                6 => {
+                    node.flush_logs(false).await;
+                    node.replace_stream();
+                }
+                7 => node.compact_household(),
+                8 => _ = node.back_up().await,
+                9 => _ = node.prune_backups(random.random_range(1..3)).await,
+                10 => node.replace_stream(),
+                _ => {
+                    node.archive_logs().await;
+                    node = Node::new(&node.repository).restore(&node.expected).await;
+                }
+            }
+        }
+        node.archive_logs().await;
+        Node::new(&node.repository).restore(&node.expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_long_outage_is_archived_in_bounded_segments_that_count_only_together() {
+    for is_finished in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let mut node = start_archive(&directory).await;
+        let (original, progress) = (node.expected.clone(), node.storage.get_archive_progress(HOUSEHOLD));
+        node.write_items(0..1200, 10_000);
+        node.write_items(0..20, 10);
+        node.compact_household();
+        assert!(node.flush_logs(true).await);
+        assert_eq!(node.storage.get_archive_progress(HOUSEHOLD), progress);
+        if is_finished {
+            node.write_items(0..20, 10);
+            node.archive_logs().await;
+        }
+        Node::new(&node.repository).restore(if is_finished { &node.expected } else { &original }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_cluster_archives_nothing_on_a_new_stream_or_after_a_prune() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    node.write_items(0..5, 10);
+    node.archive_logs().await;
+    let restored = Node::new(&node.repository).restore(&node.expected).await;
+    restored.back_up().await;
+    restored.prune_backups(1).await;
+    node.write_items(0..5, 10);
+    assert!(!node.flush_logs(true).await);
+    node.replace_stream();
+    assert!(!node.flush_logs(true).await);
+    Node::new(&node.repository).restore(&restored.expected).await;
+}
+
+#[tokio::test]
+async fn a_missing_segment_stops_a_restore_unless_gaps_are_allowed() {
+    let directory = TempDir::new().unwrap();
+    let (mut node, mut logs) = (start_archive(&directory).await, Vec::new());
+    for _ in 0..3 {
+        node.write_items(0..2, 10);
+        node.archive_logs().await;
+        logs.push(node.expected.clone());
+    }
+    let mut segments = list_files(&directory.path().join("homestate-v2/streams"));
+    segments.sort();
+    fs::remove_file(&segments[1]).unwrap();
+    assert!(matches!(node.verify_backup().await, Err(BackupError::Damaged { .. })));
+    let target = Node::new(&node.repository);
+    assert!(matches!(target.try_restore(ReplayOptions::default()).await, Err(BackupError::Damaged { .. })));
+    let report = target.try_restore(ReplayOptions { allows_gaps: true, backup: None }).await.unwrap();
+    assert_eq!((report.restored_count, report.snapshot_count), (1, 1));
+    target.check_restored(&logs[0]);
+}
+
+#[tokio::test]
+async fn a_deleted_household_stays_deleted_until_it_is_named() {
+    for (backs_up_deletion, backs_up_return) in [(false, false), (true, false), (true, true)] {
+        let directory = TempDir::new().unwrap();
+        let mut node = start_archive(&directory).await;
+        node.write_items(0..5, 10);
+        node.archive_logs().await;
+        let original = node.expected.clone();
+        node.write_items(0..5, 10);
+        node.storage.delete_household(node.get_next_index(), HOUSEHOLD);
+        node.archive_logs().await;
+        if backs_up_deletion {
+            node.back_up().await;
+        }
+        assert_eq!(node.verify_backup().await.unwrap().household_count, 0);
+        let report = node.repository.restore_household(&node, HOUSEHOLD, ReplayOptions::default()).await.unwrap();
+        assert!(report.restored_count == 1 && !node.storage.is_deleted(HOUSEHOLD));
+        let mut node = node.check_restored(&original);
+        if backs_up_return {
+            node.back_up().await;
+        }
+        node.write_items(0..5, 10);
+        node.archive_logs().await;
+        let node = Node::new(&node.repository).restore(&node.expected).await;
+
+        node.storage.delete_household(node.get_next_index(), HOUSEHOLD);
+        node.archive_logs().await;
+        for _ in 0..2 {
+            let target = Node::new(&node.repository);
+            assert_eq!(target.try_restore(ReplayOptions::default()).await.unwrap().restored_count, 0);
+            assert!(target.storage.is_deleted(HOUSEHOLD));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_surviving_replica_is_kept_only_if_it_has_everything_that_is_archived() {
+    let directory = TempDir::new().unwrap();
+    let mut ahead = start_archive(&directory).await;
+    ahead.write_items(0..5, 10);
+    ahead.storage.apply_shard_change(SHARD, ahead.get_next_index(), ShardChange::RollBack);
+    let original = ahead.expected.clone();
+    let current = ahead.restore(&original).await;
+
+    // This log is longer than the archive's, and its end was never committed.
+    let mut forked = Node::with_household(&current.repository);
+    forked.write_items(0..50, 10);
+    assert!(forked.expected.get_head().unwrap().position > current.expected.clone().get_head().unwrap().position);
+    forked.storage.apply_shard_change(SHARD, forked.get_next_index(), ShardChange::RollBack);
+    forked.restore(&current.expected).await;
+}
+
+#[tokio::test]
+async fn an_export_has_the_items_of_its_time_across_backups_and_compactions() {
+    let directory = TempDir::new().unwrap();
+    let early_ms = read_clock_ms();
+    let (mut node, mut states) = (start_archive(&directory).await, Vec::new());
+    for round in 0..6 {
+        node.write_items(0..10 + round, 10);
+        if round == 4 {
+            node.compact_household();
+        }
+        node.archive_logs().await;
+        let items = node.expected.iter_items().filter(|item| !item.is_absent() && !is_system_key(&item.key));
+        states.push((read_clock_ms(), items.collect::<Vec<_>>()));
+        if round == 2 {
+            node.back_up().await;
+        }
+    }
+    for (time_ms, items) in states {
+        assert_eq!(node.repository.export_household(HOUSEHOLD, time_ms, directory.path()).await.unwrap(), items);
+    }
+    let result = node.repository.export_household(HOUSEHOLD, early_ms, directory.path()).await;
+    assert!(matches!(result, Err(BackupError::TooEarly { .. })));
+}

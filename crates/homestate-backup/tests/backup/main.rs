@@ -1,0 +1,7 @@
+//! Backs up and archives a changing shard, restores it elsewhere, and compares it with the reference log.
+
+mod archive;
+mod backups;
+mod node;
+#[path = "../../../homestate-storage/tests/support/mod.rs"]
+mod support;

@@ -1,0 +1,168 @@
+//! `homestate cluster restore`, for a cluster, for its stalled shards, or for one household.
+
+use std::{
+    collections::BTreeMap,
+    num::NonZeroUsize,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use homestate_core::HouseholdId;
+use homestate_server::{
+    NodeId,
+    admin::{
+        AdminClient, AdminError, ArchiveStatus, BackupPlan, BackupProgress, Done, METADATA_SHARD, Method, RecoverShard,
+        RecreateGroup, ReplicaRole, ReplicaStatus, StartRestore,
+    },
+};
+use serde_json::json;
+
+use super::{
+    ClusterArgs,
+    backup::{resolve_location, run_shard_steps, run_step},
+};
+use crate::output::Output;
+
+/// A shard counts as stalled only if no election ends that within this time.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// s3://BUCKET/PREFIX, or a directory that every node has mounted at the same path. By default, the archive's
+    #[arg(long, value_parser = resolve_location)]
+    location: Option<String>,
+    /// The backup from which the archive is replayed to its end. By default, the newest
+    #[arg(long)]
+    backup: Option<u64>,
+    /// Restore only this household, even if it was deleted
+    #[arg(long)]
+    household: Option<HouseholdId>,
+    /// Restore only the shards that have lost their quorum for good, while the others serve
+    #[arg(long, conflicts_with = "household")]
+    stalled_shards: bool,
+    /// As --stalled-shards, for this shard alone. It may be repeated
+    #[arg(long, conflicts_with_all = ["household", "stalled_shards"])]
+    shard: Vec<u32>,
+    /// Restore what precedes a missing or damaged part of the archive. Webhooks after it can be sent again
+    #[arg(long)]
+    allow_gaps: bool,
+    /// The shards in progress at once
+    #[arg(long, default_value = "16")]
+    concurrency: NonZeroUsize,
+}
+
+pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
+    let client = args.cluster.build_client()?;
+    let archive: ArchiveStatus = client.call(Method::GET, "/v1/admin/archive", &()).await?;
+    let location = args.location.clone().or(archive.location);
+    if args.stalled_shards || !args.shard.is_empty() {
+        return restore_stalled_shards(&client, &args, location.is_some()).await;
+    }
+    let location = location.context("the cluster has no archive; name the backups with --location")?;
+    let request =
+        StartRestore { location, backup: args.backup, household: args.household, allow_gaps: args.allow_gaps };
+    let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;
+    if let Some(household) = args.household {
+        ensure!(household.shard < plan.shard_count, "the backup location has no household {household}");
+    }
+    let run_phase = async |phase: &str| {
+        let shards = args.household.map_or(0..plan.shard_count, |household| household.shard..household.shard + 1);
+        let run = async |shard| run_step(&client, &format!("/v1/admin/shards/{shard}/{phase}"), &plan).await;
+        run_shard_steps(shards, "restore", args.concurrency, run).await
+    };
+    let mut total = run_phase("restore").await?;
+    total.external_id_conflicts = run_phase("external-ids").await?.external_id_conflicts;
+    client.call::<Done>(Method::POST, "/v1/admin/restores/complete", &plan).await?;
+    Ok(build_output(total, "backup", json!(plan.backup)))
+}
+
+async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_location: bool) -> Result<Output> {
+    let (stalled_shards, up_nodes, shard_count) = find_stalled_shards(client, &args.shard).await?;
+    if let Some(shard) = args.shard.iter().find(|shard| **shard >= shard_count && **shard != METADATA_SHARD) {
+        bail!("the cluster has no shard {shard}");
+    }
+    let mut replicas = BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new();
+    for &node in &up_nodes {
+        let intact = client
+            .get_node_status(node)
+            .await?
+            .replicas
+            .into_iter()
+            .filter(|replica| replica.role != ReplicaRole::Damaged);
+        intact.for_each(|replica| replicas.entry(replica.shard).or_default().push((node, replica)));
+    }
+    let lost_shards: Vec<_> =
+        stalled_shards.iter().filter(|shard| **shard != METADATA_SHARD && !replicas.contains_key(shard)).collect();
+    ensure!(
+        lost_shards.is_empty() || has_location || args.allow_gaps,
+        "shards {lost_shards:?} have no replica, and the cluster has no archive; name a backup with --location, or \
+         give up their households with --allow-gaps"
+    );
+    // The metadata group goes first, because the others' restores read the cluster map.
+    for &shard in stalled_shards.iter().rev() {
+        let survivors = replicas.get(&shard).into_iter().flatten();
+        let best = survivors.max_by_key(|(_, replica)| (replica.applied_index, replica.last_index));
+        recreate_group(client, shard, best.map_or(up_nodes.clone(), |(node, _)| vec![*node])).await?;
+    }
+    // A shard whose restore was interrupted has a leader again, and its step continues the restore.
+    let shards = (0..shard_count).filter(|shard| args.shard.is_empty() || args.shard.contains(shard));
+    let request = RecoverShard { location: args.location.clone(), backup: args.backup, allow_gaps: args.allow_gaps };
+    let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/recover"), &request).await;
+    Ok(build_output(run_shard_steps(shards, "restore", args.concurrency, run).await?, "shards", json!(stalled_shards)))
+}
+
+/// Returns the shards among `selected`, or among all, that stay stalled; the nodes that are up; and the shard count.
+async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(Vec<u32>, Vec<NodeId>, u32)> {
+    let (mut status, deadline) = (client.get_cluster_status().await?, Instant::now() + ELECTION_TIMEOUT);
+    let mut shards = status.stalled_shards.clone();
+    shards.retain(|shard| selected.is_empty() || selected.contains(shard) || *shard == METADATA_SHARD);
+    while !shards.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(STATUS_INTERVAL).await;
+        status = client.get_cluster_status().await?;
+        shards.retain(|shard| status.stalled_shards.contains(shard));
+    }
+    let up_nodes: Vec<_> = status.nodes.iter().filter(|node| node.up).map(|node| node.id).collect();
+    ensure!(!up_nodes.is_empty(), "no node of the cluster is reachable");
+    Ok((shards, up_nodes, status.shard_count))
+}
+
+/// Uses the first of `nodes` that accepts. The start depends on `shard`, which spreads the restores.
+async fn recreate_group(client: &AdminClient, shard: u32, mut nodes: Vec<NodeId>) -> Result<()> {
+    let start_index = shard as usize % nodes.len();
+    nodes.rotate_left(start_index);
+    let mut result = Ok(Done {});
+    for node in nodes {
+        result = client.call_node(node, Method::POST, "/v1/admin/node/recreate-group", &RecreateGroup { shard }).await;
+        // After any other error the node may have done it, and a second one must not.
+        if !matches!(result, Err(AdminError::Refused { status: 409, .. })) {
+            break;
+        }
+    }
+    result.map(drop).with_context(|| format!("cannot recreate shard {shard}; the command may be repeated"))
+}
+
+fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Value) -> Output {
+    let BackupProgress { household_count, existing_count, snapshot_count, external_id_conflicts, .. } = total;
+    let mut text =
+        format!("Restored {household_count} households ({source_name} {source}); {existing_count} already existed.\n");
+    if household_count > 0 {
+        text += "A restored household's gate is held until its recently active devices have synchronized.\n";
+    }
+    if snapshot_count > 0 {
+        text += &format!("{snapshot_count} had no continuous archive, and wait for every device.\n");
+    }
+    for household in &external_id_conflicts {
+        text += &format!("The external id of household {household} now names another household.\n");
+    }
+    let document = json!({
+        source_name: source,
+        "restored_count": household_count,
+        "existing_count": existing_count,
+        "snapshot_count": snapshot_count,
+        "external_id_conflicts": external_id_conflicts,
+    });
+    Output::new(&document, text)
+}

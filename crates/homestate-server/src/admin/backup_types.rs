@@ -1,0 +1,173 @@
+//! The admin API's documents for backups, the archive and restores.
+
+use homestate_core::{DeviceId, HouseholdId, Version};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupLocation {
+    /// `s3://BUCKET/PREFIX`, or an absolute directory that every node has mounted.
+    pub location: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StartBackup {
+    /// As in [`BackupLocation`]. If the cluster has no archive, it starts one here.
+    pub location: String,
+    /// Reuses no object of an earlier backup.
+    #[serde(default)]
+    pub full: bool,
+    /// Stops the archive if it is elsewhere, and starts it here.
+    #[serde(default)]
+    pub move_archive: bool,
+}
+
+/// A backup or restore in progress. Pass it unchanged to the step of each shard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupPlan {
+    pub location: String,
+    /// The backup's id: the Unix time in milliseconds at which it started.
+    pub backup: u64,
+    pub shard_count: u32,
+    /// Limits a restore to one household.
+    #[schemars(with = "Option<String>")]
+    pub household: Option<HouseholdId>,
+    /// The id of the archive at `location`, or null if the cluster's archive is elsewhere or there is nothing to restore.
+    pub archive: Option<u64>,
+    #[serde(default)]
+    pub full: bool,
+    /// A restore starts from `backup`, even where a shard has a newer one.
+    #[serde(default)]
+    pub is_backup_chosen: bool,
+    #[serde(default)]
+    pub allow_gaps: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CompleteBackup {
+    pub plan: BackupPlan,
+    /// Deletes all but this many of the newest backups. By default all are kept.
+    pub keep_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StartRestore {
+    pub location: String,
+    /// The backup from which the archive is replayed. By default, the newest.
+    pub backup: Option<u64>,
+    /// By default, every household that the cluster lacks and that was not deleted.
+    #[schemars(with = "Option<String>")]
+    pub household: Option<HouseholdId>,
+    /// Restores what precedes a missing or damaged part of the archive.
+    #[serde(default)]
+    pub allow_gaps: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverShard {
+    /// By default, that of the archive. Without either, only the surviving replica is used.
+    pub location: Option<String>,
+    pub backup: Option<u64>,
+    #[serde(default)]
+    pub allow_gaps: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecreateGroup {
+    /// A stalled shard, or 4294967295 for the metadata group.
+    pub shard: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VerifyShard {
+    pub location: String,
+    /// By default, the newest.
+    pub backup: Option<u64>,
+    pub shard: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct BackupProgress {
+    /// While it is false, repeat the request. The other fields are empty until then.
+    pub done: bool,
+    pub uploaded_bytes: u64,
+    /// The households in the backup, or those that were restored.
+    pub household_count: u64,
+    /// The households that a restore left as they are, because the cluster has them.
+    pub existing_count: u64,
+    /// Those of `household_count` that have no continuous archive, so that a restore awaits all their devices.
+    pub snapshot_count: u64,
+    /// The shards that the completed backup does not cover.
+    pub missed_shards: Vec<u32>,
+    /// The households whose external id now names another household.
+    #[schemars(with = "Vec<String>")]
+    pub external_id_conflicts: Vec<HouseholdId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct BackupList {
+    /// The ids of the complete backups, oldest first.
+    pub backups: Vec<u64>,
+    /// The shards that a restore from the location has.
+    pub shard_count: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ArchiveStatus {
+    /// Null if the cluster has no archive.
+    pub location: Option<String>,
+    /// A restore of the cluster has started and not finished.
+    pub restoring: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ArchiveStopped {
+    /// Null if the cluster has never had an archive.
+    pub location: Option<String>,
+    /// The location has a record that its archive ends early. Without it, do not restore from there.
+    pub marked: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportHousehold {
+    /// Unix time in milliseconds.
+    pub time_ms: u64,
+    /// By default, that of the archive.
+    pub location: Option<String>,
+    /// Also lists the keys that exist now and did not then.
+    #[serde(default)]
+    pub with_deletions: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct HouseholdExport {
+    /// While it is false, repeat the request.
+    pub done: bool,
+    /// In key order.
+    pub items: Vec<ExportedItem>,
+    pub later_keys: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ExportedItem {
+    pub key: String,
+    pub versions: Vec<ExportedVersion>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ExportedVersion {
+    #[schemars(with = "String")]
+    pub version: Version,
+    pub device: DeviceId,
+    /// Null for a delete.
+    pub value_base64: Option<String>,
+}

@@ -1,0 +1,268 @@
+//! The handlers that restore a cluster, a shard or a household, and that export a household's past. As in
+//! [`super::backup`], each step runs as a task and may be repeated.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures::{StreamExt, TryStreamExt};
+use homestate_backup::{ReplayOptions, RestoreReport, finish_restore, restore_from_replica};
+use homestate_consensus::{ClusterChange, ShardId};
+use homestate_core::{
+    HouseholdId,
+    item::Item,
+    membership::{self, directory::is_directory},
+    system,
+};
+use homestate_storage::{ShardChange, ShardPhase};
+
+use super::{
+    Done,
+    backup::{ClusterState, is_archive_location, require_archive},
+    backup_types::*,
+};
+use crate::{
+    Node, NodeError, NodeResult,
+    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository},
+    http::JsonBody,
+    settings::BACKED_UP_RECORDS,
+    state_machine::Entry,
+};
+
+const EXTERNAL_ID_CONCURRENCY: usize = 32;
+const LIST_PAGE_ITEMS: usize = 1024;
+/// An export waits this long for the archive to reach the present. If its store is down, the export fails anyway.
+const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Gives the cluster the backup's shards and, for a whole restore, the location and the settings that it lacks.
+pub async fn start_restore(
+    State(node): State<Arc<Node>>,
+    JsonBody(StartRestore { location, backup, household, allow_gaps }): JsonBody<StartRestore>,
+) -> NodeResult<Json<BackupPlan>> {
+    let repository = open_repository(&location).await?;
+    let summary = repository.read_summary(backup).await?;
+    let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
+    if initial_shard_count != node.config.cluster.initial_shard_count {
+        return Err(NodeError::Conflict(format!(
+            "the backup needs a cluster whose initial_shard_count is {initial_shard_count}; this one has {}",
+            node.config.cluster.initial_shard_count
+        )));
+    }
+    let shard_count = summary.shard_count.max(repository.count_shards().await?);
+    let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
+    let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
+    let archive = match setting {
+        _ if household.is_some() => None,
+        Some(setting)
+            if setting.phase == ArchivePhase::Restoring
+                && is_archive_location(&setting, &location, &repository).await? =>
+        {
+            Some(setting.id)
+        }
+        _ if repository.read_owner().await?.1 == Some(cluster) => None,
+        previous => {
+            if let Some(previous) = previous {
+                node.stop_archive(previous).await?;
+            }
+            Some(node.create_archive(location.clone(), ArchivePhase::Restoring).await?)
+        }
+    };
+    let map = node.consensus.get_cluster_map();
+    if map.shard_count < shard_count {
+        node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
+    }
+    if archive.is_some() {
+        repository.take_ownership(cluster).await?;
+        for (key, value) in records.into_iter().filter(|(key, _)| BACKED_UP_RECORDS.contains(&key.as_str())) {
+            node.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
+        }
+    }
+    tracing::warn!(backup = summary.id, ?household, "the operator started a restore");
+    let (is_backup_chosen, backup) = (backup.is_some(), summary.id);
+    Ok(Json(BackupPlan {
+        location,
+        backup,
+        shard_count,
+        household,
+        archive,
+        full: false,
+        is_backup_chosen,
+        allow_gaps,
+    }))
+}
+
+pub async fn restore_shard(
+    State(node): State<Arc<Node>>,
+    Path(shard): Path<ShardId>,
+    JsonBody(plan): JsonBody<BackupPlan>,
+) -> NodeResult<Json<BackupProgress>> {
+    let (name, task_node) = (format!("restore {shard} {plan:?}"), node.clone());
+    let task = async move {
+        let (node, repository) = (task_node, open_repository(&plan.location).await?);
+        let (target, setting) = (NodeShard::acquire(&node, shard).await?, require_archive(&node, &plan).await?);
+        let options =
+            ReplayOptions { backup: plan.is_backup_chosen.then_some(plan.backup), allows_gaps: plan.allow_gaps };
+        let report = match (plan.household, &setting) {
+            (Some(household), _) if household.shard != shard => RestoreReport::default(),
+            (Some(household), _) => {
+                node.check_household_id(household).and(node.check_serving(shard))?;
+                repository.restore_household(&target, household, options).await?
+            }
+            (None, Some(setting)) => {
+                let report = repository.restore_shard(&target, options).await?;
+                resume_shard(&node, &target, shard, Some(setting)).await.map(|()| report)?
+            }
+            (None, None) => {
+                node.check_serving(shard)?;
+                RestoreReport { existing_count: list_user_households(&node, shard).len() as u64, ..Default::default() }
+            }
+        };
+        Ok(report.into())
+    };
+    node.backup_tasks.poll_progress(name, task).await
+}
+
+/// Starts the archive of a restored shard, and only then lets it serve.
+async fn resume_shard(
+    node: &Node,
+    target: &NodeShard,
+    shard: ShardId,
+    archive: Option<&ArchiveSetting>,
+) -> NodeResult<()> {
+    if node.storage.get_shard_status(shard).phase == ShardPhase::Serving {
+        return Ok(());
+    }
+    if let Some(archive) = archive {
+        open_repository(&archive.location).await?.back_up_shard(target, 0, Some(archive.id), false).await?;
+    }
+    Ok(finish_restore(target).await?)
+}
+
+fn list_user_households(node: &Node, shard: ShardId) -> Vec<HouseholdId> {
+    node.storage.list_households(shard).into_iter().filter(|household| !is_directory(*household)).collect()
+}
+
+impl From<RestoreReport> for BackupProgress {
+    fn from(RestoreReport { restored_count, existing_count, snapshot_count }: RestoreReport) -> Self {
+        Self { household_count: restored_count, existing_count, snapshot_count, ..Self::default() }
+    }
+}
+
+/// A household's own record decides its external id. The directory's may be lost, released or in another shard.
+pub async fn restore_external_ids(
+    State(node): State<Arc<Node>>,
+    Path(shard): Path<ShardId>,
+    JsonBody(plan): JsonBody<BackupPlan>,
+) -> NodeResult<Json<BackupProgress>> {
+    let (name, task_node) = (format!("external ids {shard} {plan:?}"), node.clone());
+    let task = async move {
+        let node = &task_node;
+        node.consensus.read_barrier(shard, node.require_led_term(shard)?).await?;
+        let mut households = list_user_households(node, shard);
+        households.retain(|household| plan.household.is_none_or(|selected| selected == *household));
+        let reservations = futures::stream::iter(households).map(|household| async move {
+            let record = node.read_replica(household, |log| membership::get_household(log))?;
+            let Some(external_id) = record.and_then(|record| record.external_id) else { return Ok(None) };
+            let owner = node.reserve_external_id(external_id, household).await?;
+            NodeResult::Ok((owner != household).then_some(household))
+        });
+        let conflicts: Vec<_> = reservations.buffered(EXTERNAL_ID_CONCURRENCY).try_collect().await?;
+        Ok(BackupProgress { external_id_conflicts: conflicts.into_iter().flatten().collect(), ..Default::default() })
+    };
+    node.backup_tasks.poll_progress(name, task).await
+}
+
+pub async fn complete_restore(
+    State(node): State<Arc<Node>>,
+    JsonBody(plan): JsonBody<BackupPlan>,
+) -> NodeResult<Json<Done>> {
+    if let Some(setting) = require_archive(&node, &plan).await? {
+        node.set_archive_phase(setting, ArchivePhase::Running).await?;
+    }
+    Ok(Json(Done {}))
+}
+
+pub async fn recreate_group(
+    State(node): State<Arc<Node>>,
+    JsonBody(RecreateGroup { shard }): JsonBody<RecreateGroup>,
+) -> NodeResult<Json<Done>> {
+    if !node.consensus.get_cluster_status().await?.stalled_shards.contains(&shard) {
+        return Err(NodeError::Conflict(format!("shard {shard} has a quorum, so it needs no restore")));
+    }
+    node.consensus.recreate_group(shard, Entry::ChangeShard(ShardChange::RollBack).encode()).await?;
+    Ok(Json(Done {}))
+}
+
+/// Does nothing unless the shard's group was recreated and its restore has not finished.
+pub async fn recover_shard(
+    State(node): State<Arc<Node>>,
+    Path(shard): Path<ShardId>,
+    JsonBody(body): JsonBody<RecoverShard>,
+) -> NodeResult<Json<BackupProgress>> {
+    let (name, task_node) = (format!("recover {shard} {body:?}"), node.clone());
+    let task = async move {
+        let node = &task_node;
+        let phase = node.storage.get_shard_status(shard).phase;
+        if !matches!(phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true }) {
+            return Ok(BackupProgress::default());
+        }
+        let target = NodeShard::acquire(node, shard).await?;
+        let archive = node.read_archive_setting().await.filter(|setting| setting.phase != ArchivePhase::Stopped);
+        let established = archive.as_ref().filter(|archive| archive.phase != ArchivePhase::Starting);
+        let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
+        let report = match body.location.as_ref().or(established.map(|archive| &archive.location)) {
+            Some(location) => open_repository(location).await?.restore_shard(&target, options).await?,
+            None => restore_from_replica(&target).await?,
+        };
+        resume_shard(node, &target, shard, archive.as_ref()).await?;
+        Ok(report.into())
+    };
+    node.backup_tasks.poll_progress(name, task).await
+}
+
+pub async fn export_household(
+    State(node): State<Arc<Node>>,
+    Path(household): Path<HouseholdId>,
+    JsonBody(body): JsonBody<ExportHousehold>,
+) -> NodeResult<Json<HouseholdExport>> {
+    let (name, task_node) = (format!("export {household} {body:?}"), node.clone());
+    let task = async move {
+        let node = &task_node;
+        let location = body.location.or(node.get_archive_setting().map(|setting| setting.location));
+        let location =
+            location.ok_or_else(|| NodeError::Conflict("the cluster has no archive; name a location".into()))?;
+        let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
+        let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
+        let repository = open_repository(&location).await?;
+        let items = repository.export_household(household, body.time_ms, &node.config.data_directory).await?;
+        let has_later_keys = body.with_deletions && head > 0;
+        let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };
+        Ok(HouseholdExport { done: true, items: items.into_iter().map(convert_item).collect(), later_keys })
+    };
+    Ok(Json(node.backup_tasks.poll_task(name, task).await?.unwrap_or_default()))
+}
+
+/// Returns the household's current keys that `items` lacks.
+async fn list_later_keys(node: &Arc<Node>, household: HouseholdId, items: &[Item]) -> NodeResult<Vec<String>> {
+    let earlier_keys: BTreeSet<_> = items.iter().map(|item| item.key.as_str()).collect();
+    let (mut later_keys, mut after_key) = (Vec::new(), None::<String>);
+    loop {
+        let page =
+            node.read_household(household, |log| log.list_items("", after_key.as_deref(), LIST_PAGE_ITEMS)).await?;
+        let Some(last) = page.last() else { return Ok(later_keys) };
+        after_key = Some(last.key.clone());
+        later_keys.extend(page.into_iter().map(|item| item.key).filter(|key| !earlier_keys.contains(key.as_str())));
+    }
+}
+
+fn convert_item(Item { key, versions }: Item) -> ExportedItem {
+    let versions = versions.into_iter().map(|live| ExportedVersion {
+        version: live.version,
+        device: live.device,
+        value_base64: live.value.map(|value| STANDARD.encode(value)),
+    });
+    ExportedItem { key, versions: versions.collect() }
+}

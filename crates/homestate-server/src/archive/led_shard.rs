@@ -1,0 +1,83 @@
+//! A shard that this node leads, as backups and restores use it.
+
+use std::{path::Path, sync::Arc};
+
+use homestate_backup::{BackupError, ClusterId, LedShard, Result, ShardEntry};
+use homestate_consensus::{Priority, ShardId};
+use homestate_core::{HouseholdId, Position};
+use homestate_storage::{ShardChange, Storage};
+use tokio::sync::OwnedMutexGuard;
+
+use crate::{Node, NodeResult, state_machine::Entry};
+
+/// It excludes other backups and restores of the shard on this node.
+pub(crate) struct NodeShard {
+    node: Arc<Node>,
+    shard: ShardId,
+    term: u64,
+    cluster: ClusterId,
+    _guard: OwnedMutexGuard<()>,
+}
+
+impl NodeShard {
+    pub async fn acquire(node: &Arc<Node>, shard: ShardId) -> NodeResult<Self> {
+        let lock = node.archive.shard_locks.lock().entry(shard).or_default().clone();
+        let (_guard, cluster) = (lock.lock_owned().await, node.get_cluster_id().await?);
+        let led_shard = Self { node: node.clone(), shard, term: node.require_led_term(shard)?, cluster, _guard };
+        led_shard.confirm_leadership().await?;
+        Ok(led_shard)
+    }
+
+    fn build_leader_change(&self) -> BackupError {
+        self.build_interruption("its leader has changed")
+    }
+}
+
+impl LedShard for NodeShard {
+    fn get_shard(&self) -> u32 {
+        self.shard
+    }
+
+    fn get_cluster_id(&self) -> ClusterId {
+        self.cluster
+    }
+
+    fn get_storage(&self) -> &Storage {
+        &self.node.storage
+    }
+
+    fn get_spool_directory(&self) -> &Path {
+        &self.node.config.data_directory
+    }
+
+    fn get_time_ms(&self) -> Result<i64> {
+        self.node.get_time_ms(self.shard).map_err(|error| self.build_interruption(error))
+    }
+
+    async fn confirm_leadership(&self) -> Result<()> {
+        self.node.consensus.read_barrier(self.shard, self.term).await.map_err(|error| self.build_interruption(error))
+    }
+
+    async fn commit_entry(&self, entry: ShardEntry) -> Result<()> {
+        let begins_restore = matches!(entry, ShardEntry::Change(ShardChange::BeginRestore(_)));
+        let entry = match entry {
+            ShardEntry::Append(household, append) => Entry::Append { household, append },
+            ShardEntry::Restore(household, entry) => Entry::Restore { household, entry },
+            ShardEntry::Change(change) => Entry::ChangeShard(change),
+        };
+        let result = self.node.consensus.propose(self.shard, self.term, entry.encode(), Priority::Bulk).await;
+        if begins_restore {
+            let households = self.node.households.list_active().into_iter().filter(|id| id.shard == self.shard);
+            households.for_each(|household| self.node.households.stop_driver(household));
+        }
+        result.map(drop).map_err(|error| self.build_interruption(error))
+    }
+
+    async fn wait_until_archived(&self, household: HouseholdId, position: Position) -> Result<()> {
+        let mut led_shards = self.node.consensus.watch_led_shards();
+        tokio::select! {
+            () = self.node.wait_until_archived(household, position) => Ok(()),
+            _ = led_shards.wait_for(|led| led.get(&self.shard) != Some(&self.term)) => Err(self.build_leader_change()),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The cluster's id and the location of its archive, which are records of the cluster map.
+
+use std::time::Duration;
+
+use homestate_backup::ClusterId;
+use homestate_consensus::{Clock, ClusterChange, SystemClock};
+use homestate_core::system::{self, SystemValue};
+use serde::{Deserialize, Serialize};
+
+use super::open_repository;
+use crate::{Node, NodeError, NodeResult};
+
+const CLUSTER_ID_RECORD: &str = "cluster_id";
+const ARCHIVE_RECORD: &str = "archive";
+const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_MARK_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Serialize, Deserialize)]
+struct ClusterIdRecord(ClusterId);
+
+impl SystemValue for ClusterIdRecord {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ArchivePhase {
+    /// The first backup is incomplete. It starts each shard's archive.
+    Starting,
+    /// A restore is incomplete. It starts each shard's archive, and backups and new households are refused.
+    Restoring,
+    /// A shard without an archive, such as a new one, starts it by itself.
+    Running,
+    Stopped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ArchiveSetting {
+    /// Greater than that of every earlier archive of the cluster.
+    pub id: u64,
+    pub location: String,
+    pub phase: ArchivePhase,
+}
+
+impl SystemValue for ArchiveSetting {}
+
+impl Node {
+    /// Returns the cluster's id, which is drawn at its first use.
+    pub(crate) async fn get_cluster_id(&self) -> NodeResult<ClusterId> {
+        if !self.consensus.get_cluster_map().records.contains_key(CLUSTER_ID_RECORD) {
+            let value = system::encode_value(&ClusterIdRecord(rand::random()))?.into();
+            self.consensus
+                .change_cluster(ClusterChange::InsertRecord { key: CLUSTER_ID_RECORD.to_owned(), value })
+                .await?;
+        }
+        let record = self.get_setting(CLUSTER_ID_RECORD).map(|ClusterIdRecord(id)| id);
+        record.ok_or_else(|| NodeError::from_unavailable("the cluster map has no readable cluster id"))
+    }
+
+    /// Returns this node's copy, which may be outdated.
+    pub(crate) fn get_archive_setting(&self) -> Option<ArchiveSetting> {
+        self.get_setting(ARCHIVE_RECORD)
+    }
+
+    /// Returns the current setting or, while the metadata group has no leader, this node's copy.
+    pub(crate) async fn read_archive_setting(&self) -> Option<ArchiveSetting> {
+        let _ = tokio::time::timeout(METADATA_TIMEOUT, self.consensus.change_cluster(ClusterChange::Read)).await;
+        self.get_archive_setting()
+    }
+
+    pub(crate) async fn set_archive_phase(&self, setting: ArchiveSetting, phase: ArchivePhase) -> NodeResult<()> {
+        self.set_setting(ARCHIVE_RECORD, &ArchiveSetting { phase, ..setting }).await
+    }
+
+    /// Replaces a stopped archive, if any, with one at `location`, and returns its id.
+    pub(crate) async fn create_archive(&self, location: String, phase: ArchivePhase) -> NodeResult<u64> {
+        let id = SystemClock.get_wall_time_ms().max(self.get_archive_setting().map_or(0, |previous| previous.id + 1));
+        tracing::info!(id, location, "starting an archive");
+        self.set_setting(ARCHIVE_RECORD, &ArchiveSetting { id, location, phase }).await.map(|()| id)
+    }
+
+    /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
+    pub(crate) async fn stop_archive(&self, setting: ArchiveSetting) -> NodeResult<bool> {
+        let mark =
+            async { NodeResult::Ok(open_repository(&setting.location).await?.mark_archive_stopped(setting.id).await?) };
+        let is_marked = matches!(tokio::time::timeout(STOP_MARK_TIMEOUT, mark).await, Ok(Ok(())));
+        tracing::warn!(id = setting.id, location = setting.location, is_marked, "stopping the archive");
+        self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
+    }
+}

@@ -1,0 +1,72 @@
+//! Keeps the node's writer, and the sessions of the shards that it leads, in line with the cluster's setting.
+
+use std::{sync::Arc, time::Duration};
+
+use homestate_consensus::{Priority, ShardId};
+use homestate_storage::{ShardChange, ShardPhase};
+use tokio::task::JoinSet;
+
+use super::{ArchivePhase, ArchiveSetting, NodeShard, open_repository, writer::run_writer};
+use crate::{Node, NodeResult, state_machine::Entry};
+
+/// A change that failed is tried again after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) async fn supervise_archive(node: Arc<Node>) {
+    let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
+    // Each set has at most one task, which ends when the set is dropped.
+    let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
+    loop {
+        let setting = node.get_archive_setting();
+        let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
+        if writer_id != active.as_ref().map(|setting| setting.id) || writer.try_join_next().is_some() {
+            writer.shutdown().await;
+            starter.shutdown().await;
+            writer_id = active.as_ref().map(|setting| setting.id);
+            active.iter().for_each(|setting| _ = writer.spawn(run_writer(node.clone(), setting.clone())));
+        }
+        let mut unarchived_shards = Vec::new();
+        let led = led_shards.borrow_and_update().clone();
+        for (shard, term) in led {
+            let (status, Some(setting)) = (node.storage.get_shard_status(shard), &setting) else { break };
+            match status.session {
+                Some(session) if session.archive_id < setting.id + u64::from(active.is_none()) => {
+                    let entry = Entry::ChangeShard(ShardChange::StopArchive(session)).encode();
+                    let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
+                    node.archive.progress.send_replace(());
+                }
+                None if setting.phase == ArchivePhase::Running && status.phase == ShardPhase::Serving => {
+                    unarchived_shards.push(shard);
+                }
+                _ => {}
+            }
+        }
+        while starter.try_join_next().is_some() {}
+        if let Some(setting) = active.filter(|_| !unarchived_shards.is_empty() && starter.is_empty()) {
+            starter.spawn(start_sessions(node.clone(), setting, unarchived_shards));
+        }
+        tokio::select! {
+            result = maps.changed() => if result.is_err() { return },
+            result = led_shards.changed() => if result.is_err() { return },
+            () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() => {}
+        }
+    }
+}
+
+/// Backs up the shards that were added, or were unavailable, when the archive started.
+async fn start_sessions(node: Arc<Node>, setting: ArchiveSetting, shards: Vec<ShardId>) {
+    for shard in shards {
+        let start = async {
+            let (repository, target) =
+                (open_repository(&setting.location).await?, NodeShard::acquire(&node, shard).await?);
+            let status = node.storage.get_shard_status(shard);
+            if status.session.is_none() && status.phase == ShardPhase::Serving {
+                repository.back_up_shard(&target, 0, Some(setting.id), false).await?;
+            }
+            NodeResult::Ok(())
+        };
+        if let Err(error) = start.await {
+            tracing::warn!(shard, %error, "cannot start the shard's archive");
+        }
+    }
+}

@@ -29,7 +29,7 @@ pub struct LocalContext<'a> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum LocalVerdict {
+pub enum LocalDecision {
     Commit(Consistency),
     Refuse(Cause),
     /// Only the gate decides the action. `expiry_ms` is its lifetime under this copy's policy.
@@ -44,20 +44,20 @@ pub fn evaluate_locally(
     view: &mut dyn ItemView,
     context: &LocalContext<'_>,
     submission: &Submission,
-) -> Result<LocalVerdict> {
+) -> Result<LocalDecision> {
     let terms = Terms::evaluate(view, context.principal, submission)?;
-    let hold = |cause| Ok(LocalVerdict::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
+    let hold = |cause| Ok(LocalDecision::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
     // This copy of the policy or the grant may be outdated, so a reachable gate has the last word.
     // After a restore, the gate may already have committed the action.
     let refuse_unless_connected = |cause: Cause| match context.is_connected || context.is_restored {
         true => hold(Cause { reason: Reason::NeedsGate, ..cause }),
-        false => Ok(LocalVerdict::Refuse(cause)),
+        false => Ok(LocalDecision::Refuse(cause)),
     };
     if let Some(cause) = terms.violation.clone() {
         return refuse_unless_connected(cause);
     }
     if let Some(cause) = find_flagged_reads(submission) {
-        return Ok(LocalVerdict::Refuse(cause));
+        return Ok(LocalDecision::Refuse(cause));
     }
     let class = submission.consistency.unwrap_or(terms.policy.consistency);
     if let Some(detail) = find_gate_requirement(class, &terms, submission) {
@@ -74,7 +74,7 @@ pub fn evaluate_locally(
     }
     match find_changed_state(view, &terms.policy, &submission.reads, &[])? {
         Some(cause) if cause.reason == Reason::NoGrant => return refuse_unless_connected(cause),
-        Some(cause) => return Ok(LocalVerdict::Refuse(cause)),
+        Some(cause) => return Ok(LocalDecision::Refuse(cause)),
         None => {}
     }
     if let Some(limit_s) = terms.policy.max_staleness_s
@@ -90,7 +90,7 @@ pub fn evaluate_locally(
             return hold(Cause::new(Reason::InsufficientShare, format!("{detail}; the amount is {}", spend.amount)));
         }
     }
-    if context.has_handler { Ok(LocalVerdict::Commit(class)) } else { hold(build_no_handler_cause()) }
+    if context.has_handler { Ok(LocalDecision::Commit(class)) } else { hold(build_no_handler_cause()) }
 }
 
 /// Why an action whose executor is `device` is neither run nor sent.

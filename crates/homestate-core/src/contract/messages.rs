@@ -27,7 +27,7 @@ pub enum Request {
     /// From a device: registers its holder, rebalances the shares and returns the ids of sync waits.
     Settle {
         holder: HolderId,
-        tickets: Vec<i64>,
+        wait_ids: Vec<i64>,
     },
 
     /// From a principal that has no replica. Answered, like the next four, by [`Response::Status`].

@@ -57,7 +57,7 @@ pub use self::{
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
-    local::{LocalContext, LocalVerdict, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
+    local::{LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
     lost::{Fingerprint, get_lost_commit, has_lost_cancellation, record_lost_commits},
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
@@ -70,7 +70,7 @@ pub use self::{
     },
     restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
-    sync_wait::list_tickets,
+    sync_wait::list_sync_wait_ids,
     version_1::ActionRecordV1,
     watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
     write::WriteId,
@@ -150,7 +150,7 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         }
         Request::ReleaseEffect { id, dispatcher } => outbox::release_effect(context, &id, dispatcher),
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
-        Request::Settle { holder, tickets } => settle_holder(context, holder, &tickets),
+        Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
         Request::SetPolicy(policy) => policy::set_policy(context, policy),
         Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition),
         Request::SetBudgetLimit { name, definition } => escrow::set_budget_limit(context, &name, definition),
@@ -210,9 +210,9 @@ pub fn get_action_status(view: &mut dyn ItemView, request_id: &str, device: Devi
     resolve_action(view, request_id, device).map(|(id, record)| record.get_status(&id))
 }
 
-fn settle_holder(context: &mut Context<'_>, holder: HolderId, tickets: &[i64]) -> Result<()> {
+fn settle_holder(context: &mut Context<'_>, holder: HolderId, wait_ids: &[i64]) -> Result<()> {
     update_sync_waits(context, |context, waits| {
-        waits.remove_device(context.principal.device, |wait_id, _| tickets.contains(&wait_id));
+        waits.remove_device(context.principal.device, |wait_id, _| wait_ids.contains(&wait_id));
         // A holder that reports is not lost.
         waits.remove_subjects(|subject| matches!(subject, Subject::WriteOff { holder: lost, .. } if *lost == holder));
         Ok(())

@@ -215,7 +215,7 @@ pub(super) fn select_devices(records: &[DeviceRecord], filter: impl Fn(&DeviceRe
 }
 
 /// Returns the ids of the waits that `device` has yet to return.
-pub fn list_tickets(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<i64>> {
+pub fn list_sync_wait_ids(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<i64>> {
     let waits = SyncWaits::load(view)?.open.into_iter();
     Ok(waits.filter(|wait| wait.devices.contains(&device)).map(|wait| wait.wait_id).collect())
 }

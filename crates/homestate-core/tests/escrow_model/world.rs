@@ -5,7 +5,7 @@ use std::sync::Arc;
 use homestate_core::{
     ActorId, DeviceId, Knowledge, Principal, Result, Role,
     contract::{
-        self, Action, ActionId, Attempt, Consistency, Event, KindPolicy, LocalContext, LocalVerdict, Outcome, Policy,
+        self, Action, ActionId, Attempt, Consistency, Event, KindPolicy, LocalContext, LocalDecision, Outcome, Policy,
         Process, Request, Response, Spend, Verdict,
     },
     escrow::{self, BudgetDefinition, GuardState, HolderId, Ledger, PeriodLength},
@@ -162,8 +162,8 @@ impl World {
                 restore::apply_input(context, Input::Report { id, device, holder })
             })?;
         }
-        let tickets = contract::list_tickets(&mut replica, DEVICES[index])?;
-        self.send_request(Some(index), Request::Settle { holder: get_holder(index), tickets }).map(drop)
+        let wait_ids = contract::list_sync_wait_ids(&mut replica, DEVICES[index])?;
+        self.send_request(Some(index), Request::Settle { holder: get_holder(index), wait_ids }).map(drop)
     }
 
     pub fn download(&mut self, index: usize) -> Result<()> {
@@ -217,7 +217,7 @@ impl World {
         };
         let replica = &mut device.store.replica;
         let submission = action.prepare(replica, principal.device)?;
-        let LocalVerdict::Commit(class) = contract::evaluate_locally(replica, &context, &submission)? else {
+        let LocalDecision::Commit(class) = contract::evaluate_locally(replica, &context, &submission)? else {
             return Ok(());
         };
         let record = contract::commit_locally(replica, &context, &submission, class)?;

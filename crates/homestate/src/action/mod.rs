@@ -29,8 +29,8 @@
 //! # }
 //! ```
 
-mod agent;
 mod contested;
+mod coordinator;
 mod entry;
 mod guard;
 mod handler;
@@ -42,6 +42,7 @@ mod plan;
 mod progress;
 mod report;
 mod session;
+mod submission;
 mod version_1;
 
 pub use homestate_core::{
@@ -53,7 +54,7 @@ pub use homestate_core::{
 };
 
 pub(crate) use self::{
-    agent::ActionRuntime, entry::count_held_actions, session::ActionSession, version_1::migrate_actions,
+    coordinator::ActionRuntime, entry::count_held_actions, session::ActionSession, version_1::migrate_actions,
 };
 pub use self::{
     guard::{FileGuard, GuardStatus, MemoryGuard, RollbackGuard, UnavailableGuard},
@@ -66,8 +67,8 @@ use crate::Store;
 /// Compares a newly opened store with its guard, and ends the effects of earlier processes. Reads
 /// and writes work even if this fails; each operation on an action then tries again.
 pub(crate) fn handle_open(store: &Store) {
-    let mut agent = store.actions.lock();
-    if let Err(error) = agent.run_step(store, progress::advance_entries) {
+    let mut coordinator = store.actions.lock();
+    if let Err(error) = coordinator.run_step(store, progress::advance_entries) {
         tracing::warn!(%error, "actions are suspended");
     }
 }

@@ -11,7 +11,7 @@ use homestate_core::{
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{EffectHandler, StartedEffect, agent::Agent};
+use super::{EffectHandler, StartedEffect, coordinator::Coordinator};
 use crate::{
     Device, Result, Store,
     network::{Context, run_blocking},
@@ -38,7 +38,7 @@ impl Device {
 
     /// Returns when no effect is running.
     pub async fn run_effects(&self) {
-        self.wait_while(|agent| !agent.running.is_empty()).await;
+        self.wait_while(|coordinator| !coordinator.running.is_empty()).await;
     }
 
     /// Returns the revision at which a sync begins, for [`Self::wait_for_backlog_effects`].
@@ -48,22 +48,22 @@ impl Device {
 
     /// Waits for the effects that a sync which began at `revision` has started. Returns as [`Self::wait_while`].
     pub(crate) async fn wait_for_backlog_effects(&self, revision: u64) -> bool {
-        self.wait_while(move |agent| agent.is_backlog_effect_running(revision)).await
+        self.wait_while(move |coordinator| coordinator.is_backlog_effect_running(revision)).await
     }
 
     async fn wait_for_effect(&self, request_id: &str) -> bool {
         let request_id = request_id.to_owned();
-        self.wait_while(move |agent| agent.running.contains_key(&request_id)).await
+        self.wait_while(move |coordinator| coordinator.running.contains_key(&request_id)).await
     }
 
     /// Returns whether an effect has ended since the last completed sync.
-    async fn wait_while(&self, is_running: impl Fn(&Agent) -> bool + Clone + Send + 'static) -> bool {
+    async fn wait_while(&self, is_running: impl Fn(&Coordinator) -> bool + Clone + Send + 'static) -> bool {
         let mut changes = self.watch_actions();
         loop {
             let is_running = is_running.clone();
             let inspect = move |store: &Store| {
-                let agent = store.actions.lock();
-                (is_running(&agent), agent.outcome_revision > agent.synced_revision)
+                let coordinator = store.actions.lock();
+                (is_running(&coordinator), coordinator.outcome_revision > coordinator.synced_revision)
             };
             let (is_running, has_unsynced_outcome) = query_actions(&self.context, inspect).await;
             if !is_running || changes.changed().await.is_err() {

@@ -4,120 +4,21 @@ use std::sync::Arc;
 
 use homestate_core::{
     DeviceId,
-    contract::{
-        self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, EffectResult,
-        Executor, Fingerprint, LocalVerdict, OnUnavailable, Policy, Reason, Report, Submission,
-    },
+    contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, Report},
     escrow::{self, BudgetStatus, HolderId},
 };
 use tokio::sync::broadcast;
 
 use super::{
     EffectHandler, StartedEffect,
-    agent::Step,
-    entry::{Entry, Progress},
-    phase::{EffectPhase, Event, Phase},
+    coordinator::Step,
+    entry::Entry,
     progress::{advance_actions, advance_entries, cancel_entry},
+    submission::track_submission,
 };
 use crate::{Error, Result, Store};
 
-const MAX_UNFINISHED_ACTIONS: usize = 10_000;
-const MAX_UNFINISHED_BYTES: usize = 64 << 20;
-
-/// What a submission would do.
-enum Evaluation {
-    /// The request id names an action with the same content.
-    Known(Box<ActionStatus>),
-    /// As `Known`. The gate waits, but a restore has removed the entry through which this store gets the permit.
-    Untracked(Box<Submission>, Box<ActionStatus>),
-    New(Box<Submission>, LocalVerdict),
-}
-
 impl Store {
-    /// Returns what [`Self::submit_action`] would return now, without side effects.
-    pub fn explain_action(&self, action: &Action) -> Result<ActionStatus> {
-        self.actions.lock().run_query(self, |step, entries| {
-            let (submission, verdict) = match evaluate_action(step, entries, action)? {
-                Evaluation::Known(status) | Evaluation::Untracked(_, status) => return Ok(*status),
-                Evaluation::New(submission, verdict) => (submission, verdict),
-            };
-            let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
-            Ok(match apply_availability(step, action, &submission, verdict) {
-                LocalVerdict::Commit(class) => {
-                    ActionStatus { consistency: Some(class), ..build_status(ActionState::Committed) }
-                }
-                LocalVerdict::Refuse(cause) => build_status(ActionState::Refused).with_cause(cause),
-                LocalVerdict::Hold { cause, .. } => build_status(ActionState::Held).with_cause(cause),
-            })
-        })
-    }
-
-    /// Commits or refuses `action` on the local copy if its contract allows that, and otherwise holds
-    /// it for the gate. Submitting the same action again returns its status.
-    pub fn submit_action(&self, action: Action) -> Result<ActionStatus> {
-        let action = &action;
-        let status = self.actions.lock().run_step(self, |step, entries| {
-            let (submission, verdict) = match evaluate_action(step, entries, action)? {
-                Evaluation::Known(status) => return Ok(*status),
-                Evaluation::Untracked(submission, status) => {
-                    return track_submission(step, entries, *submission).map(|()| *status);
-                }
-                Evaluation::New(submission, verdict) => (*submission, verdict),
-            };
-            if let (LocalVerdict::Hold { cause, .. }, Some(spend)) = (&verdict, &submission.spend)
-                && cause.reason == Reason::InsufficientShare
-                && !step.is_connected
-            {
-                escrow::record_demand(step.transaction, step.process.holder, spend)?;
-            }
-            let record = match apply_availability(step, action, &submission, verdict) {
-                LocalVerdict::Hold { cause, expiry_ms } => {
-                    // Another instance of a restored store may have sent it.
-                    let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
-                    let entry = insert_entry(step, entries, submission, phase, expiry_ms)?;
-                    return step.publish_status(entry);
-                }
-                // A refusal would tell the caller that no effect ran.
-                LocalVerdict::Refuse(cause) if cause.reason == Reason::Unavailable && step.holder.is_restored => {
-                    return Err(Error::from_invalid_input(format!(
-                        "the store is a restore or a copy, so action {:?} may already be committed; synchronize, then \
-                         submit it again",
-                        action.request_id
-                    )));
-                }
-                LocalVerdict::Refuse(cause) => {
-                    contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
-                }
-                LocalVerdict::Commit(class) => {
-                    let context = step.get_local_context(&submission);
-                    let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
-                    step.holder.add_commit(Fingerprint::new(&submission));
-                    step.watches.add_action(step.transaction, &submission, &record, step.now)?;
-                    if submission.executor == Executor::Device {
-                        let phase = Phase::Decided {
-                            record: record.clone(),
-                            is_replicated: true,
-                            effect: EffectPhase::Pending,
-                        };
-                        let entry = insert_entry(step, entries, submission, phase, 0)?;
-                        step.start_effect(entry)?;
-                    } else {
-                        step.holder.record_guarded_change(step.transaction)?;
-                    }
-                    record
-                }
-            };
-            let status = record.get_status(&ActionId::new(&action.request_id, step.principal.device));
-            step.output.statuses.push(status.clone());
-            Ok(status)
-        })?;
-        // Maintenance may sync the disk, so an effect does not wait for it.
-        if action.executor != Executor::Device {
-            self.run_maintenance_step();
-        }
-        Ok(status)
-    }
-
     /// Returns the status of this device's action, or else of the household's only action with that id.
     pub fn get_action_status(&self, request_id: &str) -> Result<ActionStatus> {
         self.actions.lock().run_query(self, |step, entries| match find_entry(entries, request_id) {
@@ -202,12 +103,12 @@ impl Store {
 
     /// Records the result of a [`StartedEffect`]. After an error, a later step stores it.
     pub fn finish_effect(&self, request_id: &str, result: EffectResult) -> Result<()> {
-        let mut agent = self.actions.lock();
-        agent.results.push((request_id.to_owned(), result));
-        agent.running.remove(request_id);
-        let stored = agent.run_step(self, advance_entries);
-        agent.outcome_revision = agent.revision;
-        drop(agent);
+        let mut coordinator = self.actions.lock();
+        coordinator.results.push((request_id.to_owned(), result));
+        coordinator.running.remove(request_id);
+        let stored = coordinator.run_step(self, advance_entries);
+        coordinator.outcome_revision = coordinator.revision;
+        drop(coordinator);
         self.actions.changes.send_replace(());
         self.run_maintenance_step();
         stored
@@ -286,99 +187,4 @@ fn resolve_decided_action(
     let record = entry.get_record(step.transaction)?;
     let record = record.ok_or_else(|| Error::from_invalid_input(format!("action {request_id:?} is still held")))?;
     Ok((entry.get_action_id(step.principal.device), record))
-}
-
-fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<Evaluation> {
-    let submission = action.prepare(step.transaction, step.principal.device)?;
-    let id = ActionId::new(&action.request_id, step.principal.device);
-    let record = contract::get_record_or_hold(step.transaction, &id)?;
-    if let Some(record) = &record {
-        id.check_content(&record.content_hash, &submission.content_hash)?;
-    }
-    if let Some(entry) = find_entry(entries, &action.request_id).map(|index| &entries[index]) {
-        id.check_content(&entry.submission.content_hash, &submission.content_hash)?;
-        return Ok(Evaluation::Known(entry.get_status(step.transaction)?.into()));
-    }
-    if let Some(record) = record {
-        let status = record.get_status(&id).into();
-        let is_waiting = record.is_held() || record.get_commit().is_some_and(Commit::is_unclaimed);
-        return Ok(if is_waiting {
-            Evaluation::Untracked(submission.into(), status)
-        } else {
-            Evaluation::Known(status)
-        });
-    }
-    if let Some(lost) = step.holder.find_lost_commit(step.transaction, &id)? {
-        id.check_content(&lost, &Fingerprint::new(&submission))?;
-        return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
-    }
-    let verdict = if step.is_removed()? {
-        LocalVerdict::Refuse(contract::build_removal_cause())
-    } else if step.holder.has_cancelled(&submission)
-        || contract::has_lost_cancellation(step.transaction, id.device, &submission)?
-    {
-        LocalVerdict::Refuse(Cause::new(Reason::Cancelled, ""))
-    } else {
-        step.holder.drop_confirmed_commits(step.transaction)?;
-        let context = step.get_local_context(&submission);
-        contract::evaluate_locally(step.transaction, &context, &submission)?
-    };
-    Ok(Evaluation::New(submission.into(), verdict))
-}
-
-/// Turns a hold into a refusal if the action cannot be sent now and asked not to be held.
-fn apply_availability(
-    step: &Step<'_, '_>,
-    action: &Action,
-    submission: &Submission,
-    verdict: LocalVerdict,
-) -> LocalVerdict {
-    let LocalVerdict::Hold { cause, expiry_ms } = verdict else { return verdict };
-    let cause = if step.can_execute(submission) { cause } else { contract::build_no_handler_cause() };
-    if action.on_unavailable == OnUnavailable::Hold || (step.is_connected && step.can_execute(submission)) {
-        return LocalVerdict::Hold { cause, expiry_ms };
-    }
-    let detail = format!("the action cannot be sent to the gate now, and {}", cause.detail);
-    LocalVerdict::Refuse(Cause::new(Reason::Unavailable, detail))
-}
-
-/// Adds the entry of an action that the gate has already received.
-fn track_submission(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, submission: Submission) -> Result<()> {
-    step.output.needs_session = true;
-    let phase = Phase::Sent(Cause::new(Reason::NeedsGate, "the gate has received the action"));
-    insert_entry(step, entries, submission, phase, i64::MAX).map(drop)
-}
-
-fn insert_entry<'a>(
-    step: &mut Step<'_, '_>,
-    entries: &'a mut Vec<Entry>,
-    submission: Submission,
-    phase: Phase,
-    expiry_ms: i64,
-) -> Result<&'a mut Entry> {
-    let is_held = phase.is_held();
-    let byte_count: usize = entries.iter().map(|entry| entry.encoded_bytes).sum();
-    if is_held && (entries.len() >= MAX_UNFINISHED_ACTIONS || byte_count >= MAX_UNFINISHED_BYTES) {
-        return Err(Error::from_invalid_input(format!(
-            "this device has {} unfinished actions of {byte_count} bytes; the limits are {MAX_UNFINISHED_ACTIONS} \
-             and {MAX_UNFINISHED_BYTES} bytes",
-            entries.len()
-        )));
-    }
-    let is_live = is_held && step.is_connected && step.can_execute(&submission);
-    let progress = Progress {
-        // The session sends a live action next, and so needs no write of its own.
-        phase: if is_live { phase.apply(Event::Send) } else { phase },
-        submitted_at: step.now,
-        not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
-        expiry_ms,
-        senders: Some(is_live.then_some(step.process.nonce).into_iter().collect()),
-    };
-    let id = entries.last().map_or(0, |entry| entry.id + 1);
-    entries.push(Entry {
-        revision: step.revision,
-        is_live,
-        ..Entry::insert(step.transaction, id, submission, progress)?
-    });
-    Ok(entries.last_mut().expect("pushed above"))
 }

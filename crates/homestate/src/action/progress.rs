@@ -12,7 +12,7 @@ use homestate_core::{
 };
 
 use super::{
-    agent::Step,
+    coordinator::Step,
     entry::Entry,
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},

@@ -5,7 +5,7 @@ use homestate_core::{
     restore::{self, RestoreId},
 };
 
-use super::agent::Step;
+use super::coordinator::Step;
 use crate::{Result, Store};
 
 /// How long a sync waits for a grant to become spendable. The archive may be down.

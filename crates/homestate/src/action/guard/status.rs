@@ -19,12 +19,12 @@ pub struct GuardStatus {
 
 impl Store {
     pub fn get_guard_status(&self) -> Result<GuardStatus> {
-        let mut agent = self.actions.lock();
-        if let Err(error) = agent.load_state(self) {
+        let mut coordinator = self.actions.lock();
+        if let Err(error) = coordinator.load_state(self) {
             let problem = Some(format!("actions are suspended: {error}"));
             return Ok(GuardStatus { directory: None, problem, stranded_shares: Vec::new() });
         }
-        agent.run_query(self, |step, _| {
+        coordinator.run_query(self, |step, _| {
             let describe = |cause| format!("{cause}, so no local or escrow action runs until the next sync");
             let (device, holder) = (step.principal.device, step.process.holder);
             Ok(GuardStatus {

@@ -3,6 +3,8 @@
 //! [`crate::Exchange`] polls it before the session's first message, so that held actions are
 //! answered ahead of the download, and then in each step, outside any store transaction.
 
+mod requests;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -10,8 +12,8 @@ use std::{
 
 use homestate_core::{
     self as core, Position,
-    contract::{self, Attempt, Cause, Decision, Executor, Permit, Reason, Request, Response, Submission, Verdict},
-    escrow, request, restore,
+    contract::{self, Cause, Decision, Permit, Reason, Response, Verdict},
+    request,
     sync::{Event, Session},
     view::ItemView,
     wire::CloseReason,
@@ -19,19 +21,17 @@ use homestate_core::{
 use tokio::sync::watch;
 
 use super::{
-    agent::Step,
+    coordinator::Step,
     entry::Entry,
     holder::ClockReading,
-    phase::{self, Phase},
-    progress::{abandon_forgotten_effects, adopt_decision, advance_actions, awaits_permit, set_hold_cause, use_permit},
+    phase,
+    progress::{abandon_forgotten_effects, adopt_decision, advance_actions, set_hold_cause, use_permit},
     report::{GrantWait, Reporter},
 };
 use crate::{BootTime, Result, Store};
 
 /// A permit is valid for this long after its request was queued.
 pub const PERMIT_LIFETIME_MS: u64 = 10_000;
-/// Of the live actions, and of the backlog.
-const MAX_REQUESTS_IN_FLIGHT: usize = 256;
 /// How long a sync waits for a bounded hold's decision beyond the gate's own deadline.
 const DECISION_MARGIN_MS: u64 = 2000;
 /// The stored time of the last confirmation may lag by this much, or by a hundredth of the
@@ -40,7 +40,7 @@ const MAX_CLOCK_LAG_MS: u64 = 15 * 60 * 1000;
 
 #[derive(Debug)]
 struct SentRequest {
-    /// `None` for [`Request::Settle`] and for a report.
+    /// `None` for [`contract::Request::Settle`] and for a report.
     request_id: Option<String>,
     is_cancellation: bool,
     is_live: bool,
@@ -85,9 +85,9 @@ pub(crate) struct ActionSession {
     reporter: Reporter,
     grant_wait: GrantWait,
     settled_budget_count: usize,
-    /// With the position from which the replica shows their return. A ticket that is still open
+    /// With the position from which the replica shows their return. A wait that is still open
     /// there was brought back by a cloud restore.
-    returned_tickets: BTreeMap<i64, Position>,
+    answered_waits: BTreeMap<i64, Position>,
     /// Notified of the changes after the last poll.
     pub unhandled_changes: Option<watch::Receiver<()>>,
 }
@@ -124,7 +124,7 @@ impl ActionSession {
             reporter: Reporter::default(),
             grant_wait: GrantWait::default(),
             settled_budget_count: 0,
-            returned_tickets: BTreeMap::new(),
+            answered_waits: BTreeMap::new(),
             unhandled_changes: None,
         }
     }
@@ -173,14 +173,14 @@ impl ActionSession {
 
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
     pub fn poll(&mut self, store: &Store, session: Option<&mut Session>) -> Result<()> {
-        let mut agent = store.actions.lock();
+        let mut coordinator = store.actions.lock();
         // Sync does not depend on the guard. Each operation on an action reports the error.
-        if let Err(error) = agent.load_state(store) {
+        if let Err(error) = coordinator.load_state(store) {
             tracing::warn!(%error, "actions are suspended");
             (self.in_flight, self.replies, self.waiting, self.grant_wait) = Default::default();
             return Ok(());
         }
-        let requests = agent.run_step(store, |step, entries| {
+        let requests = coordinator.run_step(store, |step, entries| {
             self.store_replies(step, entries)?;
             advance_actions(step, entries)?;
             if session.is_some() { self.collect_requests(step, entries) } else { Ok(Vec::new()) }
@@ -188,7 +188,7 @@ impl ActionSession {
         // Under the lock, so that no later change by another thread counts as handled.
         self.unhandled_changes = Some(store.watch_actions());
         let Some(session) = session else { return Ok(()) };
-        agent.revision += requests.len() as u64;
+        coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             self.in_flight.insert(session.send_request(request), sent);
         }
@@ -237,7 +237,7 @@ impl ActionSession {
         let Some(request_id) = request.request_id else {
             match result {
                 Ok(request::Response::Contract(Response::Done { position, .. })) => {
-                    self.returned_tickets.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
+                    self.answered_waits.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
                 }
                 Ok(request::Response::Done) => {}
                 other => tracing::warn!(?other, "the authority did not accept a report or settle the shares"),
@@ -288,119 +288,4 @@ impl ActionSession {
         self.waiting.insert(request_id, (wait, request.is_cancellation));
         Ok(())
     }
-
-    fn collect_requests(
-        &mut self,
-        step: &mut Step<'_, '_>,
-        entries: &mut [Entry],
-    ) -> Result<Vec<(request::Request, SentRequest)>> {
-        let (sent_at, cursor_position) = (step.now.boot_time, step.transaction.get_knowledge()?.cursor.position);
-        let mut requests = Vec::new();
-        self.grant_wait.advance(step)?;
-        if let Some(report) = self.reporter.take_request(step)? {
-            requests.push((request::Request::Restore(report), SentRequest::for_store(sent_at)));
-        }
-        // A held household settles nothing, so the request follows the end of the hold.
-        let is_held = restore::get_awaited_devices(step.transaction)?.is_some();
-        let budget_count = if is_held { 0 } else { escrow::count_budgets(step.transaction)? };
-        self.settled_budget_count = self.settled_budget_count.min(budget_count);
-        let mut tickets = contract::list_tickets(step.transaction, step.principal.device)?;
-        self.returned_tickets.retain(|_, position| *position > cursor_position);
-        tickets.retain(|ticket| !self.returned_tickets.contains_key(ticket));
-        self.returned_tickets.extend(tickets.iter().map(|&ticket| (ticket, Position::MAX)));
-        if budget_count > self.settled_budget_count || !tickets.is_empty() {
-            self.settled_budget_count = budget_count;
-            let sent = SentRequest::for_store(sent_at);
-            requests.push((request::Request::Contract(Request::Settle { holder: step.process.holder, tickets }), sent));
-        }
-        self.end_waits(step, entries, cursor_position)?;
-        for is_live in [true, false] {
-            let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
-            let busy_ids: BTreeSet<&str> = in_flight.filter_map(|request| request.request_id.as_deref()).collect();
-            let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len());
-            for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
-                if free_count == 0 {
-                    break;
-                }
-                let request_id = entry.submission.request_id.as_str();
-                if busy_ids.contains(request_id)
-                    || self.waiting.contains_key(request_id)
-                    || !needs_request(step, entry)?
-                {
-                    continue;
-                }
-                if matches!(entry.progress.phase, Phase::Unsent(_)) && self.connection_token.is_none() {
-                    self.first_sent.insert(request_id.to_owned());
-                }
-                let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
-                entry.record_send(step.transaction, step.process.nonce)?;
-                step.holder.record_send(step.transaction)?;
-                let sent = SentRequest { request_id, is_cancellation, is_live, revision: entry.revision, sent_at };
-                requests.push((request::Request::Contract(build_request(step, entry)), sent));
-                free_count -= 1;
-            }
-        }
-        Ok(requests)
-    }
-
-    /// Removes the waits that are over, and those of the actions that have ended.
-    fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &[Entry], cursor_position: Position) -> Result<()> {
-        if self.waiting.is_empty() {
-            return Ok(());
-        }
-        let mut room =
-            if cursor_position < self.full_position { 0 } else { contract::count_free_hold_slots(step.transaction)? };
-        room = room.saturating_sub(self.in_flight.len());
-        let mut previous = std::mem::take(&mut self.waiting);
-        for entry in entries {
-            let Some((request_id, (mut wait, is_cancellation))) = previous.remove_entry(&entry.submission.request_id)
-            else {
-                continue;
-            };
-            let is_over = match &mut wait {
-                _ if is_cancellation != entry.progress.phase.is_cancelling() => true,
-                Wait::Decision { deadline_ms } => {
-                    deadline_ms.take_if(|deadline_ms| *deadline_ms <= step.now.boot_time.uptime_ms);
-                    // A permit's request that the gate holds has found the commit lost, and waits for its report.
-                    !entry.is_held()
-                        && (entry.progress.phase.is_replicated()
-                            && restore::get_awaited_devices(step.transaction)?.is_none())
-                }
-                Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
-                Wait::Permit { cursor_position: position } => *position != cursor_position,
-                Wait::NextSession => false,
-            };
-            if !is_over {
-                self.waiting.insert(request_id, (wait, is_cancellation));
-            }
-        }
-        Ok(())
-    }
-}
-
-fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
-    let (submission, progress) = (&entry.submission, &entry.progress);
-    if progress.phase.is_cancelling() {
-        return Ok(entry.is_held() || submission.executor != Executor::None);
-    }
-    if !entry.is_held() {
-        return Ok(step.can_execute(submission) && awaits_permit(step, entry)?);
-    }
-    // Without a handler an action is sent only to be refused.
-    Ok(step.can_execute(submission) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
-}
-
-fn build_request(step: &Step<'_, '_>, entry: &Entry) -> Request {
-    let (submission, progress) = (&entry.submission, &entry.progress);
-    if progress.phase.is_cancelling() {
-        let (request_id, kind) = (submission.request_id.clone(), submission.kind.clone());
-        return Request::CancelSubmission { request_id, content_hash: submission.content_hash, kind };
-    }
-    let payload = submission.payload.clone().filter(|_| submission.executor == Executor::Cloud);
-    let attempt = Attempt {
-        age_ms: step.now.estimate_age_ms(progress.submitted_at),
-        not_before_ms: progress.not_before_ms,
-        process: (submission.executor == Executor::Device).then_some(step.process),
-    };
-    Request::Submit { submission: Submission { payload, ..submission.clone() }, attempt }
 }

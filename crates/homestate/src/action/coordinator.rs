@@ -29,19 +29,19 @@ const STATUS_QUEUE_LENGTH: usize = 1024;
 
 /// The part of a [`Store`] that runs actions. Its lock is taken before the store's.
 pub(crate) struct ActionRuntime {
-    agent: Mutex<Agent>,
+    coordinator: Mutex<Coordinator>,
     guard: Arc<dyn RollbackGuard>,
     /// Each session that the cloud has welcomed holds a clone.
     pub(super) connection_token: Arc<()>,
     /// Notified when a session has something to send or an effect has started or ended.
     pub(super) changes: watch::Sender<()>,
-    /// Notified when there are new [`Agent::started_effects`].
+    /// Notified when there are new [`Coordinator::started_effects`].
     pub(super) effect_starts: Notify,
     /// Spawns the task that runs started effects.
     pub(super) effect_runner: Once,
 }
 
-pub(super) struct Agent {
+pub(super) struct Coordinator {
     nonce: u64,
     /// `None` after a failed step.
     state: Option<State>,
@@ -76,7 +76,7 @@ pub(super) struct Step<'a, 'b> {
     pub process: Process,
     pub now: LocalTime,
     pub is_connected: bool,
-    /// [`Agent::revision`] before the step.
+    /// [`Coordinator::revision`] before the step.
     pub revision: u64,
     pub results: &'a [(String, EffectResult)],
     handler: Option<&'a dyn EffectHandler>,
@@ -95,7 +95,7 @@ pub(super) struct Output {
 
 impl ActionRuntime {
     pub fn new(options: &Options) -> Self {
-        let agent = Agent {
+        let coordinator = Coordinator {
             nonce: options.random.generate_u64(),
             state: None,
             rebuild_count: 0,
@@ -111,7 +111,7 @@ impl ActionRuntime {
         };
         let (guard, changes) = (options.guard.clone(), watch::Sender::new(()));
         Self {
-            agent: Mutex::new(agent),
+            coordinator: Mutex::new(coordinator),
             guard,
             connection_token: Arc::new(()),
             changes,
@@ -121,11 +121,11 @@ impl ActionRuntime {
     }
 
     pub(super) fn is_locked(&self) -> bool {
-        self.agent.is_locked()
+        self.coordinator.is_locked()
     }
 
-    pub(super) fn lock(&self) -> MutexGuard<'_, Agent> {
-        self.agent.lock()
+    pub(super) fn lock(&self) -> MutexGuard<'_, Coordinator> {
+        self.coordinator.lock()
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -133,7 +133,7 @@ impl ActionRuntime {
     }
 }
 
-impl Agent {
+impl Coordinator {
     pub fn subscribe(&mut self) -> broadcast::Receiver<Arc<ActionStatus>> {
         self.subscribers.get_or_insert_with(|| broadcast::Sender::new(STATUS_QUEUE_LENGTH)).subscribe()
     }

@@ -1,0 +1,137 @@
+//! Chooses the next requests of a session: the store's own, then live actions, then the backlog.
+
+use std::collections::BTreeSet;
+
+use homestate_core::{
+    Position,
+    contract::{self, Attempt, Executor, Request, Submission},
+    escrow, request, restore,
+    view::ItemView,
+};
+
+use super::{ActionSession, SentRequest, Wait};
+use crate::{
+    Result,
+    action::{coordinator::Step, entry::Entry, phase::Phase, progress::awaits_permit},
+};
+
+/// Of the live actions, and of the backlog.
+const MAX_REQUESTS_IN_FLIGHT: usize = 256;
+
+impl ActionSession {
+    pub(super) fn collect_requests(
+        &mut self,
+        step: &mut Step<'_, '_>,
+        entries: &mut [Entry],
+    ) -> Result<Vec<(request::Request, SentRequest)>> {
+        let (sent_at, cursor_position) = (step.now.boot_time, step.transaction.get_knowledge()?.cursor.position);
+        let mut requests = Vec::new();
+        self.grant_wait.advance(step)?;
+        if let Some(report) = self.reporter.take_request(step)? {
+            requests.push((request::Request::Restore(report), SentRequest::for_store(sent_at)));
+        }
+        // A held household settles nothing, so the request follows the end of the hold.
+        let is_held = restore::get_awaited_devices(step.transaction)?.is_some();
+        let budget_count = if is_held { 0 } else { escrow::count_budgets(step.transaction)? };
+        self.settled_budget_count = self.settled_budget_count.min(budget_count);
+        let mut wait_ids = contract::list_sync_wait_ids(step.transaction, step.principal.device)?;
+        self.answered_waits.retain(|_, position| *position > cursor_position);
+        wait_ids.retain(|wait_id| !self.answered_waits.contains_key(wait_id));
+        self.answered_waits.extend(wait_ids.iter().map(|&wait_id| (wait_id, Position::MAX)));
+        if budget_count > self.settled_budget_count || !wait_ids.is_empty() {
+            self.settled_budget_count = budget_count;
+            let sent = SentRequest::for_store(sent_at);
+            requests
+                .push((request::Request::Contract(Request::Settle { holder: step.process.holder, wait_ids }), sent));
+        }
+        self.end_waits(step, entries, cursor_position)?;
+        for is_live in [true, false] {
+            let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
+            let busy_ids: BTreeSet<&str> = in_flight.filter_map(|request| request.request_id.as_deref()).collect();
+            let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len());
+            for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
+                if free_count == 0 {
+                    break;
+                }
+                let request_id = entry.submission.request_id.as_str();
+                if busy_ids.contains(request_id)
+                    || self.waiting.contains_key(request_id)
+                    || !needs_request(step, entry)?
+                {
+                    continue;
+                }
+                if matches!(entry.progress.phase, Phase::Unsent(_)) && self.connection_token.is_none() {
+                    self.first_sent.insert(request_id.to_owned());
+                }
+                let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
+                entry.record_send(step.transaction, step.process.nonce)?;
+                step.holder.record_send(step.transaction)?;
+                let sent = SentRequest { request_id, is_cancellation, is_live, revision: entry.revision, sent_at };
+                requests.push((request::Request::Contract(build_request(step, entry)), sent));
+                free_count -= 1;
+            }
+        }
+        Ok(requests)
+    }
+
+    /// Removes the waits that are over, and those of the actions that have ended.
+    fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &[Entry], cursor_position: Position) -> Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
+        let mut room =
+            if cursor_position < self.full_position { 0 } else { contract::count_free_hold_slots(step.transaction)? };
+        room = room.saturating_sub(self.in_flight.len());
+        let mut previous = std::mem::take(&mut self.waiting);
+        for entry in entries {
+            let Some((request_id, (mut wait, is_cancellation))) = previous.remove_entry(&entry.submission.request_id)
+            else {
+                continue;
+            };
+            let is_over = match &mut wait {
+                _ if is_cancellation != entry.progress.phase.is_cancelling() => true,
+                Wait::Decision { deadline_ms } => {
+                    deadline_ms.take_if(|deadline_ms| *deadline_ms <= step.now.boot_time.uptime_ms);
+                    // A permit's request that the gate holds has found the commit lost, and waits for its report.
+                    !entry.is_held()
+                        && (entry.progress.phase.is_replicated()
+                            && restore::get_awaited_devices(step.transaction)?.is_none())
+                }
+                Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
+                Wait::Permit { cursor_position: position } => *position != cursor_position,
+                Wait::NextSession => false,
+            };
+            if !is_over {
+                self.waiting.insert(request_id, (wait, is_cancellation));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+    let (submission, progress) = (&entry.submission, &entry.progress);
+    if progress.phase.is_cancelling() {
+        return Ok(entry.is_held() || submission.executor != Executor::None);
+    }
+    if !entry.is_held() {
+        return Ok(step.can_execute(submission) && awaits_permit(step, entry)?);
+    }
+    // Without a handler an action is sent only to be refused.
+    Ok(step.can_execute(submission) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
+}
+
+fn build_request(step: &Step<'_, '_>, entry: &Entry) -> Request {
+    let (submission, progress) = (&entry.submission, &entry.progress);
+    if progress.phase.is_cancelling() {
+        let (request_id, kind) = (submission.request_id.clone(), submission.kind.clone());
+        return Request::CancelSubmission { request_id, content_hash: submission.content_hash, kind };
+    }
+    let payload = submission.payload.clone().filter(|_| submission.executor == Executor::Cloud);
+    let attempt = Attempt {
+        age_ms: step.now.estimate_age_ms(progress.submitted_at),
+        not_before_ms: progress.not_before_ms,
+        process: (submission.executor == Executor::Device).then_some(step.process),
+    };
+    Request::Submit { submission: Submission { payload, ..submission.clone() }, attempt }
+}

@@ -1,6 +1,5 @@
 //! Contracts, effects and escrow, between real stores and a real authority.
 
-mod archive;
 mod cloud_restore;
 mod contested;
 mod contracts;

@@ -1,4 +1,5 @@
-//! What a node tells the cluster about its own configuration: its addresses, and the settings that must agree.
+//! What a node tells the cluster about its own configuration: its addresses, the settings that must agree, and
+//! the nodes with which the cluster started.
 
 use std::{
     collections::BTreeMap,
@@ -7,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use homestate_consensus::{ClusterChange, NodeInfo, SettingsDigest};
+use homestate_consensus::{ClusterChange, ClusterMap, NodeInfo, SettingsDigest};
 use ring::digest::{SHA256, digest};
 
 use crate::{Node, config::WebhookConfig, files};
@@ -69,5 +70,19 @@ pub(crate) async fn announce_addresses(node: Arc<Node>) {
             return node.consensus.stop().await;
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Release 0.1.0 removed nodes without revoking them. The initial nodes that the map lacks are such nodes.
+pub(crate) async fn revoke_removed_nodes(node: Arc<Node>) {
+    let find_removed = |map: Arc<ClusterMap>| {
+        let (revoked, mut ids) =
+            (map.list_revoked_nodes(), node.config.cluster.initial_nodes.iter().map(|node| node.id));
+        ids.find(|id| !map.nodes.contains_key(id) && !revoked.contains(id))
+    };
+    while let Some(id) = find_removed(node.consensus.get_cluster_map()).filter(|_| node.is_member(node.get_id())) {
+        if node.consensus.change_cluster(ClusterChange::RevokeNode(id)).await.is_err() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
     }
 }

@@ -125,6 +125,8 @@ pub struct AdmissionConfig {
     pub max_handshake_count: usize,
     /// The connections to the HTTP listener. Further ones wait in the listen queue.
     pub max_http_connection_count: usize,
+    /// The webhook requests in progress. Further effects wait.
+    pub max_webhook_connection_count: usize,
     /// The bulk bytes that the node holds between receiving and committing or sending them.
     pub max_bulk_bytes: usize,
     /// While this many households wait for bulk capacity, new sessions that need it are refused.
@@ -139,6 +141,7 @@ impl Default for AdmissionConfig {
             max_connection_count: 250_000,
             max_handshake_count: 8192,
             max_http_connection_count: 16_384,
+            max_webhook_connection_count: crate::outbox::MAX_CONNECTIONS,
             max_bulk_bytes: 256 << 20,
             max_bulk_waiter_count: 512,
             retry_after_ms: 2000,
@@ -200,6 +203,7 @@ impl Config {
                 limits.max_connection_count,
                 limits.max_handshake_count,
                 limits.max_http_connection_count,
+                limits.max_webhook_connection_count,
                 limits.max_bulk_bytes,
                 limits.max_bulk_waiter_count
             ]

@@ -8,7 +8,7 @@ use std::{
 
 use crate::config::Config;
 
-/// For the WAL, snapshots, checkpoints, other nodes and webhooks. Under a low limit it is a quarter of the limit.
+/// For the WAL, snapshots, checkpoints and other nodes. Under a low limit it is a quarter of the limit.
 const MAX_INTERNAL_DESCRIPTORS: usize = 4096;
 /// Takes 2 MB of kernel memory.
 const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 18;
@@ -40,6 +40,7 @@ pub(crate) fn fit_descriptor_limit(config: &mut Config, limit: usize) {
         (&mut storage.max_open_files, 1, limit / 8),
         (&mut admission.max_handshake_count, 1, limit / 8),
         (&mut admission.max_http_connection_count, 2, limit / 8),
+        (&mut admission.max_webhook_connection_count, 1, limit / 8),
         (&mut admission.max_connection_count, 1, limit),
     ];
     for (count, descriptors_each, max_descriptors) in shares {
@@ -51,6 +52,26 @@ pub(crate) fn fit_descriptor_limit(config: &mut Config, limit: usize) {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+    use crate::launcher::{ClusterDirectory, ClusterOptions};
+
+    #[test]
+    fn connections_and_caches_leave_a_reserve_under_every_limit() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::create(root.path(), ClusterOptions::for_loopback(1, None).unwrap()).unwrap();
+        let defaults = Config::load(&directory.get_config_path(1)).unwrap();
+        for limit in [256, 1024, 4096, 20_000, 1 << 20] {
+            let mut config = defaults.clone();
+            fit_descriptor_limit(&mut config, limit);
+            let counts = &config.admission;
+            let total = config.storage.max_open_files
+                + counts.max_connection_count
+                + counts.max_handshake_count
+                + 2 * counts.max_http_connection_count
+                + counts.max_webhook_connection_count;
+            assert!(limit - total >= (limit / 4).min(4096) && counts.max_connection_count >= limit / 5, "{counts:?}");
+            assert_eq!(config == defaults, limit == 1 << 20);
+        }
+    }
 
     #[test]
     fn the_descriptor_table_covers_the_limit() {

@@ -97,6 +97,7 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
 fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
     let secrets = NodeSecrets::load(&config.credentials_directory, config.node.id)?;
     let outbox = outbox::Outbox::new(&config.webhooks)?;
+    outbox.set_connection_limit(config.admission.max_webhook_connection_count);
     let settings_digest = announcements::compute_settings_digest(&config.webhooks)?;
     let credentials = secrets.credentials.clone();
     let (id, host) = (config.node.id, get_host(&config.node.http_address));
@@ -172,6 +173,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(announcements::report_settings(node.clone()));
     tokio::spawn(announcements::announce_addresses(node.clone()));
     tokio::spawn(crate::public_addresses::push_address_lists(node.clone()));
+    tokio::spawn(announcements::revoke_removed_nodes(node.clone()));
     tokio::spawn(health::log_stalled_shards(node.clone()));
     tokio::spawn(trust::end_outdated_sessions(node.clone()));
     let mut listeners = JoinSet::new();

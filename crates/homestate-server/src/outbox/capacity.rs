@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A household's first connection comes from this pool, for which its later ones do not compete.
 const MAX_FIRST_CONNECTIONS: usize = 1024;
 const MAX_FURTHER_CONNECTIONS: usize = 256;
+pub(crate) const MAX_CONNECTIONS: usize = MAX_FIRST_CONNECTIONS + MAX_FURTHER_CONNECTIONS;
 pub(super) const MAX_CONNECTIONS_PER_HOUSEHOLD: usize = 32;
 
 pub(super) struct Capacity {
@@ -35,6 +36,14 @@ impl Capacity {
     pub fn new() -> Self {
         let [first, further] = [MAX_FIRST_CONNECTIONS, MAX_FURTHER_CONNECTIONS].map(Semaphore::new).map(Arc::new);
         Self { first, further, households: Mutex::default() }
+    }
+
+    /// Resizes both pools in proportion, to `connection_count` together. Call it before the first permit is taken.
+    pub fn set_limit(&self, connection_count: usize) {
+        for (pool, default_count) in [(&self.first, MAX_FIRST_CONNECTIONS), (&self.further, MAX_FURTHER_CONNECTIONS)] {
+            pool.forget_permits(default_count);
+            pool.add_permits((connection_count.saturating_mul(default_count) / MAX_CONNECTIONS).max(1));
+        }
     }
 
     pub async fn acquire_permit(&self, household: HouseholdId) -> Permit {

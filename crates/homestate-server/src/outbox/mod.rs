@@ -34,6 +34,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+pub(crate) use self::capacity::MAX_CONNECTIONS;
 pub(crate) use self::node::{observe_activation, observe_append, sweep_shards};
 pub use self::webhook::WebhookConfig;
 use self::{capacity::Capacity, metrics::Counters, webhook::Target};
@@ -89,6 +90,10 @@ impl Outbox {
             attempts: RwLock::new(()),
             counters: Counters::new(),
         }))
+    }
+
+    pub fn set_connection_limit(&self, connection_count: usize) {
+        self.capacity.set_limit(connection_count);
     }
 
     pub fn has_targets(&self) -> bool {

@@ -43,11 +43,43 @@ impl Browser {
     #[track_caller]
     fn wait_for_text(&self, id: &str, expected: &str) {
         wait_until(&format!("#{id} shows {expected:?}"), || {
-            self.evaluate(&format!("document.getElementById('{id}').innerText")).as_str().unwrap().contains(expected)
+            self.evaluate(&format!("document.getElementById('{id}')?.innerText ?? ''"))
+                .as_str()
+                .unwrap()
+                .contains(expected)
         });
     }
 
+    fn open_console(device: &Device) -> Self {
+        let browser = Self::start();
+        browser.session.post("url", json!({ "url": device.call(&["console"])["url"] }));
+        browser
+    }
+
+    /// Clicks the first button that is labelled `label` as soon as a change of the page makes `condition` true, once.
+    /// That is sooner than a person could read the change.
+    fn click_after_change(&self, condition: &str, label: &str) {
+        self.evaluate(&format!(
+            "new MutationObserver((_, observer) => {{
+                if (!({condition})) return;
+                observer.disconnect();
+                [...document.querySelectorAll('button')].find((button) => button.innerText === '{label}').click();
+                document.title = 'clicked';
+            }}).observe(document.body, {{ childList: true, characterData: true, subtree: true }})"
+        ));
+    }
+
+    fn wait_for_scripted_click(&self) {
+        wait_until("the script has clicked", || self.evaluate("document.title") == "clicked");
+        self.evaluate("document.title = 'homestate'");
+    }
+
     fn click_element(&self, xpath: &str) {
+        let is_enabled = format!(
+            "document.evaluate({:?}, document).booleanValue",
+            format!("boolean(({xpath})[1][not(@aria-disabled)])")
+        );
+        wait_until("the button is enabled", || self.evaluate(&is_enabled) == true);
         let found = self.session.post("element", json!({ "using": "xpath", "value": xpath }));
         let element = found["value"].as_object().unwrap().values().next().unwrap().as_str().unwrap();
         self.session.post(&format!("element/{element}/click"), json!({}));
@@ -134,4 +166,86 @@ fn console_shows_the_household_live_and_resolves_with_a_click() {
     wait_until("the outcome is reported", || {
         laptop.call(&["action", "status", "train-to-basel"])["outcome"] == "succeeded"
     });
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_ignores_a_click_on_what_has_just_moved_or_changed() {
+    let fixture = Fixture::start();
+    let [phone, laptop, watch] = fixture.join_owners(["phone", "laptop", "watch"]);
+    for (device, value) in [(&phone, "phone"), (&laptop, "laptop"), (&watch, "watch")] {
+        ["a", "b"].into_iter().for_each(|key| drop(device.call(&["put", key, &format!("{value} {key}")])));
+    }
+    sync_devices(&[&phone, &laptop]);
+    let _daemon = laptop.start_daemon(&[]);
+    let browser = Browser::open_console(&laptop);
+    browser.wait_for_text("conflicts", "phone b");
+
+    browser.click_after_change(
+        "['watch a', 'watch b'].every((text) => document.body.innerText.includes(text))",
+        "Keep this",
+    );
+    sync_devices(&[&watch]);
+    browser.wait_for_scripted_click();
+
+    browser.click_after_change("!document.getElementById('conflicts').innerText.includes('phone a')", "Keep this");
+    browser.click_element("//div[pre[. = 'watch a']]/button");
+    browser.wait_for_scripted_click();
+    browser.click_element("//div[pre[. = 'laptop b']]/button");
+    browser.wait_for_text("conflicts", "No conflicts");
+    assert_eq!([laptop.get_values("a"), laptop.get_values("b")], [["watch a"], ["laptop b"]]);
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_a_lost_cancellation_unsent_spends_and_iso_exponents() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    laptop.set_up_contracts();
+    for currency in ["HUF", "IQD", "JPY"] {
+        laptop.call(&[
+            "budget",
+            "set",
+            &currency.to_lowercase(),
+            "--limit=123456",
+            "--currency",
+            currency,
+            "--period=week",
+        ]);
+    }
+    laptop.call(&["budget", "split", "weekly", "laptop=3000"]);
+    sync_devices(&[&laptop]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let browser = Browser::open_console(&laptop);
+    for expected in ["1,234.56 per week", "123.456 per week", "123,456 per week"] {
+        browser.wait_for_text("budgets", expected);
+    }
+
+    browser.wait_for_text("unsynced", "Everything saved here is in the cloud");
+    let purchase =
+        json!({ "request_id": "milk", "kind": "buy_groceries", "spend": { "budget": "weekly", "amount": 5 } });
+    laptop.submit_action(&purchase, &["--offline"]).expect_json(0);
+    browser.wait_for_text("unsynced", "Changes not yet in the cloud");
+
+    drop((browser, daemon));
+    let _daemon = laptop.start_daemon(&[]);
+    let browser = Browser::open_console(&laptop);
+    let mut booking = laptop.plan_booking("flight");
+    (booking["executor"], booking["fresh_from"]) = ("none".into(), json!([phone.call(&["status"])["device"]]));
+    laptop.submit_action(&booking, &[]).expect_json(3);
+    browser.wait_for_text("actions", "Held");
+    // The page shows the action as held for as long as its refreshes are blocked.
+    browser.evaluate(
+        "(window.originalFetch = fetch.bind(window), window.isReleased = new Promise((resolve) => (window.release = resolve)),
+          window.fetch = async (url, options) => {
+              if (url.endsWith('cancel')) release(); else await isReleased;
+              return originalFetch(url, options);
+          }, 0)",
+    );
+    sync_devices(&[&phone, &laptop]);
+    browser.click_element("//button[. = 'Cancel']");
+    browser.wait_for_text("actions", "The cancellation came too late");
+    browser.session.post("refresh", json!({}));
+    browser.click_element("//button[. = 'Dismiss']");
+    browser.wait_for_text("actions", "Nothing is held");
 }

@@ -1,5 +1,7 @@
 // The wording of amounts, times and action states.
 
+import { CURRENCY_EXPONENTS } from "./currencies.js";
+
 const REASONS = {
   stale_read: "Something it relied on changed after it was planned.",
   conflict: "It relied on an item that has conflicting versions.",
@@ -32,6 +34,10 @@ export function describeAction(action) {
     const text = "It started, but whether it took effect is not known. It stays charged and will not run again.";
     return { rank: 0, label: "Unknown", tone: "bad", text };
   }
+  if (action.is_cancellation_lost) {
+    const text = "The cancellation came too late: it had already been committed, and any cost is charged.";
+    return { rank: 0, label: "Not cancelled", tone: "bad", text };
+  }
   if (action.contested) {
     const text = "It ran, but a change made at the same time on another device arrived later. Check that it is still right.";
     return { rank: 1, label: "Contested", tone: "warning", text };
@@ -43,9 +49,11 @@ export function describeAction(action) {
 }
 
 export function formatAmount(minorUnits, currency) {
-  if (!currency) return String(minorUnits);
-  const format = new Intl.NumberFormat(undefined, { style: "currency", currency });
-  return format.format(minorUnits / 10 ** format.resolvedOptions().maximumFractionDigits);
+  // The browser's own digits are for display, and differ from ISO 4217's for HUF, IQD and others.
+  const digits = CURRENCY_EXPONENTS[currency];
+  if (digits === undefined) return `${minorUnits} minor units${currency ? ` of ${currency}` : ""}`;
+  const options = { style: "currency", currency, minimumFractionDigits: digits, maximumFractionDigits: digits };
+  return new Intl.NumberFormat(undefined, options).format(minorUnits / 10 ** digits);
 }
 
 export function formatAge(timestampMs) {

@@ -1,32 +1,35 @@
-// Fetches the state after each commit, and replaces the sections whose content changed.
+// Fetches the state after each commit, and renders it.
 
 import { callOperation, followCommits, listActions, loadToken } from "./api.js";
-import * as views from "./views.js";
+import { markLostCancellations } from "./cancellations.js";
+import { guardButtons } from "./click-guard.js";
+import { render } from "./preact.js";
+import { renderPage } from "./views.js";
 
-const SECTIONS = {
-  connection: views.renderConnection,
-  conflicts: views.renderConflicts,
-  actions: views.renderActions,
-  budgets: views.renderBudgets,
-  devices: views.renderDevices,
-  unsynced: views.renderUnsynced,
-};
 const MIN_REFRESH_INTERVAL_MS = 250;
 /** The connection state and the ages change without a commit. */
 const POLL_INTERVAL_MS = 5000;
 const RECONNECT_DELAY_MS = 1000;
 
 const errors = { refresh: "", click: "" };
-const renderedContent = new Map();
+let state = null;
+let isClickRunning = false;
 let requestRefresh = () => {};
 
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
-async function runAndShowError(source, operation) {
+async function runAndRender(source, operation) {
   errors[source] = await operation().then(() => "", (error) => error.message);
-  const banner = document.getElementById("error");
-  banner.textContent = errors.refresh || errors.click;
-  banner.hidden = !banner.textContent;
+  render(renderPage(state && { ...state, runClick }, errors.refresh || errors.click), document.body);
+  guardButtons(document.body);
+}
+
+async function runClick(operation) {
+  if (isClickRunning) return;
+  isClickRunning = true;
+  await runAndRender("click", operation);
+  isClickRunning = false;
+  requestRefresh();
 }
 
 async function fetchState() {
@@ -34,31 +37,14 @@ async function fetchState() {
     ...["status", "device/list", "conflicts", "unsynced", "budget/list"].map((name) => callOperation(name)),
     listActions(),
   ]);
-  return { status, devices, conflicts, unsynced, budgets, actions };
-}
-
-function renderState(state) {
-  for (const [id, renderSection] of Object.entries(SECTIONS)) {
-    const section = document.getElementById(id);
-    const rendered = section.cloneNode();
-    rendered.append(...renderSection(state));
-    const buttons = [...rendered.querySelectorAll("button")];
-    if (renderedContent.get(id)?.isEqualNode(rendered)) {
-      // The elements stay, with their focus and selection. Only their requests, which hold tokens, are renewed.
-      section.querySelectorAll("button").forEach((button, index) => (button.request = buttons[index].request));
-    } else {
-      renderedContent.set(id, rendered.cloneNode(true));
-      section.replaceChildren(...rendered.childNodes);
-    }
-  }
-  document.querySelector("main").hidden = false;
+  state = { status, devices, conflicts, unsynced, budgets, actions: markLostCancellations(actions) };
 }
 
 async function runRefreshLoop() {
   for (;;) {
     const requested = new Promise((resolve) => (requestRefresh = resolve));
     const startedAtMs = performance.now();
-    await runAndShowError("refresh", async () => renderState(await fetchState()));
+    await runAndRender("refresh", fetchState);
     // On a large store the console takes at most a fifth of the daemon's time.
     await sleep(Math.max(MIN_REFRESH_INTERVAL_MS, 4 * (performance.now() - startedAtMs)));
     await Promise.race([requested, sleep(POLL_INTERVAL_MS)]);
@@ -74,13 +60,6 @@ async function runStreamLoop() {
   }
 }
 
-document.addEventListener("click", async ({ target: button }) => {
-  if (!button.request) return;
-  button.disabled = true;
-  await runAndShowError("click", () => callOperation(button.request.operation, button.request.parameters));
-  button.disabled = false;
-  requestRefresh();
-});
 window.addEventListener("hashchange", loadToken);
 
 loadToken();

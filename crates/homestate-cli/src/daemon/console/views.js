@@ -1,27 +1,27 @@
 // One function per section. Each maps the fetched state to elements; text is only ever a text node.
 
+import { callOperation } from "./api.js";
+import { setCancellationRequested } from "./cancellations.js";
+import { isDeliberateClick } from "./click-guard.js";
 import { describeAction, formatAge, formatAmount, formatValue } from "./format.js";
+import { Fragment, h } from "./preact.js";
 
 const MAX_ROWS = 50;
 const CLOUD_DEVICE = "0000000000000000";
 
 function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children.filter((child) => child !== null && child !== false));
-  return element;
+  return h(tag, { class: className }, ...children);
 }
 
-/** main.js calls `operation` when the button is clicked. */
-function createButton(label, operation, parameters) {
-  const button = createElement("button", "", label);
-  button.request = { operation, parameters };
-  return button;
+/** `subject` is whatever the user must have seen for the click to mean `operation`. */
+function createButton(state, label, subject, operation) {
+  const onClick = (event) => isDeliberateClick(event) && state.runClick(operation);
+  return h("button", { "data-subject": JSON.stringify([label, subject]), onClick }, label);
 }
 
-function renderRows(rows, renderRow, emptyText, totalCount = rows.length) {
+function renderRows(rows, getKey, renderRow, emptyText, totalCount = rows.length) {
   if (totalCount === 0) return [createElement("p", "muted", emptyText)];
-  const shown = rows.slice(0, MAX_ROWS).map(renderRow);
+  const shown = rows.slice(0, MAX_ROWS).map((row) => h(Fragment, { key: getKey(row) }, renderRow(row)));
   return totalCount > shown.length ? [...shown, createElement("p", "muted", `and ${totalCount - shown.length} more`)] : shown;
 }
 
@@ -29,20 +29,22 @@ function getDeviceName(state, device) {
   return device === CLOUD_DEVICE ? "the cloud" : (state.devices.find((info) => info.device === device)?.name ?? device);
 }
 
-export function renderConnection({ status, ...state }) {
+function renderConnection({ status, ...state }) {
   const badge = createElement("span", `badge ${status.connected ? "good" : "warning"}`, status.connected ? "Connected" : "Offline");
   const cause = status.last_error ? [createElement("span", "muted", ` ${status.last_error}`)] : [];
   return [createElement("span", "muted", `on ${getDeviceName(state, status.device)} `), badge, ...cause];
 }
 
-export function renderConflicts(state) {
-  const renderVersion = ({ key, token }, { value, value_base64, deleted, ...version }) =>
+function renderConflicts(state) {
+  const renderVersion = ({ key, token, versions }, { value, value_base64, deleted, ...version }) =>
     createElement(
       "div",
       "version",
       createElement("p", "muted", `${getDeviceName(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
       createElement("pre", "", formatValue({ value, value_base64, deleted }, 10000)),
-      createButton(deleted ? "Delete it" : "Keep this", "write", { writes: [{ key, value, value_base64, deleted, replaces: token }] }),
+      createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
+        callOperation("write", { writes: [{ key, value, value_base64, deleted, replaces: token }] }),
+      ),
     );
   const renderItem = (item) =>
     createElement(
@@ -51,20 +53,29 @@ export function renderConflicts(state) {
       createElement("h3", "", createElement("code", "", item.key)),
       createElement("div", "versions", ...item.versions.map((version) => renderVersion(item, version))),
     );
-  return renderRows(state.conflicts, renderItem, "No conflicts.", state.status.conflict_count);
+  return renderRows(state.conflicts, (item) => item.key, renderItem, "No conflicts.", state.status.conflict_count);
 }
 
-function renderActionButtons(state, { request_id, device, state: actionState, outcome }) {
+function renderActionButtons(state, action) {
+  const { request_id, device, outcome } = action;
+  const createActionButton = (label, operation) => createButton(state, label, request_id, operation);
+  const reportOutcome = (outcome) => () => callOperation("action/report", { request_id, report: { outcome } });
+  const cancelAction = () => {
+    setCancellationRequested(action, true);
+    return callOperation("action/cancel", { request_id });
+  };
   if (device !== state.status.device) return [];
-  if (actionState === "held") return [createButton("Cancel", "action/cancel", { request_id })];
-  if (outcome !== "unknown") return [];
-  return [
-    createButton("It happened", "action/report", { request_id, report: { outcome: "succeeded" } }),
-    createButton("It did not happen", "action/report", { request_id, report: { outcome: "failed" } }),
-  ];
+  if (action.state === "held") return action.reason === "cancelling" ? [] : [createActionButton("Cancel", cancelAction)];
+  if (outcome === "unknown") {
+    return [
+      createActionButton("It happened", reportOutcome("succeeded")),
+      createActionButton("It did not happen", reportOutcome("failed")),
+    ];
+  }
+  return action.is_cancellation_lost ? [createActionButton("Dismiss", async () => setCancellationRequested(action, false))] : [];
 }
 
-export function renderActions(state) {
+function renderActions(state) {
   const getTime = (action) => action.decided_at_ms ?? 0;
   const rows = state.actions.map((action) => ({ action, ...describeAction(action) })).filter((row) => row.label);
   rows.sort((left, right) => left.rank - right.rank || getTime(right.action) - getTime(left.action));
@@ -88,18 +99,14 @@ export function renderActions(state) {
       buttons.length > 0 && createElement("div", "buttons", ...buttons),
     );
   };
-  return renderRows(rows, renderRow, "Nothing is held, refused, contested or unknown.");
+  return renderRows(rows, ({ action }) => `${action.device}/${action.request_id}`, renderRow, "Nothing is held, refused, contested or unknown.");
 }
 
-export function renderBudgets({ budgets }) {
+function renderBudgets({ budgets }) {
   const renderBudget = (budget) => {
     const format = (amount) => formatAmount(amount, budget.currency);
     const parts = [["spent", budget.spent], ["escrowed", budget.escrowed], ["free", budget.available]];
-    const segments = parts.map(([name, amount]) => {
-      const segment = createElement("span", name);
-      segment.style.flexGrow = amount;
-      return segment;
-    });
+    const segments = parts.map(([name, amount]) => h("span", { class: name, style: { flexGrow: String(amount) } }));
     const legend = parts.map(([name, amount]) =>
       createElement("span", "", createElement("span", `swatch ${name}`), `${format(amount)} ${name}`),
     );
@@ -113,10 +120,10 @@ export function renderBudgets({ budgets }) {
       budget.exposure > 0 && createElement("p", "bad", `${format(budget.exposure)} over the limit.`),
     );
   };
-  return renderRows(budgets, renderBudget, "No budgets.");
+  return renderRows(budgets, (budget) => budget.name, renderBudget, "No budgets.");
 }
 
-export function renderDevices({ devices, status }) {
+function renderDevices({ devices, status }) {
   const describeSync = (info) => {
     if (info.removed) return "removed";
     if (info.device === status.device && status.connected) return "connected now";
@@ -130,13 +137,47 @@ export function renderDevices({ devices, status }) {
       createElement("p", "muted", describeSync(info)),
     );
   const sorted = devices.toSorted((left, right) => left.removed - right.removed || left.name.localeCompare(right.name));
-  return renderRows(sorted, renderDevice, "No devices are known yet.");
+  return renderRows(sorted, (info) => info.device, renderDevice, "No devices are known yet.");
 }
 
-export function renderUnsynced({ unsynced }) {
+function renderUnsynced({ unsynced, status }) {
   const renderItem = ({ key, versions }) => {
     const version = versions.find((live) => !live.synced) ?? versions[0] ?? { deleted: true };
     return createElement("article", "", createElement("code", "", key), createElement("p", "muted", formatValue(version, 120)));
   };
-  return renderRows(unsynced.items, renderItem, "Everything saved here is in the cloud.", unsynced.item_count);
+  // Spends, outcomes and other records of the store itself are writes too, but no items.
+  const unsent = [
+    status.unsynced_writes > 0 && `Changes not yet in the cloud, spends and action records included: ${status.unsynced_writes}.`,
+    status.held_actions > 0 && `Actions that the cloud has not decided: ${status.held_actions}.`,
+  ].filter(Boolean);
+  const summary = unsent.join(" ") || "Everything saved here is in the cloud.";
+  const rows = renderRows(unsynced.items, (item) => item.key, renderItem, summary, unsynced.item_count);
+  return unsynced.item_count > 0 && unsent.length > 0 ? [...rows, createElement("p", "muted", summary)] : rows;
+}
+
+/** `state` is null until the first refresh. */
+export function renderPage(state, error) {
+  const renderSection = (title, id, render) => h("section", null, h("h2", null, title), h("div", { id }, render(state)));
+  return [
+    h("header", null, h("h1", null, "homestate"), h("p", { id: "connection", role: "status" }, state && renderConnection(state))),
+    h("p", { id: "error", role: "alert", hidden: !error }, error),
+    state &&
+      h(
+        "main",
+        null,
+        h(
+          "div",
+          null,
+          renderSection("Conflicts", "conflicts", renderConflicts),
+          renderSection("Actions that need attention", "actions", renderActions),
+        ),
+        h(
+          "div",
+          null,
+          renderSection("Budgets", "budgets", renderBudgets),
+          renderSection("Devices", "devices", renderDevices),
+          renderSection("Not yet in the cloud", "unsynced", renderUnsynced),
+        ),
+      ),
+  ];
 }

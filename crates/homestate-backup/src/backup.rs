@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use homestate_core::{Cursor, record::Record, view::ItemView};
-use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase, StorageError};
+use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase};
 
 use crate::{
     BackupError, BackupId, LedShard, Repository, Result, ShardEntry,
@@ -96,7 +96,8 @@ impl Repository {
             match self.upload_household(&household, reusable.remove(&id), sequence, &mut uploaded_bytes).await {
                 Ok(backup) => manifest.households.push(backup),
                 Err(_) if storage.is_deleted(id) => {}
-                Err(BackupError::Storage(error @ StorageError::HouseholdRemoved(_))) => {
+                // This replica is damaged or was replaced. The other shards are backed up without it.
+                Err(error @ (BackupError::Storage(_) | BackupError::Core(_))) => {
                     return Err(target.build_interruption(error));
                 }
                 Err(error) => return Err(error),

@@ -46,7 +46,7 @@ impl From<Error> for HomestateError {
             }
             Error::Core(Core::PermissionDenied(_))
             | Error::Untrusted { .. }
-            | Error::Closed(CloseReason::DeviceRemoved) => Self::PermissionDenied,
+            | Error::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => Self::PermissionDenied,
             Error::Core(Core::NotFound(_)) | Error::NotJoined { .. } => Self::NotFound,
             Error::Connection { .. } | Error::Closed(_) | Error::Timeout { .. } | Error::CertificateExpired => {
                 Self::Unavailable

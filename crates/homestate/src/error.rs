@@ -58,7 +58,9 @@ impl Error {
                 true
             }
             // A household is unknown while its cloud is being restored.
-            Self::Closed(reason) => !matches!(reason, CloseReason::DeviceRemoved | CloseReason::Failed(_)),
+            Self::Closed(reason) => {
+                !matches!(reason, CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted | CloseReason::Failed(_))
+            }
             _ => false,
         }
     }

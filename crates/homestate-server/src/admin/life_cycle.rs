@@ -94,7 +94,10 @@ pub async fn delete_household(
     node.consensus.read_barrier(household.shard, term).await?;
     if !node.storage.is_deleted(household) {
         // The external id is released first, so a retry after a failure still finds the household.
-        let record = node.read_household(household, |log| membership::get_household(log)).await?;
+        let record = node.read_household(household, |log| membership::get_household(log)).await;
+        // A damaged household can be deleted too. The next creation with its external id releases that.
+        let is_damaged = node.storage.list_damaged_households().contains(&household);
+        let record = record.or_else(|error| if is_damaged { Ok(None) } else { Err(error) })?;
         if let Some(external_id) = record.and_then(|record| record.external_id) {
             node.release_external_id(external_id, household).await?;
         }

@@ -25,6 +25,9 @@ use super::{
 };
 use crate::{Options, Result, Store, StoreTransaction};
 
+/// Exists while the household is known to be deleted.
+const DELETION_DOCUMENT_NAME: &str = "household_deleted";
+
 const STATUS_QUEUE_LENGTH: usize = 1024;
 
 /// The part of a [`Store`] that runs actions. Its lock is taken before the store's.
@@ -282,6 +285,19 @@ impl<'a> Step<'a, '_> {
     pub fn is_removed(&mut self) -> Result<bool> {
         let record = membership::get_device(self.transaction, self.principal.device)?;
         Ok(self.holder.document.is_removed || record.is_some_and(|record| record.is_removed()))
+    }
+
+    /// Reports whether the cloud last said that the household was deleted. A restore can bring it back.
+    pub fn is_household_deleted(&self) -> Result<bool> {
+        Ok(self.transaction.read_document::<()>(DELETION_DOCUMENT_NAME)?.is_some())
+    }
+
+    pub fn set_household_deleted(&mut self, is_deleted: bool) -> Result<()> {
+        match (self.is_household_deleted()?, is_deleted) {
+            (false, true) => self.transaction.write_document(DELETION_DOCUMENT_NAME, &()),
+            (true, false) => self.transaction.delete_document(DELETION_DOCUMENT_NAME),
+            _ => Ok(()),
+        }
     }
 
     /// Writes the start record. The effect is released after the guard has counted it.

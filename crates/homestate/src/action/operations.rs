@@ -169,7 +169,8 @@ impl Store {
 }
 
 fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<HolderId>> {
-    Ok((!step.holder.is_restored && !step.is_removed()?).then_some(step.process.holder))
+    let may_spend = !step.holder.is_restored && !step.is_removed()? && !step.is_household_deleted()?;
+    Ok(may_spend.then_some(step.process.holder))
 }
 
 pub(super) fn find_entry(entries: &[Entry], request_id: &str) -> Option<usize> {

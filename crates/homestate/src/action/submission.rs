@@ -140,6 +140,8 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     }
     let decision = if step.is_removed()? {
         LocalDecision::Refuse(contract::build_removal_cause())
+    } else if submission.spend.is_some() && step.is_household_deleted()? {
+        LocalDecision::Refuse(Cause::new(Reason::Cancelled, "the household was deleted"))
     } else if step.holder.has_cancelled(&submission)
         || contract::has_lost_cancellation(step.transaction, id.device, &submission)?
     {

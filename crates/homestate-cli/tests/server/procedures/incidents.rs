@@ -26,7 +26,7 @@ async fn incident_commands_may_be_repeated_beside_a_dead_node() {
     run_interrupted(&format!("household remove-device --household {household} {}", device.get_device_id()), directory)
         .await;
     assert!(device.sync().await.unwrap_err().to_string().contains("removed"));
-    expect_success(&format!("household delete --household {household} --yes"), directory).await;
+    run_interrupted(&format!("household delete --household {household} --yes"), directory).await;
     assert_eq!(cluster.run_command(&format!("household inspect --household {household}")).await.0, 1);
     load.finish(&cluster.admin).await;
 }

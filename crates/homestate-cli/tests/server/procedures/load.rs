@@ -57,6 +57,10 @@ impl Load {
         load
     }
 
+    pub fn get_first_household(&self) -> HouseholdId {
+        self.writers[0].household
+    }
+
     /// Returns when every household has committed an action that was submitted after this call.
     pub async fn wait_for_progress(&self) {
         let targets: Vec<_> = self.writers.iter().map(|writer| writer.commit_count.load(SeqCst) + 2).collect();

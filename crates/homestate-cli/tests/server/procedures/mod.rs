@@ -1,9 +1,11 @@
-//! The procedures of `docs/operations.md`: under load, with a node already dead, and interrupted and repeated.
+//! The procedures of `docs/operations.md` and `docs/backup.md`: under load, with a node already dead, and interrupted and repeated.
 
 mod addresses;
+mod backups;
 mod clocks;
 mod incidents;
 mod load;
+mod lost_quorums;
 mod nodes;
 mod secrets;
 mod webhooks;

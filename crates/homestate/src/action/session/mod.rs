@@ -82,6 +82,8 @@ pub(crate) struct ActionSession {
     first_sent: BTreeSet<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
+    /// What the cloud has said about the household since the last poll.
+    is_household_deleted: Option<bool>,
     reporter: Reporter,
     grant_wait: GrantWait,
     settled_budget_count: usize,
@@ -121,6 +123,7 @@ impl ActionSession {
             first_sent: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
+            is_household_deleted: None,
             reporter: Reporter::default(),
             grant_wait: GrantWait::default(),
             settled_budget_count: 0,
@@ -138,7 +141,9 @@ impl ActionSession {
             Event::Welcomed { .. } => {
                 self.connection_token = Some(store.actions.connection_token.clone());
                 self.first_sent.clear();
+                self.is_household_deleted = Some(false);
             }
+            Event::Closed(CloseReason::HouseholdDeleted) => self.is_household_deleted = Some(true),
             // The restored cloud may have lost the holds.
             Event::Rewound { .. } => (self.waiting, self.full_position) = Default::default(),
             Event::Closed(CloseReason::DeviceRemoved) => self.is_removed = true,
@@ -203,6 +208,9 @@ impl ActionSession {
         }
         for (request, result) in std::mem::take(&mut self.replies) {
             self.store_reply(step, entries, request, result)?;
+        }
+        if let Some(is_deleted) = self.is_household_deleted.take() {
+            step.set_household_deleted(is_deleted)?;
         }
         if self.is_removed {
             step.holder.document.is_removed = true;

@@ -1,0 +1,74 @@
+//! Shards that have lost their quorum are restored alone, as `docs/backup.md` describes.
+
+use homestate::HouseholdId;
+use homestate_server::admin::METADATA_SHARD;
+use serde_json::json;
+
+use super::{
+    backups::{Location, create_customer, erase_disks},
+    load::Load,
+    *,
+};
+
+async fn start_six_nodes() -> Cluster {
+    let nodes = ClusterOptions::for_loopback(6, None).unwrap().nodes;
+    Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(12))).await
+}
+
+async fn list_voters(cluster: &Cluster, household: HouseholdId) -> Vec<NodeId> {
+    let status = cluster.admin.get_node_status(cluster.inspect_household(household).await.leader).await.unwrap();
+    status.replicas.into_iter().find(|replica| replica.shard == household.shard).unwrap().voters
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shards_that_lost_two_or_three_disks_are_restored_while_the_others_serve() {
+    for lost_count in [2, 3] {
+        let (mut cluster, location) = (start_six_nodes().await, Location::create());
+        let (load, directory) = (Load::start(&cluster.admin).await, cluster.get_path().to_owned());
+        let customer = create_customer(&cluster, "customer").await;
+        location.back_up(&cluster).await;
+        let household = load.get_first_household();
+        let voters = list_voters(&cluster, household).await;
+        erase_disks(&mut cluster, &voters[..lost_count]);
+
+        let (exit_code, backup) = cluster.run_command(&format!("cluster backup {} --keep 1", location.option)).await;
+        let missed_shards = backup["missed_shards"].as_array().unwrap_or_else(|| panic!("{backup}"));
+        assert!(
+            exit_code == 1 && missed_shards.contains(&json!(household.shard)) && missed_shards.len() < 12,
+            "{backup}"
+        );
+        for _ in 0..10 {
+            cluster.create_household().await;
+        }
+        // Each attempt takes seconds before it changes anything, so the interruption comes after one group is recreated.
+        let survivor = *voters.last().unwrap();
+        let request = homestate_server::admin::RecreateGroup { shard: household.shard };
+        let path = "/v1/admin/node/recreate-group";
+        cluster
+            .admin
+            .call_node::<Value>(survivor, homestate_server::admin::Method::POST, path, &request)
+            .await
+            .unwrap();
+        let restore = expect_success("cluster restore --stalled-shards", &directory).await;
+        assert!(restore["restored_count"].as_u64() > Some(0) && restore["snapshot_count"] == 0, "{restore}");
+        cluster.processes.wait_until_healthy().await.unwrap();
+        assert_eq!(run_interrupted("cluster restore --stalled-shards", &directory).await["restored_count"], 0);
+        assert_eq!(create_customer(&cluster, "customer").await, customer);
+        assert_eq!(location.back_up(&cluster).await["household_count"], 15);
+        load.finish(&cluster.admin).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn last_node_of_a_cluster_without_backups_continues_and_takes_the_others_back() {
+    let mut cluster = Cluster::start().await;
+    let (load, directory) = (Load::start(&cluster.admin).await, cluster.get_path().to_owned());
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let restore = expect_success("cluster restore --stalled-shards", &directory).await;
+    assert_eq!(restore["shards"], json!([0, 1, 2, 3, 4, 5, METADATA_SHARD]));
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(4), &json!(4)));
+    load.wait_for_progress().await;
+    [1, 2].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    load.finish(&cluster.admin).await;
+}

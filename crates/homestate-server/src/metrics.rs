@@ -78,13 +78,13 @@ impl Metrics {
     }
 
     pub fn count_response(&self, response: &Response) {
-        use contract::{ActionState, Verdict};
+        use contract::{ActionState, GateReply};
         let state = match response {
             Response::Contract(contract::Response::Status(status)) => status.state,
-            Response::Contract(contract::Response::Verdict { verdict, .. }) => match verdict {
-                Verdict::Held { .. } | Verdict::Full { .. } => ActionState::Held,
-                Verdict::Decided { record, .. } if record.get_commit().is_some() => ActionState::Committed,
-                Verdict::Decided { .. } => ActionState::Refused,
+            Response::Contract(contract::Response::Gate { reply, .. }) => match reply {
+                GateReply::Held { .. } | GateReply::Full { .. } => ActionState::Held,
+                GateReply::Decided { record, .. } if record.get_commit().is_some() => ActionState::Committed,
+                GateReply::Decided { .. } => ActionState::Refused,
             },
             _ => return,
         };

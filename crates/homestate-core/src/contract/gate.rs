@@ -43,7 +43,7 @@ pub struct Attempt {
 
 /// The gate's answer to a submission or a cancellation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum GateReply {
     Decided {
         record: ActionRecord,
         permit: Permit,
@@ -74,7 +74,7 @@ pub(super) struct GateInput {
 }
 
 pub(super) enum GateOutput {
-    Answered(Verdict),
+    Answered(GateReply),
     /// The action waits for a recall, and has no record. Pass it in again.
     Deferred(Box<GateInput>),
 }
@@ -129,11 +129,11 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
             return Ok(GateOutput::Deferred(GateInput { expires_at_ms: Some(expires_at_ms), ..input }.into()));
         }
         CheckResult::Hold(cause, condition) => {
-            let verdict = hold_action(context, id, record, cause, IndexEntry { condition, expires_at_ms })?;
-            if matches!(verdict, Verdict::Held { .. }) {
+            let reply = hold_action(context, id, record, cause, IndexEntry { condition, expires_at_ms })?;
+            if matches!(reply, GateReply::Held { .. }) {
                 hold::store_content(context, id, &input.content)?;
             }
-            return Ok(GateOutput::Answered(verdict));
+            return Ok(GateOutput::Answered(reply));
         }
         CheckResult::Refuse(cause) => Transition::Refuse(cause),
         CheckResult::Commit(charge) => {
@@ -155,7 +155,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     }
     let has_permit = record.get_commit().is_some_and(|commit| commit.process.is_some());
     let permit = if has_permit { Permit::Granted } else { Permit::None };
-    Ok(GateOutput::Answered(Verdict::Decided { record, permit }))
+    Ok(GateOutput::Answered(GateReply::Decided { record, permit }))
 }
 
 /// Runs the checks in order. The debit is the last, so that no later check can fail.
@@ -257,9 +257,9 @@ pub(super) fn hold_action(
     mut record: ActionRecord,
     cause: Cause,
     entry: IndexEntry,
-) -> Result<Verdict> {
+) -> Result<GateReply> {
     if !HoldIndex::load(context.transaction)?.has_room_for(id) {
-        return Ok(Verdict::Full { cause, position: context.transaction.get_knowledge()?.cursor.position });
+        return Ok(GateReply::Full { cause, position: context.transaction.get_knowledge()?.cursor.position });
     }
     record.decision.apply(Transition::Hold(cause))?;
     if get_record_or_hold(context.transaction, id)?.as_ref() != Some(&record) {
@@ -270,7 +270,7 @@ pub(super) fn hold_action(
         Condition::Recall { deadline_ms } => Some(deadline_ms.abs_diff(context.now_ms)),
         _ => None,
     };
-    Ok(Verdict::Held { record, decision_delay_ms })
+    Ok(GateReply::Held { record, decision_delay_ms })
 }
 
 /// An idempotency key is taken while the action that it names has not ended without an effect.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, ActionId, ActionState, ActionStatus, Attempt, ContentHash, EffectResult, EffectState, Outbox, Policy,
-    Report, Submission, Verdict,
+    Action, ActionId, ActionState, ActionStatus, Attempt, ContentHash, EffectResult, EffectState, GateReply, Outbox,
+    Policy, Report, Submission,
 };
 use crate::{
     DeviceId, Position,
@@ -13,12 +13,12 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// From a device. Answered by [`Response::Verdict`].
+    /// From a device. Answered by [`Response::Gate`].
     Submit {
         submission: Submission,
         attempt: Attempt,
     },
-    /// From a device, for an action that it may have sent. Answered by [`Response::Verdict`].
+    /// From a device, for an action that it may have sent. Answered by [`Response::Gate`].
     CancelSubmission {
         request_id: String,
         content_hash: ContentHash,
@@ -115,8 +115,8 @@ pub enum Response {
         position: Position,
         now_ms: i64,
     },
-    Verdict {
-        verdict: Verdict,
+    Gate {
+        reply: GateReply,
         now_ms: i64,
     },
     Status(Box<ActionStatus>),
@@ -127,7 +127,7 @@ pub enum Response {
 impl Response {
     pub(crate) fn is_decision(&self) -> bool {
         match self {
-            Self::Verdict { verdict, .. } => matches!(verdict, Verdict::Decided { .. }),
+            Self::Gate { reply, .. } => matches!(reply, GateReply::Decided { .. }),
             Self::Status(status) => status.state != ActionState::Held,
             _ => false,
         }

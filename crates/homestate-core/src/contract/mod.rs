@@ -53,7 +53,7 @@ pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
-    gate::{Attempt, Verdict},
+    gate::{Attempt, GateReply},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
@@ -121,8 +121,8 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
     match request {
         Request::Submit { .. } | Request::SubmitAction(_) => unreachable!("begin_request evaluates submissions"),
         Request::CancelSubmission { request_id, content_hash, kind } => {
-            let verdict = resume::cancel_action(context, &request_id, Some((content_hash, kind)))?;
-            return Ok(Response::Verdict { verdict, now_ms });
+            let reply = resume::cancel_action(context, &request_id, Some((content_hash, kind)))?;
+            return Ok(Response::Gate { reply, now_ms });
         }
         Request::Cancel { request_id } => {
             return resume::cancel_action(context, &request_id, None)?.into_status(&ActionId::new(&request_id, device));

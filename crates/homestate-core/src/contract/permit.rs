@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Commit, Transition, Verdict, apply_transition, checks::recheck_commit,
+    ActionId, ActionRecord, Cause, Commit, GateReply, Transition, apply_transition, checks::recheck_commit,
     gate::GateInput, get_outbox, get_record, hold, outbox, outcome::credit_action, suspension::find_suspension,
 };
 use crate::{Result, request::Context};
@@ -26,17 +26,17 @@ pub(super) fn request_permit(
     GateInput { id, content, attempt, .. }: &GateInput,
     mut record: ActionRecord,
     expires_at_ms: i64,
-) -> Result<Verdict> {
+) -> Result<GateReply> {
     let (Some(commit), Some(process)) = (record.get_commit(), attempt.process) else {
-        return Ok(Verdict::Decided { record, permit: Permit::None });
+        return Ok(GateReply::Decided { record, permit: Permit::None });
     };
     let is_unclaimed = commit.is_unclaimed();
     if !(is_unclaimed || (commit.is_pending() && commit.process == Some(process))) {
-        return Ok(Verdict::Decided { record, permit: Permit::None });
+        return Ok(GateReply::Decided { record, permit: Permit::None });
     }
     if let Some(cause) = find_suspension(context, id.device)? {
         let permit = if is_unclaimed { Permit::Postponed } else { Permit::Denied(cause) };
-        return Ok(Verdict::Decided { record, permit });
+        return Ok(GateReply::Decided { record, permit });
     }
     let permit = match recheck_commit(context, &record.kind, commit, &content.submission.reads, expires_at_ms)? {
         None if is_unclaimed => {
@@ -51,7 +51,7 @@ pub(super) fn request_permit(
         }
         Some(cause) => Permit::Denied(cause),
     };
-    Ok(Verdict::Decided { record, permit })
+    Ok(GateReply::Decided { record, permit })
 }
 
 /// Ends a device's effect for which no permit was ever issued, as `not_run`.

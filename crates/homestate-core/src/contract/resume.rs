@@ -1,8 +1,8 @@
 //! What ends a hold: the end of its cause, its expiry, a cancellation, or the removal of its submitter.
 
 use super::{
-    ActionId, ActionRecord, Attempt, Cause, Commit, ContentHash, Decision, Permit, Reason, Response, Transition,
-    Verdict,
+    ActionId, ActionRecord, Attempt, Cause, Commit, ContentHash, Decision, GateReply, Permit, Reason, Response,
+    Transition,
     action::validate_name,
     apply_transition, build_removal_cause,
     checks::build_expiry_cause,
@@ -35,8 +35,8 @@ impl Answer {
         let id = expects_status.then(|| input.id.clone());
         Ok(match (evaluate_action(context, input)?, id) {
             (GateOutput::Deferred(input), _) => Self::Deferred(DeferredRequest { input, expects_status }),
-            (GateOutput::Answered(verdict), Some(id)) => Self::Ready(verdict.into_status(&id)?),
-            (GateOutput::Answered(verdict), None) => Self::Ready(Response::Verdict { verdict, now_ms: context.now_ms }),
+            (GateOutput::Answered(reply), Some(id)) => Self::Ready(reply.into_status(&id)?),
+            (GateOutput::Answered(reply), None) => Self::Ready(Response::Gate { reply, now_ms: context.now_ms }),
         })
     }
 }
@@ -67,7 +67,7 @@ impl DeferredRequest {
     }
 }
 
-impl Verdict {
+impl GateReply {
     /// Returns the answer to a principal that has no replica, and so cannot keep the action itself.
     pub(super) fn into_status(self, id: &ActionId) -> Result<Response> {
         match self {
@@ -147,7 +147,7 @@ pub(super) fn cancel_action(
     context: &mut Context<'_>,
     request_id: &str,
     content: Option<(ContentHash, String)>,
-) -> Result<Verdict> {
+) -> Result<GateReply> {
     validate_name("request_id", request_id)?;
     let id = ActionId::new(request_id, context.principal.device);
     let mut record = match get_record_or_hold(context.transaction, &id)? {
@@ -162,7 +162,7 @@ pub(super) fn cancel_action(
     };
     let Decision::Held(hold) = &record.decision else {
         let record = apply_transition(context.transaction, &id, record, Transition::Cancel)?;
-        return Ok(Verdict::Decided { record: skip_stopped_effect(context, &id, record)?, permit: Permit::None });
+        return Ok(GateReply::Decided { record: skip_stopped_effect(context, &id, record)?, permit: Permit::None });
     };
     if let Some(cause) = find_suspension(context, id.device)? {
         let entry = IndexEntry { condition: Condition::Suspension, expires_at_ms: hold.expires_at_ms };
@@ -170,7 +170,7 @@ pub(super) fn cancel_action(
         return hold_action(context, &id, record, cause, entry);
     }
     let record = refuse_action(context, &id, record, Cause::new(Reason::Cancelled, ""))?;
-    Ok(Verdict::Decided { record, permit: Permit::None })
+    Ok(GateReply::Decided { record, permit: Permit::None })
 }
 
 /// Refuses the held `record`, and removes whatever the gate keeps for it.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use homestate_core::{
     ActorId, DeviceId, Knowledge, Principal, Result, Role,
     contract::{
-        self, Action, ActionId, Attempt, Consistency, Event, KindPolicy, LocalContext, LocalDecision, Outcome, Policy,
-        Process, Request, Response, Spend, Verdict,
+        self, Action, ActionId, Attempt, Consistency, Event, GateReply, KindPolicy, LocalContext, LocalDecision,
+        Outcome, Policy, Process, Request, Response, Spend,
     },
     escrow::{self, BudgetDefinition, GuardState, HolderId, Ledger, PeriodLength},
     item::{Item, PreparedWrite},
@@ -254,9 +254,9 @@ impl World {
         let is_stale = contract::get_record(cloud, &id)?.is_none() && !cloud.get_item(RULE_KEY)?.is_absent();
         let request = Request::Submit { submission: action.prepare(cloud, id.device)?, attempt: Attempt::default() };
         let was_decided = contract::get_record(&mut self.devices[index].store.replica.clone(), &id)?.is_some();
-        let Response::Verdict { verdict, .. } = self.send_request(Some(index), request)? else { unreachable!() };
-        let commit_time_ms = match verdict {
-            Verdict::Decided { record, .. } if record.get_commit().is_some() => record.decided_at_ms,
+        let Response::Gate { reply, .. } = self.send_request(Some(index), request)? else { unreachable!() };
+        let commit_time_ms = match reply {
+            GateReply::Decided { record, .. } if record.get_commit().is_some() => record.decided_at_ms,
             _ => None,
         };
         self.has_committed_stale_read |= is_stale && commit_time_ms.is_some();

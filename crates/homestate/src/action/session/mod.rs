@@ -12,7 +12,7 @@ use std::{
 
 use homestate_core::{
     self as core, Position,
-    contract::{self, Cause, Decision, Permit, Reason, Response, Verdict},
+    contract::{self, Cause, Decision, GateReply, Permit, Reason, Response},
     request,
     sync::{Event, Session},
     view::ItemView,
@@ -236,8 +236,7 @@ impl ActionSession {
         request: SentRequest,
         result: core::Result<request::Response>,
     ) -> Result<()> {
-        if let Ok(request::Response::Contract(Response::Done { now_ms, .. } | Response::Verdict { now_ms, .. })) =
-            &result
+        if let Ok(request::Response::Contract(Response::Done { now_ms, .. } | Response::Gate { now_ms, .. })) = &result
         {
             step.holder.document.clock_reading =
                 Some(ClockReading { cloud_ms: *now_ms, requested_at: request.sent_at });
@@ -255,8 +254,8 @@ impl ActionSession {
         let Some(entry) = entries.iter_mut().find(|entry| entry.submission.request_id == request_id) else {
             return Ok(());
         };
-        let verdict = match result {
-            Ok(request::Response::Contract(Response::Verdict { verdict, .. })) => verdict,
+        let reply = match result {
+            Ok(request::Response::Contract(Response::Gate { reply, .. })) => reply,
             Ok(other) => {
                 return Err(core::Error::Protocol(format!("the gate answered an action with {other:?}")).into());
             }
@@ -267,8 +266,8 @@ impl ActionSession {
                 return set_hold_cause(step, entry, cause);
             }
         };
-        let wait = match verdict {
-            Verdict::Decided { record, permit } => {
+        let wait = match reply {
+            GateReply::Decided { record, permit } => {
                 adopt_decision(step, entry, &record)?;
                 entry.apply(step.transaction, phase::Event::Decide(record))?;
                 let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);
@@ -280,7 +279,7 @@ impl ActionSession {
                     _ => return Ok(()),
                 }
             }
-            Verdict::Held { record, decision_delay_ms } => {
+            GateReply::Held { record, decision_delay_ms } => {
                 if let Decision::Held(hold) = record.decision {
                     set_hold_cause(step, entry, hold.get_visible_cause())?;
                 }
@@ -288,7 +287,7 @@ impl ActionSession {
                 let get_deadline_ms = |delay_ms: u64| delay_ms.saturating_add(now_ms + DECISION_MARGIN_MS);
                 Wait::Decision { deadline_ms: decision_delay_ms.map(get_deadline_ms) }
             }
-            Verdict::Full { cause, position } => {
+            GateReply::Full { cause, position } => {
                 self.full_position = position;
                 set_hold_cause(step, entry, cause).map(|()| Wait::Room)?
             }

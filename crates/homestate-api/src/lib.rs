@@ -15,6 +15,7 @@ mod view;
 
 pub use homestate_core::{
     contract::{Action, ActionState, ActionStatus, EffectResult, Outcome, Policy, Reason, Report},
+    damage::{Losses, Verification},
     escrow::BudgetStatus,
 };
 

@@ -132,6 +132,7 @@ define_operations! {
     Post "sync" Synchronize -> SyncReport, Device, "Exchange history with the cloud or a peer, and get held actions decided.";
     Get "cloud/show" ShowCloud -> CloudAddresses, Device, "List the addresses at which this device looks for its cloud.";
     Post "cloud/set" SetCloud -> CloudAddresses, Device, "Replace the cloud's addresses. It works offline.";
+    Post "verify" Verify -> Verification, Device, "Check every stored record, and report what is damaged.";
     Post "compact" Compact -> Status, Device, "Compact the local store now.";
     Get "device/list" ListDevices -> DeviceList, DeviceAndCloud, "List the household's devices.";
     Post "device/remove" RemoveDevice -> DeviceList, Device, "Remove a device. Online, owner only.";
@@ -156,5 +157,5 @@ define_operations! {
 
 define_responses! {
     ActionList, ActionStatus, BudgetList, BudgetStatus, ChangePage, CloudAddresses, DeviceList, Empty, Item, ItemPage,
-    Policy, Status, SyncReport, UnsyncedItems, Written, WrittenTransaction,
+    Policy, Status, SyncReport, UnsyncedItems, Verification, Written, WrittenTransaction,
 }

@@ -40,6 +40,7 @@ define_requests! {
     pub struct ListUnsynced {}
     pub struct GetStatus {}
     pub struct Compact {}
+    pub struct Verify {}
     pub struct ListDevices {}
     pub struct ShowPolicy {}
     pub struct ListBudgets {}
@@ -204,6 +205,8 @@ pub struct Status {
     pub guard_problem: Option<String>,
     /// What this device had when it lost its guard, or what a copy of its store has. `budget/write-off` ends it.
     pub stranded_shares: Vec<homestate_core::contract::Spend>,
+    /// The unsent writes that the last repair of a damaged store lost. `verify` lists them.
+    pub lost_writes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -223,6 +226,9 @@ pub struct SyncReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
     pub remaining: RemainingWork,
+    /// What this sync could not bring back when it repaired a damaged store.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost: Option<crate::Losses>,
 }
 
 /// What a later sync has to do.

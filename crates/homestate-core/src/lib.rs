@@ -7,6 +7,7 @@
 pub mod authority;
 pub mod batch;
 pub mod contract;
+pub mod damage;
 pub mod error;
 pub mod escrow;
 pub mod id;

@@ -2,7 +2,7 @@
 
 use crate::{
     ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Position, Result, Version,
-    item::{Item, PreparedWrite},
+    item::{Basis, Item, PreparedWrite},
     knowledge::VersionVector,
     token::{JournalRange, ReadPoint, SelectorSet},
 };
@@ -47,6 +47,11 @@ pub trait ItemView {
     /// Returns what the token of a read of this view holds. Its size is bounded.
     fn get_read_point(&mut self) -> Result<ReadPoint> {
         Ok(ReadPoint::new(self.get_household(), self.get_knowledge()?))
+    }
+
+    /// Returns the basis of a write by `device` to `item` that names no read.
+    fn get_implicit_basis(&mut self, item: &Item, device: DeviceId) -> Result<Basis> {
+        Ok(item.get_blind_basis(device, self.get_knowledge()?.cursor.position))
     }
 
     /// Returns the writes that `range` stands for, or `None` unless this replica issued it and still has it.

@@ -31,6 +31,7 @@ mod subscription;
 
 pub use homestate_core::{
     self as core, DeviceId, HouseholdId, Principal, Role, Version,
+    damage::{Losses, LostWrite, Repair, Verification},
     item::{Item, LiveVersion},
     membership::DeviceRecord,
     token::ReadToken,
@@ -48,8 +49,8 @@ pub use self::{
     },
     options::Options,
     store::{
-        Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, Losses, LostWrite, PageRequest, Repair, Status, Store,
-        StoreTransaction, Verification, VersionSummary, Write,
+        Caller, Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, StoreTransaction,
+        VersionSummary, Write,
     },
     subscription::Subscription,
 };

@@ -19,6 +19,8 @@ pub struct Options {
     pub sync_to_disk: bool,
     /// The limit of SQLite's page cache. The cache of read items takes up to half as much again.
     pub cache_kib: u32,
+    /// A write without a token supersedes what this handle last read, for the last half to all of this many keys.
+    pub max_remembered_reads: usize,
     /// Bounds `join`, `sync` and each online request, retries included.
     pub request_timeout: Duration,
     /// How long an idle connection may be silent before it is probed.
@@ -36,6 +38,7 @@ impl Default for Options {
             dialer: Arc::new(TcpDialer),
             sync_to_disk: true,
             cache_kib: 2048,
+            max_remembered_reads: 32_768,
             request_timeout: Duration::from_secs(30),
             keepalive_interval: Duration::from_secs(60),
             max_backoff: Duration::from_secs(15),

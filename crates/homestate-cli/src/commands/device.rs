@@ -47,6 +47,8 @@ pub enum DeviceCommand {
     Status(DirectoryArgs),
     /// Show or replace the cloud's addresses
     Cloud(InStore<Group<store::CloudCommand>>),
+    /// Check every stored record; exits 1 if any is damaged, and says what the next sync repairs
+    Verify(DirectoryArgs),
     /// Compact the local store now
     Compact(DirectoryArgs),
     /// Submit, inspect and settle actions
@@ -73,6 +75,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Cloud(group) => {
             store::run_cloud_command(group.arguments.command, &Target::open(&group.directory)?).await
         }
+        DeviceCommand::Verify(directory) => store::run_verify(&Target::open(&directory)?).await,
         DeviceCommand::Compact(directory) => store::run_compact(&Target::open(&directory)?).await,
         DeviceCommand::Action(group) => action::run_command(group.arguments.command, &group.directory).await,
         DeviceCommand::Budget(group) => {

@@ -16,7 +16,7 @@ use homestate::{
 };
 use homestate_api::{
     Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetCloud, SetPolicy, ShowCloud, ShowPolicy, Status,
-    StreamEffects, Synchronize,
+    StreamEffects, Synchronize, Verify,
 };
 use serde_json::json;
 
@@ -129,6 +129,9 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
         report.sent_writes, report.sent_bytes, report.received_writes, report.received_bytes
     );
     let mut output = Output::new(&report, text);
+    if let Some(lost) = &report.lost {
+        eprintln!("warning: the store was damaged, and its repair lost {lost}");
+    }
     if let Some(error) = &report.error {
         eprintln!("error: {error}");
         output.exit_code = 1;
@@ -170,6 +173,9 @@ pub async fn run_status(target: &Target) -> Result<Output> {
     );
     let error_line = status.last_error.as_ref().map(|error| format!("\n  last error       {}", escape_controls(error)));
     text.extend(error_line);
+    if status.lost_writes > 0 {
+        text += &format!("\nWarning: damage lost {} unsent writes; `homestate verify` lists them.", status.lost_writes);
+    }
     text.extend(status.guard_problem.iter().map(|problem| format!("\nWarning: {}.", escape_controls(problem))));
     text.extend(status.stranded_shares.iter().map(|Spend { budget, amount }| {
         format!(
@@ -179,6 +185,16 @@ pub async fn run_status(target: &Target) -> Result<Output> {
         )
     }));
     Ok(Output::new(&status, text))
+}
+
+pub async fn run_verify(target: &Target) -> Result<Output> {
+    let verification = target.call(Verify {}).await?;
+    let mut output = Output::new(&verification, verification.to_string());
+    if !verification.is_intact() {
+        eprintln!("error: the store is damaged; run `homestate sync` to repair it");
+        output.exit_code = 1;
+    }
+    Ok(output)
 }
 
 pub async fn run_compact(target: &Target) -> Result<Output> {

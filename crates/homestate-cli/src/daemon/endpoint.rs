@@ -2,6 +2,8 @@
 //!
 //! The daemon holds an exclusive lock on `daemon.json` while it runs, so a file that a crash left
 //! behind is recognized, and the token is never sent to a port that another process now owns.
+//!
+//! Each file is written over a temporary one that has its disk block already, so a daemon starts on a full disk.
 
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
@@ -14,6 +16,8 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+/// Above the size of either file.
+const RESERVED_BYTES: usize = 512;
 const ENDPOINT_FILE: &str = "daemon.json";
 /// Kept across restarts, so that applications need to read it only once.
 const TOKEN_FILE: &str = "http-token";
@@ -56,13 +60,37 @@ impl Endpoint {
     /// The caller has the store open, which excludes other daemons.
     pub fn publish(&self, directory: &Path) -> Result<Publication> {
         let path = directory.join(ENDPOINT_FILE);
+        withdraw_file(&path);
         Ok(Publication { _locked_file: write_locked_file(&path, &serde_json::to_string(self)?)?, path })
     }
 }
 
 impl Drop for Publication {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        withdraw_file(&self.path);
+    }
+}
+
+/// Removes `path` if it exists, and keeps its disk block for the next write.
+fn withdraw_file(path: &Path) {
+    let _ = fs::rename(path, get_temporary_path(path));
+}
+
+fn get_temporary_path(path: &Path) -> PathBuf {
+    path.with_extension("tmp")
+}
+
+fn open_temporary_file(path: &Path) -> std::io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(get_temporary_path(path))
+}
+
+/// Allocates the files that a daemon will write, if the disk has room. The caller has the store open.
+pub fn reserve_files(directory: &Path) {
+    let has_bytes = |path: &Path| path.metadata().is_ok_and(|metadata| metadata.len() > 0);
+    for path in [ENDPOINT_FILE, TOKEN_FILE].map(|name| directory.join(name)) {
+        if !has_bytes(&get_temporary_path(&path)) && !has_bytes(&path) {
+            let _ = open_temporary_file(&path).and_then(|mut file| file.write_all(&[b' '; RESERVED_BYTES]));
+        }
     }
 }
 
@@ -88,12 +116,12 @@ pub fn load_or_create_token(directory: &Path) -> Result<String> {
 /// Replaces `path` atomically with a file that is locked and that only its owner can read.
 fn write_locked_file(path: &Path, contents: &str) -> Result<File> {
     let write = || -> std::io::Result<File> {
-        let temporary_path = path.with_extension("tmp");
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
-        file.lock()?;
+        let mut file = open_temporary_file(path)?;
         file.write_all(contents.as_bytes())?;
+        file.set_len(contents.len() as u64)?;
         file.sync_all()?;
-        fs::rename(&temporary_path, path)?;
+        file.lock()?;
+        fs::rename(get_temporary_path(path), path)?;
         Ok(file)
     };
     write().with_context(|| format!("cannot write {}", path.display()))

@@ -25,6 +25,7 @@ use homestate_api::{
 
 use crate::local::LocalBackend;
 
+const CALLER_HEADER: &str = "homestate-caller";
 const MAX_IMPORT_BYTES: usize = 1 << 30;
 
 pub fn build_router(backend: LocalBackend, token: String) -> Router {
@@ -65,6 +66,10 @@ async fn handle_operation(
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response> {
+    let backend = match request.headers().get(CALLER_HEADER) {
+        Some(name) => backend.with_caller(name.as_bytes())?,
+        None => backend,
+    };
     serve_operation(backend, Scope::Device, &name, request).await
 }
 

@@ -21,7 +21,10 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-pub use self::{client::DaemonClient, endpoint::Endpoint};
+pub use self::{
+    client::DaemonClient,
+    endpoint::{Endpoint, reserve_files},
+};
 use crate::{exec::ExecArgs, local::LocalBackend, output::Output, target::Target};
 
 /// After SIGTERM, how long a client of the effect stream has to finish its effect.

@@ -1,11 +1,12 @@
 //! Executes the API's operations on a store that this process has open.
 
+mod callers;
 mod effects;
 
 use std::{collections::BTreeSet, io::BufRead, path::Path, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream::BoxStream};
-use homestate::{Device, Options, PageRequest, StoreTransaction};
+use homestate::{Caller, Device, Options, PageRequest, StoreTransaction};
 use homestate_api::*;
 use homestate_core::{
     escrow::BudgetDefinition, membership::sync_time::record_sync_time, token::SelectorSet, view::ItemView,
@@ -13,7 +14,7 @@ use homestate_core::{
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
-use self::effects::EffectRouter;
+use self::{callers::Callers, effects::EffectRouter};
 use crate::exec::EffectCommand;
 
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,6 +24,9 @@ const MAX_UNSYNCED_ITEMS: usize = 50;
 pub struct LocalBackend {
     device: Device,
     effects: Arc<EffectRouter>,
+    callers: Arc<Callers>,
+    /// The caller of the current request, if it has a name.
+    caller: Option<Arc<Caller>>,
     /// Set by `serve --offline`.
     is_cloud_disabled: bool,
 }
@@ -62,15 +66,22 @@ impl LocalBackend {
     }
 
     pub fn open(directory: &Path) -> homestate::Result<Self> {
-        Device::open(directory, Options::default()).map(Self::new)
+        // The handle serves many callers, and one's read must not change another's write.
+        Device::open(directory, Options { max_remembered_reads: 0, ..Options::default() }).map(Self::new)
     }
 
     fn new(device: Device) -> Self {
-        Self { device, effects: Arc::default(), is_cloud_disabled: false }
+        device.get_directory().into_iter().for_each(crate::daemon::reserve_files);
+        Self { device, effects: Arc::default(), callers: Arc::default(), caller: None, is_cloud_disabled: false }
     }
 
     pub fn with_cloud_disabled(self, is_cloud_disabled: bool) -> Self {
         Self { is_cloud_disabled, ..self }
+    }
+
+    /// Returns a backend whose writes without a token supersede what the caller `name` last read.
+    pub fn with_caller(self, name: &[u8]) -> Result<Self> {
+        Ok(Self { caller: Some(self.callers.get_or_create(name)?), ..self })
     }
 
     pub fn get_device(&self) -> &Device {
@@ -183,6 +194,7 @@ impl LocalBackend {
                 device.set_cloud_addresses(request.addresses)?;
                 CloudAddresses { addresses: device.list_cloud_addresses() }.into()
             }
+            Request::Verify(_) => device.verify()?.into(),
             Request::Compact(_) => device.compact().and_then(|()| self.get_status())?.into(),
             Request::ShowBudget(ShowBudget { name }) => device.get_budget(&name)?.into(),
             Request::ListBudgets(_) => BudgetList { budgets: device.list_budgets()? }.into(),
@@ -204,10 +216,19 @@ impl LocalBackend {
         let convert = |DecodedWrite { key, value, replaces }| homestate::Write { key, value, replaces };
         let (id, writes) = write.decode()?;
         let (device, writes) = (self.device.get_device_id(), writes.into_iter().map(convert).collect::<Vec<_>>());
+        let mut is_saved = false;
+        let mut save = |transaction: &mut StoreTransaction<'_>| {
+            self.caller.iter().for_each(|caller| transaction.set_caller(caller.clone()));
+            is_saved = true;
+            transaction.save_transaction(&writes)
+        };
         let versions = self.device.write(|transaction| match id {
-            Some(id) => id.save_once(transaction, device, |transaction| transaction.save_transaction(&writes)),
-            None => transaction.save_transaction(&writes),
+            Some(id) => id.save_once(transaction, device, save),
+            None => save(transaction),
         })?;
+        if let Some(caller) = self.caller.as_ref().filter(|_| is_saved) {
+            writes.iter().zip(&versions).for_each(|(write, version)| caller.record_write(&write.key, *version));
+        }
         Ok(WrittenTransaction { versions })
     }
 
@@ -227,28 +248,47 @@ impl LocalBackend {
             guard_directory: guard.directory.map(|directory| directory.display().to_string()),
             guard_problem: guard.problem,
             stranded_shares: guard.stranded_shares,
+            lost_writes: self.device.get_losses()?.write_count,
         })
     }
 
     async fn synchronize(&self, request: Synchronize) -> Result<SyncReport, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S))?;
+        let earlier_losses = self.device.get_losses().unwrap_or_default();
+        let initial_position = self.device.read(|transaction| Ok(transaction.get_received_position())).unwrap_or(0);
         let outcome = match request.peer {
-            Some(address) => self.device.sync_peer_for(&address, timeout).await?,
-            None => self.sync_cloud(timeout).await?,
+            Some(address) => self.device.sync_peer_for(&address, timeout).await,
+            None => self.sync_cloud(self.require_cloud()?, timeout).await,
         };
+        let outcome = outcome.map_err(|error| self.describe_sync_failure(error, initial_position))?;
         let homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes } = outcome.report;
         let homestate::RemainingWork { unsynced_writes, held_actions, unreceived_writes } = outcome.remaining;
+        let lost = self.device.get_losses().ok().filter(|losses| !losses.is_empty() && *losses != earlier_losses);
         let error = match outcome.require_complete(timeout) {
             Err(error) if !request.allow_incomplete => return Err(error.into()),
             result => result.err().map(|error| error.to_string()),
         };
         let (complete, remaining) =
             (error.is_none(), RemainingWork { unsynced_writes, held_actions, unreceived_writes });
-        Ok(SyncReport { sent_writes, received_writes, sent_bytes, received_bytes, complete, error, remaining })
+        Ok(SyncReport { sent_writes, received_writes, sent_bytes, received_bytes, complete, error, remaining, lost })
     }
 
-    async fn sync_cloud(&self, timeout: Duration) -> Result<homestate::SyncOutcome, Failure> {
-        let (device, start) = (self.require_cloud()?, std::time::Instant::now());
+    /// Adds to a full disk's error what the sync has saved since `initial_position`.
+    fn describe_sync_failure(&self, error: homestate::Error, initial_position: u64) -> Error {
+        let (homestate::Error::DiskFull, Ok(status)) = (&error, self.device.get_status()) else {
+            return convert_error(error);
+        };
+        let saved_count = status.staged_position.unwrap_or(status.position).saturating_sub(initial_position);
+        let message = format!(
+            "the disk is full; this sync saved {saved_count} entries of the log, and the next one continues after \
+             them; {} writes are not confirmed by the cloud",
+            status.unsynced_writes
+        );
+        Error::new(ErrorCode::Internal, message)
+    }
+
+    async fn sync_cloud(&self, device: &Device, timeout: Duration) -> homestate::Result<homestate::SyncOutcome> {
+        let start = std::time::Instant::now();
         // The sync starts the connection, so that its report counts every write.
         let (outcome, _connection) = tokio::join!(biased; device.sync_for(timeout), async { device.hold_connection() });
         let outcome = outcome?;
@@ -310,7 +350,9 @@ fn list_unsynced_items(view: &mut StoreTransaction<'_>) -> homestate::Result<Uns
 
 impl Backend for LocalBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        self.execute_online(request).await.map_err(|Failure(error)| error)
+        let response = self.execute_online(request).await.map_err(|Failure(error)| error)?;
+        self.caller.iter().for_each(|caller| callers::record_response(caller, &response));
+        Ok(response)
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

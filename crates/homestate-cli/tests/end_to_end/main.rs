@@ -2,14 +2,17 @@
 
 mod actions;
 mod bad_input;
+mod callers;
 mod connections;
 mod console;
 mod contracts;
 mod daemon;
+mod damage;
 mod demo;
 mod escrow;
 mod failures;
 mod formats;
+mod full_disk;
 mod guard;
 mod http;
 mod items;

@@ -230,7 +230,6 @@ pub(super) fn prepare_writes(
         return Ok(Vec::new());
     }
     limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-    let cursor_position = view.get_knowledge()?.cursor.position;
     let mut written_keys = BTreeSet::new();
     let mut prepared = Vec::with_capacity(writes.len());
     for write in writes {
@@ -247,7 +246,7 @@ pub(super) fn prepare_writes(
                 let (read_position, verified_position) = token.get_positions(view, &item)?;
                 item.get_read_basis(versions, read_position, verified_position)
             }
-            None => item.get_blind_basis(device, cursor_position),
+            None => view.get_implicit_basis(&item, device)?,
         };
         prepared.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
     }

@@ -146,8 +146,6 @@ impl ReadToken {
                         "the read of {name:?} did not return key {key:?}; pass the token of a get or list"
                     )));
                 }
-                // With no version left, the reader may have seen one that was deleted and purged since.
-                let cursor_position = if versions.is_empty() { read_position } else { cursor_position };
                 Ok(item.get_read_basis(&versions, read_position, cursor_position))
             }
             _ => Err(Error::InvalidInput(format!("the token is of {name:?} and does not cover key {key:?}"))),

@@ -80,7 +80,14 @@ pub struct SimulatedDevice {
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
-    Options { guard, clock: clock.clone(), random: Arc::new(SeededRandom::new(seed)), ..Options::default() }
+    // Several recorded callers share the handle, and each names its reads by their tokens.
+    Options {
+        guard,
+        clock: clock.clone(),
+        random: Arc::new(SeededRandom::new(seed)),
+        max_remembered_reads: 0,
+        ..Options::default()
+    }
 }
 
 /// The simulator takes the started effects itself, so the handler only has to exist.

@@ -128,7 +128,12 @@ async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
 
 /// The list identifies the peers whose certificates have another issuer than this device's.
 async fn list_devices(context: &Arc<Context>) -> Result<Vec<DeviceRecord>> {
-    context.spawn_blocking(|context| context.store.read(|transaction| Ok(membership::list_devices(transaction)?))).await
+    let list = context.spawn_blocking(|context| context.store.read(|view| Ok(membership::list_devices(view)?)));
+    match list.await {
+        // The session repairs the store.
+        Err(Error::Damaged(_)) => Ok(Vec::new()),
+        result => result,
+    }
 }
 
 async fn connect_peer(context: &Arc<Context>, address: &str, stream: Option<BoxedStream>) -> Result<Link> {

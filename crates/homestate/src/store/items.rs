@@ -21,8 +21,8 @@ pub struct Write {
     pub key: String,
     /// `None` for a delete.
     pub value: Option<Bytes>,
-    /// The write supersedes exactly what this read saw. Without it, the write supersedes the item's
-    /// only version or, in a conflict, only this device's own.
+    /// The write supersedes exactly what this read saw. Without it, the write supersedes what its caller
+    /// last read or, if that is not known, the item's only version or, in a conflict, only this device's own.
     pub replaces: Option<ReadToken>,
 }
 
@@ -116,6 +116,7 @@ impl StoreTransaction<'_> {
         limits::validate_key(key)?;
         let mut item = self.get_item(key)?;
         let token = ReadToken::for_item(&item, self.get_read_point()?);
+        self.get_caller().record_read(&token);
         if item.is_absent() {
             item.versions.clear();
         }
@@ -148,7 +149,7 @@ impl StoreTransaction<'_> {
         let item = self.get_item_versions(&write.key)?;
         let basis = match &write.replaces {
             Some(token) => token.get_basis(self, &item)?,
-            None => item.get_blind_basis(self.store.get_principal().device, self.state.head.position),
+            None => self.get_implicit_basis(&item, self.store.get_principal().device)?,
         };
         Ok(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis })
     }
@@ -185,7 +186,17 @@ impl StoreTransaction<'_> {
             (RowFilter::All, None) => Coverage::AllItems,
             (RowFilter::All, Some(_)) => Coverage::NoItems,
         };
-        Ok(ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key })
+        let result = ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key };
+        let caller = self.get_caller();
+        match filter {
+            RowFilter::All => {
+                caller.record_page(&result.token, [page.after_key.clone(), result.next_after_key.clone()])
+            }
+            RowFilter::Conflicts => {
+                result.items.iter().for_each(|item| caller.record_read(&result.get_item_token(item)))
+            }
+        }
+        Ok(result)
     }
 
     pub(super) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {

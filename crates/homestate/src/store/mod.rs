@@ -14,6 +14,7 @@
 //! commit, so sync never delays a read.
 
 mod blocks;
+mod caller;
 mod changes;
 mod chunk;
 mod commits;
@@ -56,9 +57,9 @@ use rusqlite::Connection;
 use tokio::sync::watch;
 
 pub use self::{
+    caller::Caller,
     changes::{Change, ChangePage},
     database::FORMAT_VERSION,
-    integrity::{Losses, LostWrite, Repair, Verification},
     items::{ItemPage, ItemRead, PageRequest, Write},
     status::{Status, VersionSummary},
     transaction::StoreTransaction,
@@ -82,6 +83,8 @@ pub struct Store {
     /// Readable without waiting for a lock.
     is_maintenance_due: AtomicBool,
     pub(crate) commits: CommitCounter,
+    /// The reads of this handle.
+    caller: Caller,
     principal: Principal,
     /// The default for a store that was created without credentials.
     household: HouseholdId,
@@ -184,6 +187,7 @@ impl Store {
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
+            caller: Caller::new(options.max_remembered_reads),
             principal,
             household,
             clock: options.clock.clone(),

@@ -36,6 +36,8 @@ pub struct StoreTransaction<'a> {
     unterminated_id: Option<i64>,
     /// A sync session may read items during a repair.
     pub(super) is_in_session: bool,
+    /// `None` for the store's handle.
+    pub(super) caller: Option<std::sync::Arc<super::Caller>>,
     /// A mutation failed halfway, so the transaction must not commit.
     failure: Option<core::Error>,
 }
@@ -58,6 +60,7 @@ impl<'a> StoreTransaction<'a> {
             last_local_version,
             unterminated_id: None,
             is_in_session: false,
+            caller: None,
             failure: None,
         }
     }
@@ -244,6 +247,10 @@ impl ItemView for StoreTransaction<'_> {
 
     fn get_household(&self) -> HouseholdId {
         self.store.get_household_id()
+    }
+
+    fn get_implicit_basis(&mut self, item: &Item, device: core::DeviceId) -> core::Result<core::item::Basis> {
+        Ok(self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, self.state.head.position)))
     }
 
     fn is_device(&self) -> bool {

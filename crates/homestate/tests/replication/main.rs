@@ -1,5 +1,6 @@
 //! Replication between real stores and a real authority, without sockets.
 
+mod callers;
 mod damage;
 mod erasure;
 mod network;

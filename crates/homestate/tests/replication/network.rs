@@ -91,7 +91,8 @@ impl Network {
 
     pub fn build_options(&mut self) -> Options {
         let random = Arc::new(SeededRandom::new(self.generate_id()));
-        Options { random, guard: Arc::new(MemoryGuard::default()), ..Options::default() }
+        // The tests' checks read through the same handles, and must not change what a write supersedes.
+        Options { random, guard: Arc::new(MemoryGuard::default()), max_remembered_reads: 0, ..Options::default() }
     }
 
     pub fn copy_store(&mut self, index: usize) -> Store {

@@ -69,6 +69,8 @@ impl Household {
             dialer: Arc::new(LinkDialer { link: link.clone(), context: self.context.clone() }),
             guard: Arc::new(MemoryGuard::default()),
             request_timeout: REQUEST_TIMEOUT,
+            // Each recorded write names its read by its token.
+            max_remembered_reads: 0,
             ..Options::default()
         };
         let directory = self.context.device_directory.join(format!("{}-{index}", self.plan.index));

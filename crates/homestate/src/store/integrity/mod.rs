@@ -15,7 +15,6 @@ mod image;
 mod monitor;
 pub(super) mod page;
 mod repair;
-mod report;
 mod salvage;
 pub(super) mod spare;
 pub(super) mod vfs;
@@ -26,7 +25,6 @@ use std::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::report::{Losses, LostWrite, Repair, Verification};
 pub(super) use self::{
     image::{get_page_offset, open_existing, read_page_at},
     monitor::{Monitor, Witness},

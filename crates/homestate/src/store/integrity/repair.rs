@@ -6,6 +6,7 @@ use bytes::Bytes;
 use homestate_core::{
     Version,
     batch::Operation,
+    damage::{Losses, Repair, Verification},
     item::{Basis, PreparedWrite},
     knowledge::VersionVector,
     view::ItemView,
@@ -13,7 +14,6 @@ use homestate_core::{
 use rusqlite::Connection;
 
 use super::{
-    Losses, Repair, Verification,
     image::{Image, PageSource, get_page_offset},
     page::{self, Condition},
     salvage::{self, Salvage},
@@ -58,6 +58,14 @@ fn empty_wal(writer: &Writer) -> bool {
 impl Store {
     /// Checks every stored page. If one is damaged, the next sync repairs the store. Writes wait meanwhile.
     pub fn verify(&self) -> Result<Verification> {
+        let mut verification = self.verify_pages()?;
+        if verification.repair != Some(Repair::Download) {
+            verification.guard_damage = self.get_guard_status()?.problem.filter(|problem| problem.contains("damaged"));
+        }
+        Ok(verification)
+    }
+
+    fn verify_pages(&self) -> Result<Verification> {
         let (writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
         let mut verification = Verification::default();
         if let Some(files) = &self.files {

@@ -107,13 +107,14 @@ impl Collector<'_> {
                 "both copies of the device's identity are lost; join again in an empty directory".to_owned(),
             ));
         }
+        // A lost commit may have held documents, and so may a lost page of their index.
+        let has_all_names = spare::list_documents(target)?.keys().all(|name| document_names.contains(name));
+        salvage.is_incomplete = is_behind || !has_all_names;
         for name in document_names {
             if documents::read_bytes(target, &name)?.is_none() {
                 salvage.lost_documents.insert(name);
             }
         }
-        // A lost commit may have held documents.
-        salvage.is_incomplete = is_behind;
         salvage.head = (witness.commit_count > 0).then_some(witness.head);
         salvage.pending.extend(witness.pending.iter());
         if let Some(state) = state {

@@ -1,10 +1,11 @@
-//! What `verify` and a repair report.
+//! What a device reports about damage to its store.
 
 use std::fmt;
 
-use homestate_core::Version;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+use crate::Version;
 
 /// Bounds [`Losses::writes`].
 const MAX_LISTED_WRITES: usize = 1000;
@@ -18,6 +19,14 @@ pub struct Verification {
     pub repair: Option<Repair>,
     /// What the repair cannot bring back, unless another replica has it. With no damage, what the last repair lost.
     pub lost: Losses,
+    /// Damage to the rollback guard, which is outside the store.
+    pub guard_damage: Option<String>,
+}
+
+impl Verification {
+    pub fn is_intact(&self) -> bool {
+        self.repair.is_none() && self.guard_damage.is_none()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -53,7 +62,7 @@ impl Losses {
         *self == Self::default()
     }
 
-    pub(super) fn add_write(&mut self, version: Version, key: Option<&str>) {
+    pub fn add_write(&mut self, version: Version, key: Option<&str>) {
         self.write_count += 1;
         if self.writes.len() < MAX_LISTED_WRITES {
             self.writes.push(LostWrite { version, key: key.map(str::to_owned) });
@@ -77,7 +86,8 @@ impl fmt::Display for Losses {
 
 impl fmt::Display for Verification {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { checked_pages, damaged_pages, repair, lost } = self;
+        let Self { checked_pages, damaged_pages, repair, lost, guard_damage } = self;
+        guard_damage.iter().try_for_each(|damage| writeln!(formatter, "Damage: {damage}."))?;
         match repair {
             None => write!(formatter, "All {checked_pages} pages are intact.")?,
             Some(Repair::Rewrite) => write!(

@@ -1,0 +1,49 @@
+//! The named callers of a daemon, each with the memory of its own reads.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use homestate::Caller;
+use homestate_api::{Error, Item, Response, Result};
+use parking_lot::Mutex;
+
+const MAX_CALLER_COUNT: usize = 64;
+const MAX_NAME_BYTES: usize = 128;
+const MAX_READS_PER_CALLER: usize = 16_384;
+
+/// The least recently used first.
+#[derive(Default)]
+pub(super) struct Callers(Mutex<VecDeque<(Vec<u8>, Arc<Caller>)>>);
+
+impl Callers {
+    pub fn get_or_create(&self, name: &[u8]) -> Result<Arc<Caller>> {
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            let length = name.len();
+            return Err(Error::invalid_input(format!(
+                "the caller's name has {length} bytes; it must have 1 to {MAX_NAME_BYTES}"
+            )));
+        }
+        let mut callers = self.0.lock();
+        let known = callers.iter().position(|(other, _)| other == name).and_then(|index| callers.remove(index));
+        let (name, caller) = known.unwrap_or_else(|| (name.to_vec(), Arc::new(Caller::new(MAX_READS_PER_CALLER))));
+        if callers.len() >= MAX_CALLER_COUNT {
+            callers.pop_front();
+        }
+        callers.push_back((name, caller.clone()));
+        Ok(caller)
+    }
+}
+
+/// Records the items that `response` shows to `caller`.
+pub(super) fn record_response(caller: &Caller, response: &Response) {
+    let items: &[Item] = match response {
+        Response::Item(item) => std::slice::from_ref(item),
+        Response::ItemPage(page) => {
+            page.token.iter().for_each(|token| caller.record_read(token));
+            &page.items
+        }
+        Response::ChangePage(page) => &page.items,
+        Response::UnsyncedItems(unsynced) => &unsynced.items,
+        _ => &[],
+    };
+    items.iter().for_each(|item| caller.record_read(&item.token));
+}

@@ -1,0 +1,32 @@
+//! A named caller of the daemon supersedes only what it last read.
+
+use serde_json::json;
+
+use crate::{http::HttpClient, support::*};
+
+#[test]
+fn one_callers_read_never_changes_anothers_write() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let anonymous = HttpClient::for_daemon(&daemon);
+    let [planner, editor] = ["planner", "editor"].map(|name| anonymous.with_header("homestate-caller", name));
+    let put = |client: &HttpClient, key: &str, value: &str| client.post("put", json!({ "key": key, "value": value }));
+    for (key, operation, read) in [("a", "get", json!({ "key": "a" })), ("b", "list", json!({ "prefix": "b" }))] {
+        put(&anonymous, key, "old");
+        planner.post(operation, read.clone());
+        anonymous.post(operation, read.clone());
+        put(&editor, key, "edited");
+        put(&anonymous, key, "unseen");
+        editor.post(operation, read.clone());
+        for value in ["draft", "planned"] {
+            put(&planner, key, value);
+        }
+        assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
+        planner.post(operation, read);
+        put(&planner, key, "resolved");
+        assert_eq!(laptop.get_values(key), ["resolved"]);
+    }
+    let unnamed = anonymous.with_header("homestate-caller", "");
+    assert_eq!(unnamed.fetch("POST", "get", json!({ "key": "a" })).0, 400);
+}

@@ -1,0 +1,141 @@
+//! Damage to a device's files, through the command line.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// Changes the bytes of each `text` in the database, in place.
+fn change_text(device: &Device, text: &str, change: impl Fn(&mut [u8])) {
+    let path = device.directory.join("store.sqlite");
+    let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    let offsets: Vec<usize> = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(text.as_bytes())).collect();
+    assert!(!offsets.is_empty(), "the database lacks {text:?}");
+    for offset in offsets {
+        let mut changed = text.as_bytes().to_vec();
+        change(&mut changed);
+        file.write_all_at(&changed, offset as u64).unwrap();
+    }
+}
+
+fn overwrite_text(device: &Device, text: &str) {
+    change_text(device, text, |bytes| bytes.fill(b'#'));
+}
+
+fn list_lost_keys(losses: &Value) -> Vec<&str> {
+    losses["writes"].as_array().unwrap().iter().map(|write| write["key"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn a_flipped_bit_reaches_no_reader_replica_or_handler() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    laptop.set_up_contracts();
+    laptop.call(&["put", "limit", "max=1000"]);
+    let mut action = laptop.plan_booking("trip");
+    action["payload"] = json!({ "flight": "XY=1234" });
+    laptop.submit_action(&action, &["--offline", "--exec", "cat > effect.json"]).expect_json(3);
+    laptop.call(&["compact"]);
+    assert_eq!(laptop.call(&["verify"])["repair"], Value::Null);
+    change_text(&laptop, "=1000", |bytes| bytes[1] = b'9');
+    change_text(&laptop, "=1234", |bytes| bytes[1] = b'9');
+
+    assert_eq!(laptop.get_values("limit"), ["max=1000"]);
+    let verification = laptop.run(&["verify"]).expect_json(1);
+    assert_eq!((&verification["repair"], &verification["lost"]["write_count"]), (&json!("rewrite"), &json!(0)));
+    laptop.call(&["sync", "--exec", "cat > effect.json"]);
+    laptop.call(&["verify"]);
+    phone.call(&["sync"]);
+    assert_eq!(phone.get_values("limit"), ["max=1000"]);
+    assert!(fs::read_to_string(fixture.get_path("effect.json")).unwrap().contains("XY=1234"));
+}
+
+#[test]
+fn a_destroyed_write_is_reported_and_the_others_are_uploaded() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    laptop.set_up_contracts();
+    laptop.call(&["put", "synced", "1"]);
+    laptop.call(&["sync"]);
+    laptop.submit_action(&laptop.plan_booking("trip"), &["--offline", "--exec", RECORDING_HANDLER]).expect_json(3);
+    for (key, value) in [("before", "2"), ("limit", "max=1000"), ("after", "3")] {
+        laptop.call(&["put", key, value]);
+    }
+    overwrite_text(&laptop, "max=1000");
+
+    laptop.run(&["get", "limit"]).expect_error("damaged");
+    assert_eq!(laptop.get_values("synced"), ["1"]);
+    let verification = laptop.run(&["verify"]).expect_json(1);
+    assert_eq!((&verification["repair"], list_lost_keys(&verification["lost"])), (&json!("download"), vec!["limit"]));
+    let sync = laptop.run(&["sync", "--exec", RECORDING_HANDLER]);
+    assert!(sync.stderr.contains("damaged") && list_lost_keys(&sync.expect_json(0)["lost"]) == ["limit"], "{sync:?}");
+    assert_eq!(list_lost_keys(&laptop.call(&["verify"])["lost"]), ["limit"]);
+    let status = laptop.call(&["status"]);
+    assert_eq!(
+        ["lost_writes", "unsynced_writes", "held_actions"].map(|field| status[field].as_u64()),
+        [1, 0, 0].map(Some)
+    );
+    assert_eq!(laptop.call(&["action", "status", "trip"])["state"], "committed");
+    assert_eq!(fixture.read_effects().len(), 1);
+    phone.call(&["sync"]);
+    for device in [&laptop, &phone] {
+        assert_eq!(["before", "limit", "after"].map(|key| device.get_values(key)), [vec!["2"], vec![], vec!["3"]]);
+    }
+}
+
+#[test]
+fn an_emptied_or_missing_database_is_damage_and_gives_no_money_back() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    laptop.call(&["budget", "split", "weekly", &format!("{}=1000", laptop.id)]);
+    laptop.call(&["put", "synced", "1"]);
+    laptop.call(&["sync"]);
+    let spend = |request_id: &str| {
+        let spend = json!({ "budget": "weekly", "amount": 400 });
+        let action = json!({ "request_id": request_id, "kind": "buy_groceries", "spend": spend, "executor": "device" });
+        laptop.submit_action(&action, &["--offline", "--exec", RECORDING_HANDLER])
+    };
+    let path = laptop.directory.join("store.sqlite");
+    for (index, request_id) in ["milk", "bread"].into_iter().enumerate() {
+        spend(request_id).expect_json(0);
+        if index == 0 { fs::write(&path, "") } else { fs::remove_file(&path) }.unwrap();
+        for command in
+            [&["get", "synced"][..], &["put", "a", "1"], &["export"], &["budget", "show", "weekly"], &["status"]]
+        {
+            laptop.run(command).expect_error("damaged");
+        }
+        spend("eggs").expect_error("damaged");
+        assert_eq!(laptop.run(&["verify"]).expect_json(1)["repair"], "download");
+        laptop.call(&["sync"]);
+        assert_eq!(laptop.get_values("synced"), ["1"]);
+        assert_eq!(laptop.call(&["budget", "show", "weekly"])["spent"], 400 * (index + 1));
+        spend(request_id);
+        assert_eq!(fixture.read_effects().len(), index + 1);
+    }
+}
+
+#[test]
+fn a_running_daemon_and_a_peer_repair_the_store() {
+    let fixture = Fixture::start();
+    let [hub, phone] = fixture.join_owners(["hub", "phone"]);
+    phone.call(&["put", "limit", "max=1000"]);
+    sync_devices(&[&phone, &hub]);
+    hub.call(&["compact"]);
+    let daemon = hub.start_daemon(&["--listen", "127.0.0.1:0"]);
+    hub.call(&["sync"]);
+    hub.call(&["compact"]);
+    overwrite_text(&hub, "limit");
+    hub.run(&["verify"]).expect_json(1);
+    hub.call(&["sync"]);
+    assert_eq!(hub.call(&["verify"])["lost"]["write_count"], 0);
+    assert_eq!(hub.get_values("limit"), ["max=1000"]);
+
+    phone.call(&["compact"]);
+    overwrite_text(&phone, "limit");
+    phone.run(&["get", "limit"]).expect_error("damaged");
+    phone.call(&["sync", "--peer", daemon.get_field("listen_address")]);
+    phone.call(&["verify"]);
+    assert_eq!(phone.get_values("limit"), ["max=1000"]);
+}

@@ -1,0 +1,68 @@
+//! A device on a file system that really fills: a small `tmpfs` in a mount namespace of its own.
+
+use serde_json::json;
+
+use crate::support::*;
+
+/// Runs `script` with the device's store on 1 MiB, and returns its output. `None` if user namespaces are unavailable.
+fn run_on_small_disk(device: &Device, script: &str) -> Option<String> {
+    let run = |script: &str| {
+        let mut command = device.build_command("unshare");
+        let prologue = "mkdir -p disk && mount -t tmpfs -o size=1m none disk";
+        command.args(["-rm", "sh", "-ec", &format!("{prologue}\n{script}")]).env("homestate", PROGRAM);
+        command.output().ok()
+    };
+    if !run("").is_some_and(|output| output.status.success()) {
+        eprintln!("skipped: `unshare -rm` cannot mount a tmpfs");
+        return None;
+    }
+    let output = run(&format!("cp -a \"$HOMESTATE_DIR\" disk/store; export HOMESTATE_DIR=disk/store\n{script}"))?;
+    assert!(output.status.success(), "{output:?}");
+    Some(String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn serve_starts_and_answers_reads() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "seat", "aisle"]);
+    let script = r#"
+        cat /dev/zero > disk/filler 2> /dev/null || true
+        for signal in TERM KILL TERM; do
+            "$homestate" serve > /dev/null & daemon=$!
+            until grep -qs "\"pid\":$daemon," disk/store/daemon.json; do kill -0 $daemon; sleep 0.02; done
+            "$homestate" get seat || true
+            "$homestate" put seat window 2>&1 || true
+            kill -$signal $daemon; wait $daemon || true
+        done"#;
+    let Some(output) = run_on_small_disk(&laptop, script) else { return };
+    assert_eq!(["aisle", "the disk is full"].map(|text| output.matches(text).count()), [3, 3], "{output}");
+}
+
+#[test]
+fn a_sync_that_fills_the_disk_keeps_and_counts_what_it_saved() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    let build_value = || (0..64).map(|_| format!("{:032x}", rand::random::<u128>())).collect::<String>();
+    let lines: String =
+        (0..6000).map(|key| json!({ "key": key.to_string(), "value": build_value() }).to_string() + "\n").collect();
+    sync_devices(&[&phone, &laptop]);
+    phone.run_with_input(&["import", "-"], lines).expect_json(0);
+    phone.call(&["sync"]);
+    laptop.call(&["put", "seat", "aisle"]);
+    let script = r#"
+        mount -o remount,size=4m disk
+        "$homestate" sync --json 2> /dev/null || echo "exit $?"
+        "$homestate" export | wc -l
+        mount -o remount,size=32m disk
+        "$homestate" sync > /dev/null
+        "$homestate" export | wc -l"#;
+    let Some(output) = run_on_small_disk(&laptop, script) else { return };
+    let [report, "exit 1", saved_count, "6001"] = output.lines().collect::<Vec<_>>()[..] else { panic!("{output}") };
+    let reported_count =
+        report.split("the disk is full; this sync saved ").nth(1).and_then(|rest| rest.split(' ').next());
+    let [reported_count, saved_count] =
+        [reported_count.expect(report), saved_count].map(|count| count.parse::<u64>().unwrap());
+    // The log also has the laptop's write and the devices' records.
+    assert!((saved_count - 1..saved_count + 10).contains(&reported_count), "{output}");
+}

@@ -1,0 +1,81 @@
+//! A write without a token supersedes only what its caller last read.
+
+use homestate::{
+    Options, PageRequest, Store,
+    action::{Action, ActionWrite},
+};
+
+use crate::{
+    network::Network,
+    scenarios::{LAPTOP, PHONE, assert_values_everywhere},
+};
+
+/// Runs `read` on the laptop, delivers a write of the phone to it, and runs `write` there.
+fn run_race(network: &mut Network, key: &str, read: impl FnOnce(&Store), write: impl FnOnce(&Store)) {
+    read(&network.stores[LAPTOP]);
+    network.stores[PHONE].put(key, "phone").unwrap();
+    network.sync_all();
+    write(&network.stores[LAPTOP]);
+    network.sync_all();
+}
+
+fn create_network() -> Network {
+    let mut network = Network::new(2);
+    for key in ["seat/a", "seat/b"] {
+        network.stores[PHONE].put(key, "old").unwrap();
+    }
+    network.sync_all();
+    reopen_laptop(&mut network, Options::default().max_remembered_reads);
+    network
+}
+
+fn reopen_laptop(network: &mut Network, max_remembered_reads: usize) {
+    let options = Options { max_remembered_reads, ..network.build_options() };
+    network.replace_store(LAPTOP, network.stores[LAPTOP].copy_to_memory(&options).unwrap());
+}
+
+#[test]
+fn a_write_that_arrives_after_any_kind_of_read_is_kept() {
+    let reads: [fn(&Store, &str); 4] = [
+        |store, key| drop(store.get(key).unwrap()),
+        |store, _| drop(store.list("seat/").unwrap()),
+        |store, key| drop(store.begin_plan().get(key).unwrap()),
+        |store, key| drop(store.write(|transaction| transaction.get(key)).unwrap()),
+    ];
+    // The second key is absent when it is read.
+    for (read, key) in reads.into_iter().flat_map(|read| [(read, "seat/a"), (read, "seat/new")]) {
+        let mut network = create_network();
+        let put_twice = |store: &Store| ["first", "laptop"].iter().for_each(|value| _ = store.put(key, value).unwrap());
+        run_race(&mut network, key, |store| read(store, key), put_twice);
+        assert_values_everywhere(&network, key, &["laptop", "phone"]);
+        // The check above has read both versions.
+        network.stores[LAPTOP].put(key, "resolved").unwrap();
+        network.sync_all();
+        assert_values_everywhere(&network, key, &["resolved"]);
+    }
+}
+
+#[test]
+fn a_delete_and_the_write_of_an_action_keep_it_too() {
+    let mut network = create_network();
+    run_race(&mut network, "seat/a", |store| drop(store.get("seat/a")), |store| _ = store.delete("seat/a").unwrap());
+    assert_values_everywhere(&network, "seat/a", &["deleted", "phone"]);
+    let writes = vec![ActionWrite { key: "seat/b".into(), value: Some("laptop".into()) }];
+    let submit = |store: &Store| drop(store.submit_action(Action { writes, ..Action::new("trip", "book") }).unwrap());
+    run_race(&mut network, "seat/b", |store| drop(store.get("seat/b")), submit);
+    assert_values_everywhere(&network, "seat/b", &["laptop", "phone"]);
+}
+
+#[test]
+fn a_key_that_was_not_read_or_is_forgotten_is_overwritten() {
+    let mut network = create_network();
+    let read_first_page =
+        |store: &Store| drop(store.list_page("seat/", &PageRequest { after_key: None, limit: Some(1) }));
+    run_race(&mut network, "seat/b", read_first_page, |store| _ = store.put("seat/b", "laptop").unwrap());
+    assert_values_everywhere(&network, "seat/b", &["laptop"]);
+
+    reopen_laptop(&mut network, 8);
+    let read_many = |store: &Store| "abcdefghijk".chars().for_each(|name| drop(store.get(&format!("seat/{name}"))));
+    run_race(&mut network, "seat/a", read_many, |store| _ = store.put("seat/a", "laptop").unwrap());
+    assert_values_everywhere(&network, "seat/a", &["laptop"]);
+}

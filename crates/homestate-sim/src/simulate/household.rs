@@ -38,6 +38,8 @@ pub struct Household {
     pub requests: Vec<PendingRequest>,
     pub workload: Workload,
     pub max_delay_ms: u64,
+    /// The bandwidth of each connection and direction, until the faults end.
+    link_bytes_per_ms: Option<u64>,
     pub fault_share: f64,
     /// The highest id that a device has taken or an enrollment has proposed.
     pub last_device: DeviceId,
@@ -67,6 +69,7 @@ impl Household {
             requests: Vec::new(),
             workload: Workload::draw(&mut random),
             max_delay_ms: choose(&mut random, &[0, 20, 150]),
+            link_bytes_per_ms: [None, Some(32), Some(200)][seed as usize % 3],
             fault_share: choose(&mut random, &[0.05, 0.2]),
             last_device: DeviceId(0),
             next_history_index: 0,
@@ -105,8 +108,14 @@ impl Household {
             }
         }
         let (max_delay_ms, random, history) = (self.max_delay_ms, &mut self.random, &mut self.history);
-        let mut context =
-            StepContext { now_ms: cloud.now_ms, max_delay_ms, generation: cloud.cluster.generation, random, history };
+        let mut context = StepContext {
+            now_ms: cloud.now_ms,
+            max_delay_ms,
+            link_bytes_per_ms: self.link_bytes_per_ms,
+            generation: cloud.cluster.generation,
+            random,
+            history,
+        };
         for mut connection in std::mem::take(&mut self.connections) {
             if connection.run_step(&mut self.devices, &mut context)? {
                 self.connections.push(connection);
@@ -200,7 +209,7 @@ impl Household {
     }
 
     pub fn end_faults(&mut self) {
-        (self.max_delay_ms, self.synchronized_head) = (0, None);
+        (self.max_delay_ms, self.link_bytes_per_ms, self.synchronized_head) = (0, None, None);
         self.close_connections(|connection| connection.get_socket().is_none());
         self.devices.iter_mut().for_each(|device| device.set_links(true, false, &mut self.history));
     }

@@ -21,6 +21,7 @@ mod requests;
 mod scenario;
 mod service;
 mod socket;
+mod stream;
 mod workload;
 
 use std::{

@@ -1,61 +1,29 @@
-//! Device connections, to the cloud and to peers: ordered streams of encoded messages, with random delays.
+//! Device connections, to the cloud and to peers.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    hash::Hasher as _,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context as _, Result};
 use homestate::{DeviceId, Exchange, exchange::Event};
 use homestate_check::history::{Operation, Replica, SyncDirection};
 use homestate_core::{
     request::{Request, Response},
-    wire::{CloseReason, Message},
+    wire::CloseReason,
 };
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{device::SimulatedDevice, history::History, socket::Socket};
+use super::{device::SimulatedDevice, history::History, socket::Socket, stream::Stream};
 
 /// A device abandons a connection that owes it a reply for this long.
 const REPLY_TIMEOUT_MS: u64 = 3_000;
 
-#[derive(Default)]
-struct Stream {
-    /// Each frame with its arrival time.
-    frames: VecDeque<(u64, Vec<u8>)>,
-}
-
 pub struct StepContext<'a> {
     pub now_ms: u64,
     pub max_delay_ms: u64,
+    pub link_bytes_per_ms: Option<u64>,
     /// Of the current cluster.
     pub generation: u64,
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
-}
-
-impl Stream {
-    fn send_message(&mut self, message: &Message, context: &mut StepContext<'_>) -> Result<()> {
-        let frame = postcard::to_stdvec(message)?;
-        context.history.trace.write(&frame);
-        match message {
-            Message::Packed(_) => context.history.count_event("message.packed"),
-            Message::Staged(_) => context.history.count_event("message.staged"),
-            Message::Fragment { .. } => context.history.count_event("message.fragment"),
-            Message::EarlyLedgers(_) => context.history.count_event("message.early_ledgers"),
-            _ => {}
-        }
-        let previous_ms = self.frames.back().map_or(0, |(arrival_ms, _)| *arrival_ms);
-        let arrival_ms = context.now_ms + context.random.random_range(0..=context.max_delay_ms);
-        self.frames.push_back((arrival_ms.max(previous_ms), frame));
-        Ok(())
-    }
-
-    fn receive_messages(&mut self, now_ms: u64) -> Result<Vec<Message>> {
-        let frames = std::iter::from_fn(|| self.frames.pop_front_if(|(arrival_ms, _)| *arrival_ms <= now_ms));
-        Ok(frames.map(|(_, frame)| postcard::from_bytes(&frame)).collect::<Result<_, _>>()?)
-    }
 }
 
 fn is_lost_catch_up(error: &homestate::Error) -> bool {
@@ -183,6 +151,8 @@ impl Endpoint {
             }
             // The sessions of a copy count against the same limit.
             Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
+            // They also replace each other's partial upload.
+            Some(error) if device.has_copy && error.to_string().contains("another session replaced") => Ok(false),
             Some(error) if context.generation > 0 && is_divergence(&error) => {
                 context.history.count_event("sync.diverged");
                 Ok(false)
@@ -279,7 +249,7 @@ impl Connection {
                     local.incoming.send_message(&message, context)?;
                 }
                 let is_open = local.run_step(&mut devices[local.device], Replica::Cloud, incoming, context)?
-                    && (socket.is_open() || !local.incoming.frames.is_empty());
+                    && (socket.is_open() || !local.incoming.is_empty());
                 Ok(is_open && context.now_ms - local.progress_ms < REPLY_TIMEOUT_MS)
             }
             Remote::Peer(peer) => {

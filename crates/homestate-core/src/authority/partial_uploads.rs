@@ -24,7 +24,7 @@ const STORE_DELAY_MS: i64 = 2_000;
 struct StoredUpload {
     part_count: u32,
     byte_count: usize,
-    stored_at_ms: i64,
+    used_at_ms: i64,
 }
 
 impl SystemValue for BTreeMap<DeviceId, StoredUpload> {}
@@ -39,7 +39,7 @@ struct UnstoredPart {
 
 #[derive(Debug)]
 pub(super) struct PartialUploads {
-    /// Equal to the item at [`INDEX_KEY`].
+    /// Equal to the item at [`INDEX_KEY`], except that `used_at_ms` may be later.
     stored: BTreeMap<DeviceId, StoredUpload>,
     unstored: BTreeMap<DeviceId, UnstoredPart>,
 }
@@ -54,8 +54,10 @@ impl PartialUploads {
         Ok(Self { stored, unstored: BTreeMap::new() })
     }
 
-    pub fn describe_partial(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Option<PartialMessage>> {
-        Ok(PartialMessage::describe(&self.read_prefix(view, device)?))
+    /// Also postpones the expiry, because the device is about to rely on the description.
+    pub fn describe_partial(&mut self, overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Option<PartialMessage>> {
+        self.stored.entry(device).and_modify(|stored| stored.used_at_ms = overlay.now_ms);
+        Ok(PartialMessage::describe(&self.read_prefix(overlay, device)?))
     }
 
     /// Returns `message` if it is whole, or the message that it completes.
@@ -122,12 +124,12 @@ impl PartialUploads {
         for (device, UnstoredPart { part, .. }) in due {
             let index = self.stored.get(&device).map_or(0, |stored| stored.part_count);
             overlay.replace_private_item(&build_part_key(device, index), Some(system::encode_value(&part)?))?;
-            let stored = StoredUpload { part_count: index + 1, byte_count: part.get_end(), stored_at_ms: now_ms };
+            let stored = StoredUpload { part_count: index + 1, byte_count: part.get_end(), used_at_ms: now_ms };
             self.stored.insert(device, stored);
             self.write_index(overlay)?;
         }
         while let Some((&device, _)) = self.stored.iter().find(|(device, stored)| {
-            removed_devices.contains(device) || now_ms - stored.stored_at_ms > PARTIAL_LIFETIME_MS
+            removed_devices.contains(device) || now_ms - stored.used_at_ms > PARTIAL_LIFETIME_MS
         }) {
             self.discard_upload(overlay, device)?;
         }

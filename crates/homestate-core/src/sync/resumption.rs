@@ -132,7 +132,11 @@ impl PartialMessage {
 /// What a sender knows of its receiver's partial message.
 #[derive(Debug, Default)]
 pub(crate) enum RemotePartial {
+    /// The receiver has not described it yet.
     #[default]
+    Unknown,
+    /// The same, after a message that may replace it.
+    UnknownAndStale,
     None,
     Resumable(Box<PartialMessage>),
     /// Another message may have replaced it. If not, the receiver still stores it.
@@ -144,20 +148,32 @@ impl RemotePartial {
         partial.map_or(Self::None, |partial| Self::Resumable(Box::new(partial)))
     }
 
+    /// Takes the description in `Welcome`, which messages sent ahead of it may have outdated.
+    pub fn accept_description(&mut self, partial: Option<PartialMessage>) {
+        let is_stale = partial.is_some() && matches!(self, Self::UnknownAndStale);
+        *self = if is_stale { Self::Stale } else { Self::new(partial) };
+    }
+
     pub fn get_resumable(&self) -> Option<&PartialMessage> {
         if let Self::Resumable(partial) = self { Some(partial) } else { None }
     }
 
     /// Returns what to send for `message`: its remainder, or all of it, packed if `is_packing_useful`.
     pub fn prepare_message(&mut self, message: Message, is_packing_useful: bool) -> Result<Message> {
-        if let Self::Resumable(partial) = self
-            && postcard::experimental::serialized_size(&message)? >= MIN_PREVIEWED_BYTES
-        {
-            if let Some(remainder) = partial.build_remainder(&message)? {
-                *self = Self::None;
-                return Ok(Message::Fragment(remainder));
+        let may_be_previewed = || {
+            !matches!(message, Message::Hello(_))
+                && postcard::experimental::serialized_size(&message).is_ok_and(|size| size >= MIN_PREVIEWED_BYTES)
+        };
+        match self {
+            Self::Unknown if may_be_previewed() => *self = Self::UnknownAndStale,
+            Self::Resumable(partial) if may_be_previewed() => {
+                if let Some(remainder) = partial.build_remainder(&message)? {
+                    *self = Self::None;
+                    return Ok(Message::Fragment(remainder));
+                }
+                *self = Self::Stale;
             }
-            *self = Self::Stale;
+            _ => {}
         }
         Ok(if is_packing_useful { pack_message(message) } else { message })
     }
@@ -165,6 +181,9 @@ impl RemotePartial {
     /// Call it when everything has been sent. Tells the receiver to discard a partial message that was not resumed.
     pub fn poll_discard(&mut self) -> Option<Message> {
         let discard = Fragment { kind: FragmentKind::Preview, offset: 0, bytes: Bytes::new() };
-        (!matches!(std::mem::take(self), Self::None)).then_some(Message::Fragment(discard))
+        matches!(self, Self::Resumable(_) | Self::Stale).then(|| {
+            *self = Self::None;
+            Message::Fragment(discard)
+        })
     }
 }

@@ -136,7 +136,7 @@ impl Session {
             checked_head: Cursor::default(),
             control_messages: VecDeque::new(),
             fragment_receiver: FragmentReceiver::default(),
-            remote_partial: RemotePartial::None,
+            remote_partial: RemotePartial::Unknown,
             is_transfer_slow: false,
             is_stored_as_interrupted: false,
             queued_requests: VecDeque::new(),
@@ -321,8 +321,9 @@ impl Session {
         match message {
             Message::Hello(hello) if is_peer => self.receive_hello(replica, &hello)?,
             Message::Welcome(Welcome { head, seen, partial, .. }) => {
-                if partial.is_some() {
-                    (self.remote_partial, self.is_transfer_slow) = (RemotePartial::new(partial), true);
+                if !is_peer {
+                    self.remote_partial.accept_description(partial);
+                    self.is_transfer_slow |= partial.is_some();
                 }
                 self.acknowledge(seen.iter());
                 self.exchange.iter_mut().for_each(|exchange| exchange.uploader.record_welcome());

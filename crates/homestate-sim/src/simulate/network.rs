@@ -151,8 +151,11 @@ impl Endpoint {
             }
             // The sessions of a copy count against the same limit.
             Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
-            // They also replace each other's partial upload.
-            Some(error) if device.has_copy && error.to_string().contains("another session replaced") => Ok(false),
+            // A session that the device has left may still deliver the message that its next one resumes.
+            Some(error @ homestate::Error::Closed(_)) if error.to_string().contains("another session replaced") => {
+                context.history.count_event("sync.partial_upload_replaced");
+                Ok(false)
+            }
             Some(error) if context.generation > 0 && is_divergence(&error) => {
                 context.history.count_event("sync.diverged");
                 Ok(false)

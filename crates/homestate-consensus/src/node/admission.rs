@@ -6,9 +6,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::eraftpb::Entry;
 
-use super::{Message, Node, Reply, RequestId, context::Context, replica::Replica};
+use super::{LogEntry, LogPosition, Message, Node, Reply, RequestId, context::Context, replica::Replica};
 use crate::{Error, Leader, Priority, ReplicaId, Result, ShardId, options::MAX_ENTRY_BYTES};
 
 /// The proposals and barriers that one shard may have outstanding.
@@ -167,7 +166,7 @@ impl Replica {
     }
 
     pub fn queue_barrier(&mut self, request_id: RequestId, term: u64) -> Result<()> {
-        let commit_index = self.raw.raft.raft_log.committed;
+        let commit_index = self.raft.get_commit_index();
         let requests = self.get_requests(term)?;
         requests.barriers.push_back(Barrier { request_id, round: requests.sent_round + 1, commit_index });
         Ok(())
@@ -181,16 +180,13 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         let requests = &mut leadership.requests;
         if !requests.admitted.is_empty() && !is_changing_membership && leadership.transfer.is_none() {
-            let raft = &mut self.raw.raft;
+            let LogPosition { term, index: first_index } = self.raft.get_next_position();
             requests.admitted.sort_by_key(|proposal| proposal.is_bulk);
-            let mut entries = Vec::with_capacity(requests.admitted.len());
-            for (proposal, index) in requests.admitted.drain(..).zip(raft.raft_log.last_index() + 1..) {
+            self.raft.append_entries(requests.admitted.drain(..).zip(first_index..).map(|(proposal, index)| {
                 let Proposal { request_id, data, is_bulk } = proposal;
                 requests.appended.push_back(Appended { request_id, index, length: data.len(), is_bulk });
-                entries.push(Entry { data, ..Default::default() });
-            }
-            assert!(raft.append_entry(&mut entries), "max_uncommitted_size is unlimited");
-            raft.bcast_append();
+                LogEntry { position: LogPosition { term, index }, is_membership: false, data }
+            }));
         }
         if requests.barriers.back().is_some_and(|barrier| barrier.round > requests.sent_round) {
             requests.sent_round += 1;
@@ -219,7 +215,7 @@ impl Replica {
     /// Announces a leader that has become ready, and answers the requests that are complete.
     pub fn complete_requests(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        if leadership.ready_since_ms.is_none() && self.raw.raft.apply_to_current_term() {
+        if leadership.ready_since_ms.is_none() && self.raft.has_applied_in_term() {
             leadership.ready_since_ms = Some(context.get_now_ms());
             context.has_leadership_change = true;
             context.follow_median_clock(true);

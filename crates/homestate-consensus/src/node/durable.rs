@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use super::{LogPosition, Membership};
@@ -19,24 +18,6 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
-    pub(super) fn from_raft(entry: Entry) -> Self {
-        Self {
-            position: LogPosition { term: entry.term, index: entry.index },
-            is_membership: entry.entry_type != EntryType::EntryNormal,
-            data: entry.data,
-        }
-    }
-
-    pub(super) fn into_raft(self) -> Entry {
-        Entry {
-            entry_type: if self.is_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal },
-            term: self.position.term,
-            index: self.position.index,
-            data: self.data,
-            ..Default::default()
-        }
-    }
-
     pub fn summarize(&self) -> EntrySummary {
         EntrySummary { term: self.position.term, length: self.data.len() as u32, is_membership: self.is_membership }
     }

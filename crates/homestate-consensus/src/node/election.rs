@@ -4,9 +4,7 @@
 //! Voters then campaign in placement order, so that split votes are rare and the preferred node usually wins.
 //! Pre-votes need a majority that has forgotten the leader, so one node's false suspicion changes nothing.
 
-use raft::StateRole;
-
-use super::{Message, RaftMessage, RaftMessageKind, context::Context, replica::Replica};
+use super::{Message, RaftMessage, RaftMessageKind, adapter::Role, context::Context, replica::Replica};
 use crate::{NodeId, ReplicaId};
 
 /// Pre-votes are retried at every tick this many times, and after that at the peer timeout.
@@ -31,20 +29,18 @@ impl Replica {
         // A sole voter wins at once, and `raft` requires a new leader's log to be durable.
         self.is_participating()
             && self.recovery.log_floor.is_none()
-            && self.raw.raft.promotable()
+            && self.raft.is_voter()
             && (self.membership.voters.len() > 1 || !self.has_unpersisted_state())
     }
 
     pub fn get_followed_node(&self) -> Option<NodeId> {
-        let raft = &self.raw.raft;
-        (raft.state == StateRole::Follower && raft.leader_id != raft::INVALID_ID)
-            .then(|| ReplicaId(raft.leader_id).get_node())
+        self.raft.get_leader().filter(|_| self.raft.get_role() == Role::Follower).map(ReplicaId::get_node)
     }
 
     /// A new term means a vote in progress, which needs two WAL syncs and a round trip.
     pub fn update_election_deadline(&mut self, context: &mut Context) {
-        let is_new_term = std::mem::replace(&mut self.election.observed_term, self.raw.raft.term) != self.get_term();
-        if self.raw.raft.leader_id != raft::INVALID_ID {
+        let is_new_term = std::mem::replace(&mut self.election.observed_term, self.raft.get_term()) != self.get_term();
+        if self.raft.get_leader().is_some() {
             (self.election.attempt_count, self.election.term_count) = (0, 0);
             self.election.deadline_ms = context.get_now_ms() + context.options.peer_timeout_ms;
             self.election.next_query_ms = self.election.deadline_ms;
@@ -86,7 +82,7 @@ impl Replica {
     /// Does nothing unless the replica follows `node`.
     pub fn forget_leader(&mut self, node: NodeId, context: &mut Context) {
         if self.get_followed_node() == Some(node) {
-            self.raw.raft.leader_id = raft::INVALID_ID;
+            self.raft.forget_leader();
             let delay_ms = self.count_preferred_voters(Some(node), context) * context.options.tick_interval_ms;
             self.election.deadline_ms = context.get_now_ms() + delay_ms;
             if let Some((expiry_ms, request)) = self.election.early_request.take()
@@ -103,7 +99,7 @@ impl Replica {
         if let Some(node) = self.get_followed_node().filter(|node| !context.peers.is_reachable(*node)) {
             self.forget_leader(node, context);
         }
-        if self.raw.raft.leader_id != raft::INVALID_ID {
+        if self.raft.get_leader().is_some() {
             return false;
         }
         let now_ms = context.get_now_ms();
@@ -125,7 +121,7 @@ impl Replica {
             let retry_ms = if is_fast { options.tick_interval_ms / 2 } else { options.peer_timeout_ms };
             self.election.deadline_ms = context.generate_deadline_ms(retry_ms);
             if self.may_campaign() {
-                self.raw.campaign().expect("campaigning does not fail");
+                self.raft.start_campaign();
                 self.synchronize_role(context);
             } else if self.recovery.log_floor.is_some() {
                 self.recovery.start_round(context);
@@ -137,8 +133,8 @@ impl Replica {
     pub fn receive_vote_request(&mut self, request: RaftMessage, context: &mut Context) {
         if self.leadership.is_some() {
             self.probe_follower(request.from, context);
-        } else if request.from.0 == self.raw.raft.leader_id && request.term > self.get_term() {
-            self.raw.raft.leader_id = raft::INVALID_ID;
+        } else if self.raft.get_leader() == Some(request.from) && request.term > self.get_term() {
+            self.raft.forget_leader();
         } else if request.kind == RaftMessageKind::PreVote && self.get_followed_node().is_some() {
             let expiry_ms = context.get_now_ms() + 2 * context.options.tick_interval_ms;
             self.election.early_request = Some((expiry_ms, request.clone()));
@@ -148,11 +144,11 @@ impl Replica {
         }
         let is_contested = request.kind == RaftMessageKind::PreVote
             && request.term > self.get_term()
-            && self.raw.raft.leader_id == raft::INVALID_ID
-            && self.raw.raft.state != StateRole::Candidate
+            && self.raft.get_leader().is_none()
+            && self.raft.get_role() != Role::Candidate
             && self.election.attempt_count <= FAST_ATTEMPT_COUNT;
         if is_contested {
-            let is_pre_candidate = self.raw.raft.state == StateRole::PreCandidate;
+            let is_pre_candidate = self.raft.get_role() == Role::PreCandidate;
             let last_position = self.get_last_position();
             if request.position < last_position {
                 if self.election.term_count == 0 && !is_pre_candidate {

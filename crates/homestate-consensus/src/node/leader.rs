@@ -2,9 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use raft::{Progress, ProgressState};
-
-use super::{Message, admission::Requests, context::Context, reconfiguration::Transfer, replica::Replica};
+use super::{
+    Message,
+    adapter::{Progress, ReplicationState},
+    admission::Requests,
+    context::Context,
+    reconfiguration::Transfer,
+    replica::Replica,
+};
 use crate::{NodeId, ReplicaId, ShardId};
 
 /// The unacknowledged appends to a live follower. One that is catching up has 1, so that its appends can change
@@ -77,8 +82,7 @@ impl Replica {
         }));
         context.has_leadership_change = true;
         // What the state machine holds is committed. A quorum may need it as a snapshot before anything else commits.
-        let log = &mut self.raw.raft.raft_log;
-        log.commit_to(self.skip_index.min(log.last_index() - 1));
+        self.raft.commit_index(self.skip_index.min(self.raft.get_last_index() - 1));
         self.synchronize_followers(context);
     }
 
@@ -91,19 +95,19 @@ impl Replica {
         }
         for member in self.membership.iter_members().filter(|member| *member != self.id) {
             leadership.followers.entry(member).or_insert_with(|| {
-                self.raw.raft.adjust_max_inflight_msgs(member.0, 1);
+                self.raft.set_window(member, 1);
                 Follower::default()
             });
         }
     }
 
-    fn get_follower_mut(&mut self, id: ReplicaId) -> Option<(&mut Follower, &mut Progress)> {
-        self.leadership.as_mut()?.followers.get_mut(&id).zip(self.raw.raft.mut_prs().get_mut(id.0))
+    fn get_follower_mut(&mut self, id: ReplicaId) -> Option<(&mut Follower, Progress)> {
+        self.leadership.as_mut()?.followers.get_mut(&id).zip(self.raft.get_progress(id))
     }
 
-    pub fn iter_followers(&self) -> impl Iterator<Item = (ReplicaId, &Follower, &Progress)> {
+    pub fn iter_followers(&self) -> impl Iterator<Item = (ReplicaId, &Follower, Progress)> {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers.filter_map(|(id, follower)| Some((*id, follower, self.raw.raft.prs().get(id.0)?)))
+        followers.filter_map(|(id, follower)| Some((*id, follower, self.raft.get_progress(*id)?)))
     }
 
     pub fn is_catching_up(&self, id: ReplicaId) -> bool {
@@ -118,47 +122,45 @@ impl Replica {
     /// Payloads after this index may still be sent to a live follower.
     pub fn get_lowest_live_index(&self) -> u64 {
         let live = self.iter_followers().filter(|(_, follower, _)| follower.is_live);
-        live.map(|(_, _, progress)| progress.next_idx - 1).min().unwrap_or(u64::MAX)
+        live.map(|(_, _, progress)| progress.next_index - 1).min().unwrap_or(u64::MAX)
     }
 
     /// `raft` ends probing only when the matched index grows, which it cannot in an idle group.
     pub fn end_probing(&mut self, id: ReplicaId, acknowledged_index: u64) {
-        let last_index = self.raw.raft.raft_log.last_index();
+        let last_index = self.raft.get_last_index();
         if let Some((_, progress)) = self.get_follower_mut(id)
-            && progress.state == ProgressState::Probe
-            && acknowledged_index == progress.matched
+            && progress.state == ReplicationState::Probe
+            && acknowledged_index == progress.matched_index
             && acknowledged_index == last_index
         {
-            progress.become_replicate();
+            self.raft.start_replication(id);
         }
     }
 
     /// Call it after a change of the follower's progress.
     pub fn update_follower_window(&mut self, id: ReplicaId) {
-        let last_index = self.raw.raft.raft_log.last_index();
+        let last_index = self.raft.get_last_index();
         let Some((follower, progress)) = self.get_follower_mut(id) else { return };
-        let is_live = progress.state == ProgressState::Replicate
-            && if follower.is_live { !progress.ins.full() } else { progress.next_idx > last_index };
-        follower.is_absent &= progress.state != ProgressState::Replicate;
+        let is_live = progress.state == ReplicationState::Replicate
+            && if follower.is_live { !progress.is_window_full } else { progress.next_index > last_index };
+        follower.is_absent &= progress.state != ReplicationState::Replicate;
         if std::mem::replace(&mut follower.is_live, is_live) != is_live {
-            progress.ins.set_cap(if is_live { LIVE_WINDOW } else { 1 });
+            self.raft.set_window(id, if is_live { LIVE_WINDOW } else { 1 });
         }
     }
 
     /// Forgets what the follower has acknowledged: its disk may have been rolled back.
     pub fn reset_follower(&mut self, id: ReplicaId, is_absent: bool) {
-        let last_index = self.raw.raft.raft_log.last_index();
-        let Some((follower, progress)) = self.get_follower_mut(id) else { return };
-        *progress = Progress::new(last_index + 1, 1);
-        progress.pause();
+        let Some((follower, _)) = self.get_follower_mut(id) else { return };
         *follower = Follower { is_absent, retention: follower.retention, ..Follower::default() };
+        self.raft.reset_progress(id);
     }
 
     /// A reply to an append from before the current membership may predate the creation of the replica.
     pub fn receive_absent(&mut self, id: ReplicaId, commit_index: u64) {
         let is_current = commit_index >= self.membership.position.index;
         if is_current
-            && self.get_follower_mut(id).is_some_and(|(_, progress)| progress.state != ProgressState::Snapshot)
+            && self.get_follower_mut(id).is_some_and(|(_, progress)| progress.state != ReplicationState::Snapshot)
         {
             self.reset_follower(id, true);
         }
@@ -167,9 +169,9 @@ impl Replica {
     /// Pauses replication for a snapshot.
     pub fn begin_snapshot(&mut self, id: ReplicaId, now_ms: u64) {
         let retention = Retention { index: self.applied_index, min_lag: (u64::MAX, now_ms) };
-        if let Some((follower, progress)) = self.get_follower_mut(id) {
+        if let Some((follower, _)) = self.get_follower_mut(id) {
             follower.retention = Some(retention);
-            progress.become_snapshot(u64::MAX);
+            self.raft.pause_for_snapshot(id);
         }
         self.update_follower_window(id);
     }
@@ -181,11 +183,11 @@ impl Replica {
 
     /// Ends the retention for each follower that has caught up, or has stopped catching up.
     pub fn expire_retentions(&mut self, now_ms: u64) {
-        let raft = &self.raw.raft;
+        let raft = &self.raft;
         for (id, follower) in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
-            let Some((retention, progress)) = follower.retention.as_mut().zip(raft.prs().get(id.0)) else { continue };
-            let lag = raft.raft_log.last_index() - progress.matched;
-            if progress.state == ProgressState::Snapshot {
+            let Some((retention, progress)) = follower.retention.as_mut().zip(raft.get_progress(*id)) else { continue };
+            let lag = raft.get_last_index() - progress.matched_index;
+            if progress.state == ReplicationState::Snapshot {
                 retention.min_lag = (u64::MAX, now_ms);
             } else if lag < retention.min_lag.0 {
                 retention.min_lag = (lag, now_ms);
@@ -201,27 +203,21 @@ impl Replica {
     pub fn is_membership_durable(&self, context: &Context) -> bool {
         let index = self.membership.position.index;
         self.membership_write_sequence <= context.wal.durable_sequence
-            && self
-                .iter_followers()
-                .all(|(_, follower, progress)| !follower.is_live || progress.committed_index >= index)
+            && self.iter_followers().all(|(_, follower, progress)| !follower.is_live || progress.commit_index >= index)
     }
 
     /// Sends an append, which also tells the follower who leads.
     pub fn probe_follower(&mut self, id: ReplicaId, context: &Context) {
-        if let Some((_, progress)) = self.get_follower_mut(id).filter(|_| context.peers.is_reachable(id.get_node())) {
-            progress.resume();
-            self.raw.raft.send_append(id.0);
+        if self.get_follower_mut(id).is_some() && context.peers.is_reachable(id.get_node()) {
+            self.raft.send_probe(id);
         }
     }
 
     /// Assumes that the appends in flight are lost.
     fn suspend_follower(&mut self, id: ReplicaId) {
-        let Some((follower, progress)) = self.get_follower_mut(id) else { return };
-        if progress.state == ProgressState::Replicate {
-            progress.become_probe();
-        }
-        progress.pause();
+        let Some((follower, _)) = self.get_follower_mut(id) else { return };
         follower.stall = None;
+        self.raft.suspend_replication(id);
         self.update_follower_window(id);
     }
 
@@ -245,12 +241,12 @@ impl Replica {
 
     /// Returns whether the leader has work in progress.
     pub fn tick_leader(&mut self, context: &mut Context) -> bool {
-        let (now_ms, last_index) = (context.get_now_ms(), self.raw.raft.raft_log.last_index());
+        let (now_ms, last_index) = (context.get_now_ms(), self.raft.get_last_index());
         let leadership = self.leadership.as_mut().expect("checked by the caller");
         let is_waiting = self.applied_index < last_index || leadership.requests.has_barriers();
         // A leader that is not ready has no requests to fail, and may be sending the snapshot that its quorum needs.
         let is_timed =
-            is_waiting && leadership.ready_since_ms.is_some() || self.applied_index < self.raw.raft.raft_log.committed;
+            is_waiting && leadership.ready_since_ms.is_some() || self.applied_index < self.raft.get_commit_index();
         leadership.stall = leadership.stall.filter(|_| is_timed);
         let progress = (self.applied_index, leadership.requests.confirmed_round);
         let is_stalled = is_timed && measure_stall_ms(&mut leadership.stall, progress, now_ms) > STALL_TIMEOUT_MS;
@@ -273,14 +269,14 @@ impl Replica {
             self.suspend_follower(id);
             return false;
         }
-        let (last_index, commit_index) = (self.raw.raft.raft_log.last_index(), self.raw.raft.raft_log.committed);
+        let (last_index, commit_index) = (self.raft.get_last_index(), self.raft.get_commit_index());
         let Some((follower, progress)) = self.get_follower_mut(id) else { return false };
-        if progress.state == ProgressState::Snapshot {
+        if progress.state == ReplicationState::Snapshot {
             return true;
         }
-        if progress.matched == last_index && progress.state == ProgressState::Replicate {
+        if progress.matched_index == last_index && progress.state == ReplicationState::Replicate {
             follower.stall = None;
-            let lacks_commit_index = progress.committed_index < commit_index;
+            let lacks_commit_index = progress.commit_index < commit_index;
             if lacks_commit_index {
                 self.probe_follower(id, context);
             }
@@ -289,12 +285,12 @@ impl Replica {
         // A follower with a long WAL queue is slow, not lossy, so the timeout is longer than a failover.
         let timeout_ms = if follower.is_live { 2 } else { 1 } * context.options.peer_timeout_ms
             + 4 * context.peers.get_header(id.get_node()).sync_latency_ms;
-        let stall_ms = measure_stall_ms(&mut follower.stall, progress.matched, context.get_now_ms());
+        let stall_ms = measure_stall_ms(&mut follower.stall, progress.matched_index, context.get_now_ms());
         if stall_ms >= timeout_ms {
             self.suspend_follower(id);
             self.probe_follower(id, context);
             context.send(id.get_node(), Message::Query { shard: self.shard, nonce: 0 });
-        } else if progress.state == ProgressState::Probe && !progress.paused {
+        } else if progress.state == ReplicationState::Probe && !progress.is_paused {
             self.probe_follower(id, context);
         }
         self.update_follower_window(id);

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use super::{
     LogPosition, Membership, Message, Node, Output, ReplicaRecord, ReplicaState, Task, Tombstone, WalOperation,
-    replica::Replica,
+    adapter::Role, replica::Replica,
 };
 use crate::{Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
@@ -227,10 +227,8 @@ impl Node {
             }
             // A leader that removed itself or was replaced cannot announce the commit, and the old voters may lack a
             // quorum: for an election, or for the next leader to commit the removal again.
-            let LogPosition { term, index } = state.membership.position;
-            if term > 0 && replica.raw.raft.raft_log.maybe_commit(index, term) {
-                let is_campaigning =
-                    replica.leadership.is_none() && replica.raw.raft.state != raft::StateRole::Follower;
+            if replica.raft.commit_position(state.membership.position) {
+                let is_campaigning = replica.leadership.is_none() && replica.raft.get_role() != Role::Follower;
                 if is_campaigning {
                     replica.step_down(replica.get_term(), context);
                 }

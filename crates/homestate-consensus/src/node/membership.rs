@@ -1,6 +1,5 @@
 //! The members of one Raft group. A membership entry holds the whole new membership and changes at most one voter.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, ReplicaId};
@@ -80,20 +79,5 @@ impl Membership {
             next.previous_voters.clone_from(&self.voters);
         }
         next
-    }
-
-    pub(super) fn to_conf_state(&self) -> ConfState {
-        ConfState::from((self.voters.iter().map(|voter| voter.0), self.learners.iter().map(|learner| learner.0)))
-    }
-
-    /// The change from `self` to its successor `next`, or `None` if the members are the same.
-    pub(super) fn build_conf_change(&self, next: &Self) -> Option<ConfChangeV2> {
-        let find_new = |old: &[ReplicaId], new: &[ReplicaId]| new.iter().copied().find(|id| !old.contains(id));
-        let (change_type, replica) = None
-            .or(find_new(&self.voters, &next.voters).map(|id| (ConfChangeType::AddNode, id)))
-            .or(find_new(&self.learners, &next.learners).map(|id| (ConfChangeType::AddLearnerNode, id)))
-            .or(self.iter_members().find(|id| next.has_retired(*id)).map(|id| (ConfChangeType::RemoveNode, id)))?;
-        let change = ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() };
-        Some(ConfChangeV2 { changes: vec![change].into(), ..Default::default() })
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::{LogEntry, LogPosition, Membership};
@@ -190,17 +189,7 @@ pub enum RaftMessageKind {
     TimeoutNow,
 }
 
-const MESSAGE_TYPES: [(RaftMessageKind, MessageType); 7] = [
-    (RaftMessageKind::Append, MessageType::MsgAppend),
-    (RaftMessageKind::AppendReply, MessageType::MsgAppendResponse),
-    (RaftMessageKind::PreVote, MessageType::MsgRequestPreVote),
-    (RaftMessageKind::PreVoteReply, MessageType::MsgRequestPreVoteResponse),
-    (RaftMessageKind::Vote, MessageType::MsgRequestVote),
-    (RaftMessageKind::VoteReply, MessageType::MsgRequestVoteResponse),
-    (RaftMessageKind::TimeoutNow, MessageType::MsgTimeoutNow),
-];
-
-/// The subset of `raft`'s message that is used. No received bytes reach its protobuf decoder.
+/// The subset of `raft`'s message that is used.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub shard: ShardId,
@@ -218,40 +207,6 @@ pub struct RaftMessage {
 }
 
 impl RaftMessage {
-    pub(super) fn from_raft(shard: ShardId, message: eraftpb::Message) -> Option<Self> {
-        let (kind, _) = MESSAGE_TYPES.into_iter().find(|(_, message_type)| *message_type == message.msg_type)?;
-        Some(Self {
-            shard,
-            kind,
-            from: ReplicaId(message.from),
-            to: ReplicaId(message.to),
-            term: message.term,
-            position: LogPosition { term: message.log_term, index: message.index },
-            commit: LogPosition { term: message.commit_term, index: message.commit },
-            rejection: message.reject.then_some(message.reject_hint),
-            is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
-            entries: message.entries.into_iter().map(LogEntry::from_raft).collect(),
-        })
-    }
-
-    pub(super) fn into_raft(self) -> eraftpb::Message {
-        eraftpb::Message {
-            msg_type: MESSAGE_TYPES[self.kind as usize].1,
-            from: self.from.0,
-            to: self.to.0,
-            term: self.term,
-            log_term: self.position.term,
-            index: self.position.index,
-            commit_term: self.commit.term,
-            commit: self.commit.index,
-            reject: self.rejection.is_some(),
-            reject_hint: self.rejection.unwrap_or(0),
-            context: if self.is_transfer { Bytes::from_static(raft::CAMPAIGN_TRANSFER) } else { Bytes::new() },
-            entries: self.entries.into_iter().map(LogEntry::into_raft).collect(),
-            ..Default::default()
-        }
-    }
-
     pub(super) fn is_reply(&self) -> bool {
         matches!(self.kind, RaftMessageKind::AppendReply | RaftMessageKind::PreVoteReply | RaftMessageKind::VoteReply)
     }

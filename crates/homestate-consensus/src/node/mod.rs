@@ -4,6 +4,7 @@
 //! The inputs are packets, requests, ticks, and completions of WAL writes and tasks. The same seed and inputs
 //! produce the same outputs.
 
+mod adapter;
 mod admission;
 mod clock;
 mod context;
@@ -13,7 +14,6 @@ mod election;
 mod io;
 mod leader;
 mod lifecycle;
-mod log;
 mod membership;
 mod message;
 mod metadata;

@@ -1,9 +1,7 @@
 //! Each leader moves its own group toward the target placement, one member at a time, and hands leadership to the
 //! preferred node or away from a slow or full disk.
 
-use super::{
-    LogEntry, LogPosition, context::Context, durable::encode_payload, membership::MembershipChange, replica::Replica,
-};
+use super::{LogEntry, context::Context, durable::encode_payload, membership::MembershipChange, replica::Replica};
 use crate::{Error, NodeId, ReplicaId, Result};
 
 /// A leader's sync latency must be this many times a peer's to count as slow.
@@ -20,7 +18,7 @@ pub(super) struct Transfer {
 
 impl Replica {
     pub fn has_pending_membership(&self) -> bool {
-        self.raw.raft.has_pending_conf()
+        self.raft.has_pending_membership()
     }
 
     pub fn matches_targets(&self, targets: &[NodeId]) -> bool {
@@ -109,13 +107,9 @@ impl Replica {
 
     fn propose_membership(&mut self, change: MembershipChange) {
         tracing::debug!(shard = self.shard, ?change, "changing the membership");
-        let raft = &mut self.raw.raft;
-        let position = LogPosition { term: raft.term, index: raft.raft_log.last_index() + 1 };
+        let position = self.raft.get_next_position();
         let data = encode_payload(&self.membership.apply_change(change, position));
-        let entry = LogEntry { position, is_membership: true, data };
-        assert!(raft.append_entry(&mut [entry.into_raft()]), "max_uncommitted_size is unlimited");
-        raft.pending_conf_index = position.index;
-        raft.bcast_append();
+        self.raft.append_entries([LogEntry { position, is_membership: true, data }].into_iter());
     }
 
     /// The voter that should lead instead of this replica, and whether this node is unfit to lead.
@@ -153,7 +147,7 @@ impl Replica {
 
     fn start_transfer(&mut self, target: ReplicaId, context: &mut Context) {
         tracing::debug!(shard = self.shard, ?target, "transferring leadership");
-        self.raw.raft.abort_leader_transfer();
+        self.raft.abort_transfer();
         let leadership = self.leadership.as_mut().expect("checked by the caller");
         leadership.transfer = Some(Transfer { target, started_ms: context.get_now_ms() });
         self.advance_transfer(context);
@@ -165,14 +159,14 @@ impl Replica {
         let Some(transfer) = &leadership.transfer else { return false };
         let elapsed_ms = context.get_now_ms() - transfer.started_ms;
         if elapsed_ms > context.options.peer_timeout_ms {
-            self.raw.raft.abort_leader_transfer();
+            self.raft.abort_transfer();
             (leadership.transfer, leadership.next_transfer_ms) = (None, context.get_now_ms() + TRANSFER_RETRY_MS);
             return false;
         }
         // A leader with a stalled disk never finishes applying, so the wait for that is limited.
-        let is_drained = self.applied_index == self.raw.raft.raft_log.last_index();
+        let is_drained = self.applied_index == self.raft.get_last_index();
         if is_drained || elapsed_ms >= context.options.tick_interval_ms {
-            self.raw.transfer_leader(transfer.target.0);
+            self.raft.transfer_leadership(transfer.target);
         }
         true
     }

@@ -14,8 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{LogPosition, Membership, Message, ReplicaState, context::Context, replica::Replica};
 use crate::{NodeId, ReplicaId};
 
-/// The vote of a term in which the replica may have voted before its start. It matches no candidate.
-const UNKNOWN_VOTE: u64 = u64::MAX;
 const MAX_QUERY_INTERVAL_MS: u64 = 1_000;
 
 struct QueryRound {
@@ -184,8 +182,7 @@ impl Replica {
         self.recovery.log_floor = floor.filter(|floor| *floor > self.get_last_position());
         if !std::mem::replace(&mut self.recovery.is_complete, true) {
             if term > 0 {
-                self.raw.raft.become_follower(term, raft::INVALID_ID);
-                self.raw.raft.vote = UNKNOWN_VOTE;
+                self.raft.become_follower_that_has_voted(term);
             }
             self.synchronize_role(context);
             self.schedule_first_election(context);

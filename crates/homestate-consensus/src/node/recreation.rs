@@ -5,7 +5,6 @@
 //! group then grows to its placement as usual, and a former member that returns learns that it was removed.
 
 use bytes::Bytes;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
 use super::{
     LogEntry, LogPosition, Membership, Node, ReplicaRecord, context::Context, recovery::Recovery, replica::Replica,
@@ -59,18 +58,13 @@ impl Replica {
     /// The membership and `first_entry` go to the WAL in one operation.
     fn become_sole_voter(&mut self, term: u64, version: u32, first_entry: Bytes, context: &mut Context) {
         self.step_down(term, context);
-        let others = self.membership.iter_members().filter(|member| *member != self.id);
-        let removals = others.map(|member| (ConfChangeType::RemoveNode, member));
-        for (change_type, member) in [(ConfChangeType::AddNode, self.id)].into_iter().chain(removals) {
-            let change = ConfChangeSingle { change_type, node_id: member.0, ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raw.apply_conf_change(&change).expect("each change affects one member and leaves a voter");
-        }
         let position = self.membership.position;
-        self.membership = Membership { version, position, voters: vec![self.id], ..Membership::new(&[]) };
-        let position = LogPosition { term, index: self.get_last_position().index + 1 };
+        let membership = Membership { version, position, voters: vec![self.id], ..Membership::new(&[]) };
+        self.raft.change_members(&self.membership, &membership);
+        self.membership = membership;
+        let position = self.raft.get_next_position();
         let data = if self.shard == METADATA_SHARD { Bytes::new() } else { first_entry };
-        self.raw.raft.raft_log.append(&[LogEntry { position, is_membership: false, data }.into_raft()]);
+        self.raft.force_entry(LogEntry { position, is_membership: false, data });
         (self.needs_write, context.has_membership_change) = (true, true);
         // The replies of the former members, and the log floor that they set, no longer count.
         self.recovery = Recovery::new(context);

@@ -1,22 +1,17 @@
-//! One replica: a `raft` instance, and the processing of its ready state.
+//! One replica: a Raft instance, and the processing of its ready state.
 //!
 //! The instance is never ticked. The node's failure detector replaces Raft's heartbeats and timers, so a replica
 //! with no work in progress costs nothing.
 
 use std::collections::VecDeque;
 
-use raft::{
-    RaftState, RawNode, StateRole,
-    eraftpb::{self, Entry, EntryType, HardState},
-};
-
 use super::{
     Lane, LogEntry, LogPosition, Membership, Message, Output, RaftMessage, RaftMessageKind, ReplicaRecord,
     ReplicaState, StoredReplica, WalOperation,
+    adapter::{ENTRY_OVERHEAD_BYTES, Log, RaftGroup, Role},
     context::Context,
     election::Election,
     leader::{LIVE_WINDOW, Leadership},
-    log::{ENTRY_OVERHEAD_BYTES, Log},
     recovery::Recovery,
 };
 use crate::{CommittedEntry, Error, Leader, METADATA_SHARD, ReplicaId, Result, ShardId};
@@ -29,8 +24,8 @@ const MAX_WAL_QUEUE_BYTES: usize = 64 << 20;
 pub(super) struct Replica {
     pub shard: ShardId,
     pub id: ReplicaId,
-    pub raw: RawNode<Log>,
-    /// The newest applied membership, which `raw` uses.
+    pub raft: RaftGroup,
+    /// The newest applied membership, which `raft` uses.
     pub membership: Membership,
     pub applied_index: u64,
     /// The state machine already includes the entries up to this index. It can exceed the stored commit index.
@@ -42,7 +37,7 @@ pub(super) struct Replica {
     pub recovery: Recovery,
     pub election: Election,
     pub leadership: Option<Box<Leadership>>,
-    /// The record must be written even if `raw` has no change.
+    /// The record must be written even if `raft` has no change.
     pub needs_write: bool,
     pub last_write_sequence: u64,
     /// The write that holds the current term and vote.
@@ -75,32 +70,17 @@ impl Replica {
         }
         let applied_index = applied_index.min(record.commit_index);
         let applied_memberships = log.memberships.iter().filter(|entry| entry.position.index <= applied_index);
-        let membership = applied_memberships
+        record.membership = applied_memberships
             .chain([&record.membership])
             .max_by_key(|entry| entry.version)
             .expect("not empty")
             .clone();
-        let hard_state =
-            HardState { term: record.term, vote: record.vote, commit: record.commit_index, ..Default::default() };
-        log.initial_state = RaftState::new(hard_state, membership.to_conf_state());
-        let config = raft::Config {
-            applied: applied_index,
-            max_size_per_msg: context.options.max_message_bytes as u64,
-            max_inflight_msgs: LIVE_WINDOW,
-            pre_vote: true,
-            // With no ticks, this makes a replica that knows a leader ignore vote requests.
-            check_quorum: true,
-            // The next append or tick carries the commit index.
-            skip_bcast_commit: true,
-            ..raft::Config::new(record.replica.0)
-        };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
         context.has_membership_change = true;
         Ok(Self {
             shard,
             id: record.replica,
-            raw: RawNode::new(&config, log, &logger).expect("the configuration and the membership are valid"),
-            membership,
+            raft: RaftGroup::new(log, &record, applied_index, context.options.max_message_bytes, LIVE_WINDOW),
+            membership: record.membership,
             applied_index,
             skip_index: durable_index,
             is_damaged,
@@ -129,12 +109,11 @@ impl Replica {
     }
 
     pub fn get_term(&self) -> u64 {
-        self.raw.raft.term
+        self.raft.get_term()
     }
 
     pub fn get_last_position(&self) -> LogPosition {
-        let log = &self.raw.raft.raft_log;
-        LogPosition { term: log.last_term(), index: log.last_index() }
+        self.raft.get_last_position()
     }
 
     /// The last entry that the state machine includes.
@@ -152,17 +131,14 @@ impl Replica {
     }
 
     pub fn has_unpersisted_state(&self) -> bool {
-        !self.unpersisted.is_empty() || !self.raw.raft.raft_log.unstable_entries().is_empty()
+        !self.unpersisted.is_empty() || self.raft.has_new_entries()
     }
 
     pub fn get_state(&self) -> ReplicaState {
-        let log = &self.raw.raft.raft_log;
-        let unstable = log.unstable_entries().iter().filter(|entry| entry.entry_type != EntryType::EntryNormal);
-        let stable = log.store.memberships.iter().filter(|entry| entry.position.index < log.unstable.offset).cloned();
         let mut membership = self.membership.clone();
         let mut pending_memberships = Vec::new();
-        for entry in stable.chain(unstable.filter_map(|entry| postcard::from_bytes(&entry.data).ok())) {
-            if entry.version > membership.version && entry.position.index <= log.committed {
+        for entry in self.raft.iter_memberships() {
+            if entry.version > membership.version && entry.position.index <= self.raft.get_commit_index() {
                 membership = entry;
             } else if entry.version > membership.version {
                 pending_memberships.push(entry);
@@ -211,14 +187,13 @@ impl Replica {
     }
 
     pub fn step_raft(&mut self, message: RaftMessage, context: &mut Context) {
-        // The only error is a reply from a replica that is no longer a member.
-        let _ = self.raw.step(message.into_raft());
+        self.raft.receive_message(message);
         self.synchronize_role(context);
     }
 
-    /// Brings `leadership` and `election` in line with `raw`. Call it after anything that can change the role.
+    /// Brings `leadership` and `election` in line with `raft`. Call it after anything that can change the role.
     pub fn synchronize_role(&mut self, context: &mut Context) {
-        let (term, is_leader) = (self.get_term(), self.raw.raft.state == StateRole::Leader);
+        let (term, is_leader) = (self.get_term(), self.raft.get_role() == Role::Leader);
         if let Some(leadership) = self.leadership.take_if(|leadership| !is_leader || leadership.term != term) {
             leadership.fail_requests(self.shard, context);
         }
@@ -232,7 +207,7 @@ impl Replica {
     }
 
     pub fn step_down(&mut self, term: u64, context: &mut Context) {
-        self.raw.raft.become_follower(term, raft::INVALID_ID);
+        self.raft.become_follower(term);
         self.synchronize_role(context);
     }
 
@@ -246,11 +221,11 @@ impl Replica {
     pub fn complete_write(&mut self, context: &Context) {
         while let Some((_, number)) = self.unpersisted.pop_front_if(|(write, _)| *write <= context.wal.durable_sequence)
         {
-            self.raw.on_persist_ready(number);
+            self.raft.complete_ready(number);
         }
     }
 
-    /// Turns what `raw` has ready into WAL operations, messages and applied entries.
+    /// Turns what `raft` has ready into WAL operations, messages and applied entries.
     pub fn process_ready(&mut self, context: &mut Context) {
         if self.is_damaged || self.is_frozen {
             return;
@@ -258,30 +233,27 @@ impl Replica {
         self.recovery.release_log_floor(self.get_last_position());
         loop {
             self.submit_requests(context);
-            if !self.raw.has_ready() && !self.needs_write {
+            if !self.raft.has_ready() && !self.needs_write {
                 break;
             }
-            let mut ready = self.raw.ready();
-            let entries: Vec<_> = ready.take_entries().into_iter().map(LogEntry::from_raft).collect();
-            let commits_membership = ready.hs().is_some() && self.has_unstored_membership_commit();
-            if std::mem::take(&mut self.needs_write) || ready.must_sync() || commits_membership {
-                self.write_update(entries, context);
+            let ready = self.raft.take_ready();
+            // The commit index is otherwise stored only with the next entry, which an idle group never gets.
+            if std::mem::take(&mut self.needs_write) || ready.must_write || ready.commits_membership {
+                self.write_update(ready.entries, context);
             }
-            if commits_membership {
+            if ready.commits_membership {
                 self.membership_write_sequence = self.last_write_sequence;
             }
-            for message in ready.take_messages() {
+            for message in ready.early_messages {
                 self.send_raft_message(message, self.vote_write_sequence, context);
             }
-            for message in ready.take_persisted_messages() {
+            for message in ready.late_messages {
                 self.send_raft_message(message, self.last_write_sequence, context);
             }
-            let committed_entries = ready.take_committed_entries();
             self.unpersisted.pop_back_if(|(write, _)| *write == self.last_write_sequence);
-            self.unpersisted.push_back((self.last_write_sequence, ready.number()));
-            self.raw.advance_append_async(ready);
+            self.unpersisted.push_back((self.last_write_sequence, ready.number));
             self.complete_write(context);
-            self.apply_entries(committed_entries, context);
+            self.apply_entries(ready.committed_entries, context);
             if self.membership.has_retired(self.id) {
                 return;
             }
@@ -289,39 +261,27 @@ impl Replica {
         }
         self.complete_requests(context);
         let needed_index = self.get_lowest_live_index();
-        self.raw.mut_store().evict_payloads(self.applied_index.min(needed_index));
+        self.raft.get_log_mut().evict_payloads(self.applied_index.min(needed_index));
         self.publish_followed_leader(context);
     }
 
-    /// The commit index is otherwise stored only with the next entry, which an idle group never gets.
-    fn has_unstored_membership_commit(&self) -> bool {
-        let log = &self.raw.raft.raft_log;
-        let unstored = log.store.initial_state.hard_state.commit + 1..=log.committed;
-        log.store.memberships.iter().any(|membership| unstored.contains(&membership.position.index))
-    }
-
     fn write_update(&mut self, entries: Vec<LogEntry>, context: &mut Context) {
-        let hard_state = self.raw.raft.hard_state();
-        let log = self.raw.mut_store();
-        log.append_entries(&entries);
         let record = ReplicaRecord {
             replica: self.id,
-            term: hard_state.term,
-            vote: hard_state.vote,
-            commit_index: hard_state.commit,
-            truncated: log.truncated,
+            term: self.raft.get_term(),
+            vote: self.raft.get_vote(),
+            commit_index: self.raft.get_commit_index(),
+            truncated: self.raft.get_log().truncated,
             membership: self.membership.clone(),
         };
         let operation = WalOperation::Update { shard: self.shard, is_reset: false, record, entries };
         self.last_write_sequence = context.wal.push_operation(operation);
-        let stored = std::mem::replace(&mut log.initial_state.hard_state, hard_state.clone());
-        if (stored.term, stored.vote) != (hard_state.term, hard_state.vote) {
+        if self.raft.mark_state_written() {
             self.vote_write_sequence = self.last_write_sequence;
         }
     }
 
-    fn send_raft_message(&self, message: eraftpb::Message, write_sequence: u64, context: &mut Context) {
-        let Some(message) = RaftMessage::from_raft(self.shard, message) else { return };
+    fn send_raft_message(&self, message: RaftMessage, write_sequence: u64, context: &mut Context) {
         let node = message.to.get_node();
         let is_background = message.get_payload_bytes() > SMALL_APPEND_BYTES && self.is_catching_up(message.to);
         if is_background && write_sequence <= context.wal.durable_sequence {
@@ -331,11 +291,11 @@ impl Replica {
         }
     }
 
-    fn apply_entries(&mut self, committed_entries: Vec<Entry>, context: &mut Context) {
+    fn apply_entries(&mut self, committed_entries: Vec<LogEntry>, context: &mut Context) {
         let mut entries = Vec::with_capacity(committed_entries.len());
-        for Entry { index, entry_type, mut data, .. } in committed_entries {
+        for LogEntry { position: LogPosition { index, .. }, is_membership, mut data } in committed_entries {
             self.applied_index = index;
-            if entry_type != EntryType::EntryNormal {
+            if is_membership {
                 let membership = postcard::from_bytes(&std::mem::take(&mut data)).expect("validated on receipt");
                 self.apply_membership(membership, context);
             }
@@ -346,7 +306,7 @@ impl Replica {
                 entries.push(CommittedEntry { index, data });
             }
         }
-        self.raw.advance_apply_to(self.applied_index);
+        self.raft.record_applied_index(self.applied_index);
         if !entries.is_empty() {
             context.last_apply_ms = context.get_now_ms();
             context.outputs.push(Output::Apply { shard: self.shard, entries });
@@ -362,17 +322,14 @@ impl Replica {
         if self.membership.has_retired(self.id) {
             return;
         }
-        if let Some(change) = previous.build_conf_change(&self.membership) {
-            self.raw.apply_conf_change(&change).expect("a membership entry changes one member");
-        }
+        self.raft.change_members(&previous, &self.membership);
         self.synchronize_followers(context);
     }
 
     /// A follower names its leader once an entry of the leader's term is committed.
     fn publish_followed_leader(&self, context: &mut Context) {
-        let raft = &self.raw.raft;
-        if raft.state == StateRole::Follower && raft.leader_id != raft::INVALID_ID && raft.commit_to_current_term() {
-            let leader = Leader { node: ReplicaId(raft.leader_id).get_node(), term: raft.term };
+        if let Some(node) = self.get_followed_node().filter(|_| self.raft.has_committed_in_term()) {
+            let leader = Leader { node, term: self.get_term() };
             if context.leaders.get(&self.shard).is_none_or(|known| known.term < leader.term) {
                 context.set_leader(self.shard, Some(leader));
             }

@@ -34,7 +34,7 @@ impl Replica {
             leader: context.leaders.get(&self.shard).map(|leader| leader.node),
             last_index: self.get_last_position().index,
             applied_index: self.applied_index,
-            log_bytes: self.raw.store().total_bytes,
+            log_bytes: self.raft.get_log().total_bytes,
             voters: list_nodes(&self.membership.voters),
             learners: list_nodes(&self.membership.learners),
             previous_voters: list_nodes(&self.membership.previous_voters),

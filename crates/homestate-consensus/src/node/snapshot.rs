@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use raft::{Progress, ProgressState};
 
 use super::{
     Lane, LogPosition, Message, Node, Output, ReplicaRecord, SnapshotHeader, SnapshotProgress, Task, TaskResult,
-    leader::Follower, replica::Replica,
+    adapter::{Progress, ReplicationState},
+    leader::Follower,
+    replica::Replica,
 };
 use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
@@ -61,20 +62,20 @@ impl Snapshots {
 
 impl Replica {
     fn find_snapshot_recipient(&self, is_reachable: impl Fn(NodeId) -> bool) -> Option<ReplicaId> {
-        let needs_snapshot = |(id, follower, progress): &(ReplicaId, &Follower, &Progress)| {
+        let needs_snapshot = |(id, follower, progress): &(ReplicaId, &Follower, Progress)| {
             // An absent voter is replaced by a learner first.
             let is_missing = match follower.is_absent {
                 true => self.membership.learners.contains(id),
-                false => progress.next_idx <= self.raw.store().truncated.index,
+                false => progress.next_index <= self.raft.get_log().truncated.index,
             };
-            is_missing && progress.state != ProgressState::Snapshot && is_reachable(id.get_node())
+            is_missing && progress.state != ReplicationState::Snapshot && is_reachable(id.get_node())
         };
         self.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
     }
 
     fn is_sending_snapshot(&self, recipient: ReplicaId, term: u64) -> bool {
         let is_paused =
-            |(id, _, progress): (_, _, &Progress)| id == recipient && progress.state == ProgressState::Snapshot;
+            |(id, _, progress): (_, _, Progress)| id == recipient && progress.state == ReplicationState::Snapshot;
         self.get_term() == term && self.iter_followers().any(is_paused)
     }
 }
@@ -213,7 +214,7 @@ impl Node {
     fn build_snapshot_header(&self, transfer_id: u64, index: u64, length: u64) -> Option<SnapshotHeader> {
         let outgoing = self.snapshots.outgoing.get(&transfer_id)?;
         let replica = self.replicas.get(&outgoing.shard)?;
-        let term = raft::Storage::term(replica.raw.store(), index).ok()?;
+        let term = replica.raft.get_log().find_term(index)?;
         (replica.membership.position.index..=replica.applied_index).contains(&index).then(|| SnapshotHeader {
             shard: outgoing.shard,
             transfer_id,
@@ -237,12 +238,15 @@ impl Node {
         if replica.id > header.recipient || replica.get_term() > header.leader_term {
             return None;
         }
-        let (log, LogPosition { term, index }) = (&replica.raw.raft.raft_log, header.position);
+        let (raft, position) = (&replica.raft, header.position);
         if replica.id == header.recipient && replica.is_damaged {
             // A damaged voter must not lose its acknowledged entries under the same id.
             return (!replica.get_state().membership.voters.contains(&replica.id)).then_some(true);
         }
-        Some(replica.id < header.recipient || index > log.committed && !log.match_term(index, term))
+        Some(
+            replica.id < header.recipient
+                || position.index > raft.get_commit_index() && !raft.contains_position(position),
+        )
     }
 
     pub(super) fn receive_snapshot_chunk(&mut self, sender: NodeId, header: SnapshotHeader, offset: u64, data: Bytes) {
@@ -341,7 +345,7 @@ impl Node {
         let known_term = previous.as_ref().map(Replica::get_term).or(self.tombstones.remove(&shard).map(|t| t.term));
         let term = leader_term.max(known_term.unwrap_or(0));
         let previous = previous.filter(|previous| previous.id == recipient && !previous.is_damaged);
-        let vote = previous.as_ref().filter(|previous| previous.get_term() == term).map_or(0, |p| p.raw.raft.vote);
+        let vote = previous.as_ref().filter(|previous| previous.get_term() == term).map_or(0, |p| p.raft.get_vote());
         let record = ReplicaRecord {
             replica: recipient,
             term,

@@ -26,11 +26,11 @@ impl Replica {
         }
         let needed = self.iter_followers().filter_map(|(id, follower, progress)| {
             if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
-                return Some(retention.index.max(progress.matched));
+                return Some(retention.index.max(progress.matched_index));
             }
             let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
             let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
-            is_retained.then_some(progress.matched)
+            is_retained.then_some(progress.matched_index)
         });
         needed.min().unwrap_or(u64::MAX)
     }
@@ -39,11 +39,11 @@ impl Replica {
 impl Node {
     pub(super) fn truncate_logs(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
         let context = &mut self.context;
-        let node_log_bytes = self.replicas.values().map(|replica| replica.raw.store().total_bytes).sum();
+        let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
         let mut has_volatile_entries = false;
         for (&shard, replica) in &mut self.replicas {
             replica.expire_retentions(context.get_now_ms());
-            let truncated_index = replica.raw.store().truncated.index;
+            let truncated_index = replica.raft.get_log().truncated.index;
             if replica.applied_index == truncated_index || replica.is_damaged || replica.is_frozen {
                 continue;
             }
@@ -51,11 +51,11 @@ impl Node {
             let durable_index = if shard == METADATA_SHARD { u64::MAX } else { get_durable_index(shard) };
             has_volatile_entries |= durable_index < replica.applied_index;
             // A follower that needs a damaged entry gets a snapshot instead.
-            let damaged_index = replica.raw.store().damaged_index.get();
+            let damaged_index = replica.raft.get_log().damaged_index.get();
             let unneeded_index = replica.get_unneeded_index(node_log_bytes, context).max(damaged_index);
             let index = durable_index.min(replica.applied_index).min(unneeded_index);
             if index > truncated_index {
-                replica.raw.mut_store().truncate_prefix(index);
+                replica.raft.get_log_mut().truncate_prefix(index);
                 replica.needs_write = true;
                 self.dirty_shards.insert(shard);
             }

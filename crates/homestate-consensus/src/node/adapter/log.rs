@@ -11,16 +11,20 @@ use raft::{
     eraftpb::{Entry, Snapshot},
 };
 
-use super::{EntrySummary, LogEntry, LogPosition, LogReader, Membership};
-use crate::{Error, Result, ShardId};
+use super::convert::build_entry;
+use crate::{
+    Error, Result, ShardId,
+    node::{EntrySummary, LogEntry, LogPosition, LogReader, Membership},
+};
 
 /// Counted for each entry in addition to its payload, so that many small entries are bounded too.
-pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 64;
+pub const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
-pub(super) struct Log {
-    shard: ShardId,
+pub struct Log {
+    pub(super) shard: ShardId,
     reader: Arc<dyn LogReader>,
-    pub initial_state: RaftState,
+    /// The hard state of the last write.
+    pub(super) stored_state: RaftState,
     pub truncated: LogPosition,
     summaries: VecDeque<EntrySummary>,
     /// The payloads of a suffix of `summaries`.
@@ -37,7 +41,7 @@ impl Log {
         Self {
             shard,
             reader,
-            initial_state: RaftState::default(),
+            stored_state: RaftState::default(),
             truncated,
             summaries: VecDeque::new(),
             payloads: VecDeque::new(),
@@ -71,12 +75,17 @@ impl Log {
         self.truncated.index + self.summaries.len() as u64
     }
 
+    /// `None` if `index` is outside the log.
+    pub fn find_term(&self, index: u64) -> Option<u64> {
+        raft::Storage::term(self, index).ok()
+    }
+
     fn get_first_cached_index(&self) -> u64 {
         self.get_last_index() + 1 - self.payloads.len() as u64
     }
 
     /// Replaces the entries from the first index of `entries` on.
-    pub fn append_entries(&mut self, entries: &[LogEntry]) {
+    pub(super) fn append_entries(&mut self, entries: &[LogEntry]) {
         let Some(first) = entries.first() else { return };
         while self.get_last_index() >= first.position.index {
             self.total_bytes -= compute_size(&self.summaries.pop_back().expect("only uncommitted entries conflict"));
@@ -129,7 +138,7 @@ fn compute_size(summary: &EntrySummary) -> u64 {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(self.initial_state.clone())
+        Ok(self.stored_state.clone())
     }
 
     fn entries(
@@ -152,7 +161,7 @@ impl raft::Storage for Log {
             }
             let position = LogPosition { term: summary.term, index };
             let data = self.read_payload(index)?;
-            entries.push(LogEntry { position, is_membership: summary.is_membership, data }.into_raft());
+            entries.push(build_entry(LogEntry { position, is_membership: summary.is_membership, data }));
         }
         Ok(entries)
     }

@@ -115,6 +115,25 @@ impl Repository {
         summaries.rfind(|summary| is_selected(summary.id)).ok_or(BackupError::NotFound(id))
     }
 
+    /// Stores the cluster's state, if `cluster` owns the location. A greater `version` replaces a lower one.
+    pub async fn write_cluster_state(&self, cluster: ClusterId, version: u64, state: Bytes) -> Result<()> {
+        self.check_mounted().await?;
+        self.acquire_ownership(cluster).await?;
+        let (numbers, directory) = ([self.read_owner().await?.0, version], locate_settings());
+        self.write_object(directory.build_name(numbers), &state).await?;
+        let earlier = self.list_objects(&directory, None).await?.into_iter().filter(|(other, _)| *other < numbers);
+        self.delete_objects(earlier.map(|(_, object)| object.name).collect()).await.map(drop)
+    }
+
+    /// Returns the cluster's last stored state, or else that of `summary`.
+    pub async fn read_cluster_state(&self, summary: &BackupSummary) -> Result<Bytes> {
+        let stored = match self.list_objects(&locate_settings(), None).await?.pop_last() {
+            Some((_, object)) => ignore_damage(self.read_object(&object.name).await)?,
+            None => None,
+        };
+        Ok(stored.unwrap_or_else(|| summary.cluster_state.clone()))
+    }
+
     /// Returns a number above every shard that the location has, those added since the last backup included.
     pub async fn count_shards(&self) -> Result<u32> {
         let names = self.list_children(&format!("{ROOT}/shards")).await?;

@@ -45,6 +45,10 @@ pub(crate) fn locate_summaries() -> Directory<1> {
     Directory(format!("{ROOT}/backups"))
 }
 
+pub(crate) fn locate_settings() -> Directory<2> {
+    Directory(format!("{ROOT}/settings"))
+}
+
 pub(crate) fn locate_stopped_archives() -> Directory<1> {
     Directory(format!("{ROOT}/stopped"))
 }

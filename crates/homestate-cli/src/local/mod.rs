@@ -50,7 +50,10 @@ fn convert_error(error: homestate::Error) -> Error {
     use homestate::{CloseReason, Error as DeviceError};
     let code = match error {
         DeviceError::Core(error) => return error.into(),
-        DeviceError::Untrusted { .. } | DeviceError::Closed(CloseReason::DeviceRemoved) => ErrorCode::PermissionDenied,
+        DeviceError::Untrusted { .. }
+        | DeviceError::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => {
+            ErrorCode::PermissionDenied
+        }
         DeviceError::Connection { .. }
         | DeviceError::Closed(_)
         | DeviceError::Timeout { .. }

@@ -3,7 +3,7 @@
 //! A step can outlast any HTTP timeout, so it runs as a task. A repeated request joins the task,
 //! and on another node starts the step again, which is harmless.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -12,28 +12,16 @@ use axum::{
 use futures::StreamExt;
 use homestate_backup::{BackupError, Repository};
 use homestate_consensus::{Clock, ShardId, SystemClock};
-use homestate_core::system;
-use serde::{Deserialize, Serialize};
 
 use super::backup_types::*;
 use crate::{
     Node, NodeError, NodeResult,
     archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository},
     http::JsonBody,
-    settings::BACKED_UP_RECORDS,
 };
 
 /// The households by which a cluster is recognized as the writer of backups that have no cluster id.
 const LEGACY_SAMPLE_COUNT: usize = 32;
-
-/// What a backup holds of the cluster itself.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ClusterState {
-    pub initial_shard_count: u32,
-    pub records: BTreeMap<String, Vec<u8>>,
-}
-
-impl system::SystemValue for ClusterState {}
 
 pub async fn start_backup(
     State(node): State<Arc<Node>>,
@@ -130,11 +118,9 @@ pub async fn complete_backup(
     let (name, task_node) = (format!("complete {plan:?} {keep_count:?}"), node.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
-        let (cluster, mut records) = (node.get_cluster_id().await?, node.consensus.get_cluster_map().records.clone());
-        records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
-        let state = ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records };
-        let summary =
-            repository.complete_backup(cluster, plan.backup, plan.shard_count, system::encode_value(&state)?).await?;
+        let (cluster, (version, state)) = (node.get_cluster_id().await?, node.encode_cluster_state()?);
+        repository.write_cluster_state(cluster, version, state.clone()).await?;
+        let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
         let (household_count, missed_shards) = (summary.household_count, summary.missed_shards);
         tracing::info!(backup = plan.backup, household_count, ?missed_shards, "completed a backup");
         let setting = require_archive(&node, &plan).await?;

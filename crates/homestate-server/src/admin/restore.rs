@@ -21,12 +21,12 @@ use homestate_storage::{ShardChange, ShardPhase};
 
 use super::{
     Done,
-    backup::{ClusterState, is_archive_location, require_archive},
+    backup::{is_archive_location, require_archive},
     backup_types::*,
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository},
+    archive::{ArchivePhase, ArchiveSetting, ClusterState, NodeShard, open_repository},
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
     state_machine::Entry,
@@ -44,7 +44,8 @@ pub async fn start_restore(
 ) -> NodeResult<Json<BackupPlan>> {
     let repository = open_repository(&location).await?;
     let summary = repository.read_summary(backup).await?;
-    let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
+    let ClusterState { initial_shard_count, records } =
+        system::decode_value(&repository.read_cluster_state(&summary).await?)?;
     if initial_shard_count != node.config.cluster.initial_shard_count {
         return Err(NodeError::Conflict(format!(
             "the backup needs a cluster whose initial_shard_count is {initial_shard_count}; this one has {}",

@@ -29,7 +29,7 @@ use tokio::{
 
 pub(crate) use self::{
     led_shard::NodeShard,
-    setting::{ArchivePhase, ArchiveSetting},
+    setting::{ArchivePhase, ArchiveSetting, ClusterState},
     supervisor::supervise_archive,
 };
 use crate::{Node, NodeError, NodeResult};

@@ -1,14 +1,15 @@
 //! The cluster's id and the location of its archive, which are records of the cluster map.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use homestate_backup::ClusterId;
 use homestate_consensus::{Clock, ClusterChange, SystemClock};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 
 use super::open_repository;
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeResult, settings::BACKED_UP_RECORDS};
 
 const CLUSTER_ID_RECORD: &str = "cluster_id";
 const ARCHIVE_RECORD: &str = "archive";
@@ -41,7 +42,25 @@ pub(crate) struct ArchiveSetting {
 
 impl SystemValue for ArchiveSetting {}
 
+/// What a backup holds of the cluster itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClusterState {
+    pub initial_shard_count: u32,
+    pub records: BTreeMap<String, Vec<u8>>,
+}
+
+impl SystemValue for ClusterState {}
+
 impl Node {
+    /// Returns the version of this node's map, and the [`ClusterState`] in it.
+    pub(crate) fn encode_cluster_state(&self) -> NodeResult<(u64, Bytes)> {
+        let map = self.consensus.get_cluster_map();
+        let mut state =
+            ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
+        state.records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
+        Ok((map.version, system::encode_value(&state)?))
+    }
+
     /// Returns the cluster's id, which is drawn at its first use.
     pub(crate) async fn get_cluster_id(&self) -> NodeResult<ClusterId> {
         if !self.consensus.get_cluster_map().records.contains_key(CLUSTER_ID_RECORD) {

@@ -14,7 +14,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
-    // Each set has at most one task, which ends when the set is dropped.
+    // The tasks of a set end when it is dropped.
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
     loop {
         let setting = node.get_archive_setting();
@@ -23,7 +23,10 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             writer.shutdown().await;
             starter.shutdown().await;
             writer_id = active.as_ref().map(|setting| setting.id);
-            active.iter().for_each(|setting| _ = writer.spawn(run_writer(node.clone(), setting.clone())));
+            if let Some(setting) = &active {
+                writer.spawn(run_writer(node.clone(), setting.clone()));
+                writer.spawn(archive_settings(node.clone(), setting.location.clone()));
+            }
         }
         let mut unarchived_shards = Vec::new();
         let led = led_shards.borrow_and_update().clone();
@@ -50,6 +53,26 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             result = led_shards.changed() => if result.is_err() { return },
             () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() => {}
         }
+    }
+}
+
+/// Stores the fleet-wide settings whenever they change, while this node leads shard 0.
+async fn archive_settings(node: Arc<Node>, location: String) {
+    let (mut maps, mut stored_state) = (node.consensus.watch_cluster_map(), None);
+    loop {
+        let is_running = node.get_archive_setting().is_some_and(|setting| setting.phase == ArchivePhase::Running);
+        let (previous_state, node, location) = (stored_state.take(), &node, &location);
+        let store = async move {
+            let (version, state) = node.encode_cluster_state()?;
+            if previous_state.as_ref() != Some(&state) {
+                let cluster = node.get_cluster_id().await?;
+                open_repository(location).await?.write_cluster_state(cluster, version, state.clone()).await?;
+            }
+            NodeResult::Ok(state)
+        };
+        // The writer reports an unreachable store.
+        stored_state = if is_running && node.get_led_term(0).is_some() { store.await.ok() } else { None };
+        let _ = tokio::time::timeout(RETRY_INTERVAL, maps.changed()).await;
     }
 }
 

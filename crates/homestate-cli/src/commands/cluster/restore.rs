@@ -80,20 +80,22 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
 }
 
 async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_location: bool) -> Result<Output> {
-    let (stalled_shards, up_nodes, shard_count) = find_stalled_shards(client, &args.shard).await?;
+    let (mut stalled_shards, nodes, shard_count) = find_stalled_shards(client, &args.shard).await?;
     if let Some(shard) = args.shard.iter().find(|shard| **shard >= shard_count && **shard != METADATA_SHARD) {
         bail!("the cluster has no shard {shard}");
     }
-    let mut replicas = BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new();
-    for &node in &up_nodes {
-        let intact = client
-            .get_node_status(node)
-            .await?
-            .replicas
-            .into_iter()
-            .filter(|replica| replica.role != ReplicaRole::Damaged);
-        intact.for_each(|replica| replicas.entry(replica.shard).or_default().push((node, replica)));
+    // Every node is asked, because the one that reported the status may itself be cut off from a working quorum.
+    let reports = futures::future::join_all(nodes.into_iter().map(|node| client.get_node_status(node))).await;
+    let (mut up_nodes, mut replicas) = (Vec::new(), BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new());
+    for report in reports.into_iter().flatten() {
+        up_nodes.push(report.id);
+        for replica in report.replicas.into_iter().filter(|replica| replica.role != ReplicaRole::Damaged) {
+            let has_quorum = replica.ready_voters.len() > replica.voters.len() / 2;
+            stalled_shards.retain(|shard| *shard != replica.shard || !has_quorum);
+            replicas.entry(replica.shard).or_default().push((report.id, replica));
+        }
     }
+    ensure!(!up_nodes.is_empty(), "no node of the cluster is reachable");
     let lost_shards: Vec<_> =
         stalled_shards.iter().filter(|shard| **shard != METADATA_SHARD && !replicas.contains_key(shard)).collect();
     ensure!(
@@ -114,7 +116,7 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
     Ok(build_output(run_shard_steps(shards, "restore", args.concurrency, run).await?, "shards", json!(stalled_shards)))
 }
 
-/// Returns the shards among `selected`, or among all, that stay stalled; the nodes that are up; and the shard count.
+/// Returns the shards among `selected`, or among all, that stay stalled; the nodes; and the shard count.
 async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(Vec<u32>, Vec<NodeId>, u32)> {
     let (mut status, deadline) = (client.get_cluster_status().await?, Instant::now() + ELECTION_TIMEOUT);
     let mut shards = status.stalled_shards.clone();
@@ -124,9 +126,7 @@ async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(
         status = client.get_cluster_status().await?;
         shards.retain(|shard| status.stalled_shards.contains(shard));
     }
-    let up_nodes: Vec<_> = status.nodes.iter().filter(|node| node.up).map(|node| node.id).collect();
-    ensure!(!up_nodes.is_empty(), "no node of the cluster is reachable");
-    Ok((shards, up_nodes, status.shard_count))
+    Ok((shards, status.nodes.iter().map(|node| node.id).collect(), status.shard_count))
 }
 
 /// Uses the first of `nodes` that accepts. The start depends on `shard`, which spreads the restores.

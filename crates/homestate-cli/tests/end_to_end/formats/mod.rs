@@ -11,6 +11,7 @@ use std::{
 
 use homestate::action::{FileGuard, HolderId, RollbackGuard};
 use homestate_core::contract::Fingerprint;
+use homestate_server::admin::{BackupPlan, Method, StartBackup};
 use homestate_server::launcher::ClusterOptions;
 use serde_json::json;
 
@@ -85,6 +86,26 @@ fn node_starts_from_its_checkpoint_and_wal() {
     let config = get_fixture_directory(RELEASE).join("node.toml");
     let checked = fixture.get_device("operator").call(&["server", "--check", "--config", config.to_str().unwrap()]);
     assert_eq!(checked["cluster"]["initial_shard_count"], 2);
+}
+
+#[test]
+fn backups_without_a_cluster_id_are_continued_only_by_the_cluster_that_has_their_households() {
+    let fixtures = get_fixture_directory(RELEASE);
+    for (fixture, is_owner) in [(start_node(&fixtures, None), false), (start_stored_node(), true)] {
+        let location = fixture.get_path("backup");
+        copy_directory(&fixtures.join("backup"), &location);
+        let request = StartBackup { location: location.to_str().unwrap().to_owned(), ..StartBackup::default() };
+        let admin = fixture.cluster.build_admin_client().unwrap();
+        let result =
+            fixture.runtime.block_on(admin.call::<BackupPlan>(Method::POST, "/v1/admin/backups/start", &request));
+        assert_eq!(result.is_err_and(|error| error.to_string().contains("another cluster")), !is_owner);
+        if is_owner {
+            fixture.run_admin_command(&["cluster", "backup", "--keep", "1", "--location", &request.location]);
+            let verified = fixture.run_admin_command(&["cluster", "verify-backup", "--location", &request.location]);
+            assert_eq!((&verified["household_count"], &verified["snapshot_count"]), (&json!(1), &json!(0)));
+        }
+        assert_eq!(location.join("backups/1799372738075").exists(), !is_owner);
+    }
 }
 
 #[test]

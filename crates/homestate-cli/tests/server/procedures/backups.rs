@@ -180,7 +180,7 @@ async fn webhook_waits_for_the_archive_until_that_is_stopped() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn deletions_later_households_and_added_shards_survive_a_restore() {
+async fn deletions_settings_later_households_and_added_shards_survive_a_restore() {
     let (mut cluster, location, root) = (Cluster::start().await, Location::create(), TempDir::new().unwrap());
     let (deleted, directory) = (create_customer(&cluster, "deleted").await, cluster.get_path().to_owned());
     let device = join_device(&cluster.admin, deleted, &root.path().join("deleted")).await;
@@ -196,6 +196,12 @@ async fn deletions_later_households_and_added_shards_survive_a_restore() {
             && location.path.join("homestate-v2/shards/6/manifests").exists()
     })
     .await;
+    let settings_path = location.path.join("homestate-v2/settings");
+    let read_settings = || list_files(&settings_path).into_iter().flat_map(fs::read).collect::<Vec<_>>();
+    let earlier_settings = read_settings();
+    expect_success("cluster revoke-escrow", &directory).await;
+    let is_archived = async || read_settings().iter().any(|bytes| !earlier_settings.contains(bytes));
+    wait_until("the setting is archived", is_archived).await;
     let mut customers = Vec::new();
     while customers.last().is_none_or(|household: &HouseholdId| household.shard != 6) {
         customers.push(create_customer(&cluster, &customers.len().to_string()).await);
@@ -207,6 +213,7 @@ async fn deletions_later_households_and_added_shards_survive_a_restore() {
     assert_eq!(cluster.connect(1, deleted, 1).await.wait_for_close().await, Some(CloseReason::UnknownHousehold));
     let restore = expect_success(&format!("cluster restore {}", location.option), &directory).await;
     assert_eq!(restore["restored_count"], customers.len());
+    wait_until("escrow is revoked", async || cluster.admin.get_cluster_status().await.unwrap().escrow_revoked).await;
     for (index, household) in customers.into_iter().enumerate() {
         assert_eq!(create_customer(&cluster, &index.to_string()).await, household);
     }

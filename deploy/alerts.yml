@@ -90,3 +90,26 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Webhooks have been paused for an hour."
+      - alert: HomestateArchiveLagging
+        expr: homestate_archive_lag_milliseconds > 5000
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive is behind, so webhooks, escrow grants and new devices wait. Repair its store, or move or stop it."
+      - alert: HomestateShardUnarchived
+        expr: homestate_unarchived_shards > 0 and homestate_archive_enabled == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "A shard has no archive. Run `cluster backup` until it succeeds."
+      - alert: HomestateClusterReplaced
+        expr: homestate_archive_fenced_shards > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Another cluster was restored from this one's archive. Stop this one, or run `cluster move-archive` if that was a drill."
+      - alert: HomestateRestoreUnfinished
+        expr: homestate_restoring_shards > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "A shard serves nothing until its restore ends. If `cluster restore` was interrupted, run it again."

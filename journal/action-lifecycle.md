@@ -32,7 +32,8 @@ The device compared the live versions, and the authority the headers of all writ
 from the device. Both now call one function on headers. A sender may omit a superseded write, and its successor does not
 say what its author had seen. The authority could decide exactly for every submitter, but that adds two writes to each
 commit and a comparison to each upload, on the main job. So the device takes a superseded version that it never received
-for concurrent. That can mark an action whose rule was edited twice after the commit, and misses none.
+for concurrent. That can mark an action whose rule was edited twice after the commit. It misses such a write
+only if the process ends between storing the download and checking it.
 
 ## Cost of past actions
 

@@ -16,7 +16,7 @@ const NOT_FOUND_EXIT_CODE: i32 = 127;
 #[derive(Args, Clone)]
 pub struct ExecArgs {
     /// The effect handler: a shell command that gets the action as JSON on stdin. Exit 0 is
-    /// succeeded, 10 is failed (certainly no effect), and anything else is unknown
+    /// succeeded, 10 is failed (certainly no effect), a missing program is not_run, and anything else is unknown
     #[arg(long, value_name = "COMMAND")]
     exec: Option<String>,
     /// Kill the handler after this long; the outcome is then unknown

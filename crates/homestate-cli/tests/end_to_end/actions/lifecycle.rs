@@ -89,3 +89,21 @@ fn policy_binds_a_new_device_before_its_first_sync() {
     tablet.call(&["sync"]);
     tablet.call(&["put", "rule/bedtime", "never"]);
 }
+
+#[test]
+fn deeply_nested_result_is_listed_on_another_device() {
+    let fixture = Fixture::start();
+    let [laptop, hub] = fixture.join_owners(["laptop", "hub"]);
+    let result = format!("{}{}", "[".repeat(125), "]".repeat(125));
+    laptop.submit_action(&json!({ "request_id": "deep", "kind": "note" }), &[]).expect_json(0);
+    assert_eq!(
+        laptop.run(&["action", "report", "deep", "--outcome=succeeded", "--result", &result]).exit_code,
+        Some(0)
+    );
+    hub.call(&["sync"]);
+    for has_daemon in [false, true] {
+        let _daemon = has_daemon.then(|| hub.start_daemon(&["--offline"]));
+        let listed = hub.run(&["action", "list"]);
+        assert!(listed.stdout.split_whitespace().collect::<String>().contains(&result), "{listed:?}");
+    }
+}

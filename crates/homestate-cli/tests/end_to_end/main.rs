@@ -20,6 +20,7 @@ mod join;
 mod latency;
 mod life_cycle;
 mod mcp;
+mod restore;
 mod service_api;
 mod support;
 mod tokens;

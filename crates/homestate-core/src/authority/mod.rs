@@ -42,7 +42,7 @@ use crate::{
     log::HouseholdLog,
     membership,
     record::Append,
-    restore::{Activations, ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS, Generation, RestoreSource, RestoreState},
+    restore::{Activations, ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS, RestoreState},
     system,
     view::ItemView,
     wire::Message,
@@ -102,12 +102,6 @@ impl Household {
     fn get_deadline_ms(&self) -> Option<i64> {
         self.deadline_ms.into_iter().chain(self.held.get_deadline_ms()).min()
     }
-}
-
-/// Returns the append that holds a household restored from a backup, before any authority runs on
-/// it. `epoch` is new, so that a device that has more of the old log detects the fork.
-pub fn prepare_restore_hold(log: &mut dyn HouseholdLog, epoch: EpochId, now_ms: i64) -> Result<Option<Append>> {
-    begin_generation(log, Generation(0), RestoreSource::Snapshot, epoch, now_ms)
 }
 
 #[derive(Debug)]

@@ -222,9 +222,6 @@ impl<'a> Evaluator<'a> {
                 Ok(Response::Membership(response))
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
-            Request::Contract(contract::Request::OverrideRestoreHold) => {
-                return self.evaluate_request(session, id, Request::Restore(restore::Request::OverrideHold));
-            }
             Request::Restore(request) => {
                 self.run_step(principal, |context| restore::handle_request(context, request))?;
                 self.household.restore = restore::get_state(&mut self.overlay)?;

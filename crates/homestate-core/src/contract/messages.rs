@@ -49,7 +49,7 @@ pub enum Request {
         amount: u64,
     },
 
-    /// Owner only, like the next six.
+    /// Owner only, like the next five.
     SetPolicy(Policy),
     SetBudget {
         name: String,
@@ -75,7 +75,6 @@ pub enum Request {
         name: String,
         device: DeviceId,
     },
-    OverrideRestoreHold,
 
     /// Operator only, like the rest.
     ApplyDirective(Directive),

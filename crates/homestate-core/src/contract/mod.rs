@@ -79,7 +79,6 @@ use self::{
     gate::GateInput,
     sync_wait::{Subject, SyncWaits, select_devices, update_sync_waits},
 };
-pub use crate::restore::get_awaited_devices as get_restore_hold;
 use crate::{
     DeviceId, Error, Result, Role,
     escrow::{self, HolderId},
@@ -157,7 +156,6 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
         Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
         Request::WriteOffShare { name, device } => begin_write_off(context, &name, device),
-        Request::OverrideRestoreHold => crate::restore::handle_request(context, crate::restore::Request::OverrideHold),
         Request::ApplyDirective(directive) => escrow::apply_directive(context, directive),
         Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
         Request::SkipEffect { id } => {
@@ -188,7 +186,6 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         | Request::SplitBudget { .. }
         | Request::RevokeShare { .. }
         | Request::WriteOffShare { .. } => (is_owner, "only an owner may change a budget"),
-        Request::OverrideRestoreHold => (is_owner, "only an owner may override the restore hold"),
         Request::ApplyDirective(_)
         | Request::CheckEffect { .. }
         | Request::ReleaseEffect { .. }
@@ -268,7 +265,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
 /// Returns when [`Event::Timer`] is next needed.
 pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
     let waits = SyncWaits::load(view)?;
-    if get_restore_hold(view)?.is_some() {
+    if crate::restore::get_awaited_devices(view)?.is_some() {
         return Ok(None);
     }
     Ok(waits.get_deadline_ms().into_iter().chain(escrow::get_deadline_ms(view)?).min())

@@ -60,6 +60,15 @@ pub fn get_awaited_devices(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceI
     Ok(Some(get_state(view)?.list_awaited_devices()).filter(|devices| !devices.is_empty()))
 }
 
+/// As [`get_awaited_devices`], also for a hold of format version 1 that no authority has converted yet.
+pub fn inspect_hold(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
+    if get_restore_id(view)? != RestoreId::default() {
+        return get_awaited_devices(view);
+    }
+    let hold = contract::get_version_1_restore_hold(view)?;
+    Ok(hold.map(|(awaited, _)| Vec::from_iter(awaited)).filter(|devices| !devices.is_empty()))
+}
+
 /// Returns why the gate decides nothing, if the household is held.
 pub fn get_hold_cause(view: &mut dyn ItemView) -> Result<Option<Cause>> {
     Ok(get_awaited_devices(view)?.map(|devices| {

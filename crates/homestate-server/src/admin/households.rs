@@ -13,6 +13,7 @@ use homestate_core::{
     item::Item,
     membership,
     request::Request,
+    restore,
 };
 use homestate_net::{Invite, InviteSecret};
 
@@ -124,7 +125,9 @@ pub async fn override_restore_hold(
     Path(household): Path<HouseholdId>,
 ) -> NodeResult<Json<Done>> {
     tracing::warn!(%household, "the operator overrides the restore hold");
-    submit_as_operator(&node, household, contract::Request::OverrideRestoreHold).await
+    let request = Request::Restore(restore::Request::OverrideHold);
+    node.submit_request(household, Principal::for_cloud(Role::Owner), request).await?;
+    Ok(Json(Done {}))
 }
 
 async fn submit_as_operator(
@@ -167,7 +170,7 @@ pub async fn inspect_household(
             open_invite_count: invites.iter().filter(is_open).count(),
             budgets: escrow::list_budget_statuses(log, None)?,
             pending_effect_count: contract::get_outbox(log)?.len(),
-            restore_hold: contract::get_restore_hold(log)?.map(|devices| devices.into_iter().collect()),
+            restore_hold: restore::inspect_hold(log)?,
         }))
     });
     report.await?.map(Json).ok_or_else(|| build_not_found(household))

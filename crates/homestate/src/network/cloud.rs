@@ -220,11 +220,17 @@ impl Driver<'_> {
                         .update_sync_state(|state| (state.phase, state.last_error) = (ConnectionPhase::Synced, None));
                     drop(self.context.save_changes());
                 }
-                Event::SyncCompleted => self.calls.drain(..).for_each(|call| call.finish(Ok(()))),
+                Event::SyncCompleted => {
+                    // The reply to a removal may still wait for the archive.
+                    self.calls.extract_if(.., |call| call.request.is_none()).for_each(|call| call.finish(Ok(())));
+                    self.calls.iter_mut().for_each(|call| call.is_synchronized = true);
+                }
                 Event::Response { id, result } => {
                     if let Some(call) = self.calls.iter_mut().find(|call| call.request_id == Some(id)) {
                         (call.request, call.response) = (None, Some(result));
                     }
+                    let is_complete = |call: &mut Call| call.is_synchronized && call.response.is_some();
+                    self.calls.extract_if(.., is_complete).for_each(|call| call.finish(Ok(())));
                 }
                 Event::Rewound { fork } => tracing::warn!(fork, "the cloud was restored; uploading what it lost"),
                 Event::LeaderHint { address } => standbys.schedule_move(address, link),

@@ -22,6 +22,8 @@ pub(super) struct Call {
     /// The id of the request in the current session.
     pub request_id: Option<u64>,
     pub response: Option<core::Result<Response>>,
+    /// The sync that follows the request has completed before the response.
+    pub is_synchronized: bool,
     /// Shared with the caller, which reads it even after a timeout.
     pub progress: Arc<Mutex<CallProgress>>,
     pub reply: oneshot::Sender<Result<Option<Response>>>,
@@ -156,7 +158,14 @@ async fn run_call(
         if state.cancellation.is_none() {
             context.update_sync_state(|state| state.last_error = None);
         }
-        state.new_calls.push(Call { request, request_id: None, response: None, progress: progress.clone(), reply });
+        state.new_calls.push(Call {
+            request,
+            request_id: None,
+            response: None,
+            is_synchronized: false,
+            progress: progress.clone(),
+            reply,
+        });
     });
     let _guard = ConnectionGuard(context.demand.clone());
     context.demand.call_added.notify_one();

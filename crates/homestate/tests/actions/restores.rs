@@ -4,13 +4,21 @@ use std::sync::Arc;
 
 use homestate::{
     action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, OnUnavailable, Outcome, Reason},
-    core::{contract::Request, escrow::MAX_GUARDED_COMMITS, wire::Message},
+    core::{escrow::MAX_GUARDED_COMMITS, wire::Message},
 };
 
 use crate::world::*;
 
 fn build_trip(request_id: &str, amount: u64) -> Action {
     Action { executor: Executor::Device, ..build_booking(request_id, amount) }
+}
+
+fn override_hold(world: &mut World) {
+    let request = homestate::core::request::Request::Restore(homestate::core::restore::Request::OverrideHold);
+    world.authority.open_session(0, homestate::Principal::for_cloud(homestate::Role::Owner));
+    world.authority.receive(0, Message::Request { id: 0, request });
+    world.run_rounds();
+    assert!(matches!(world.authority.poll_reply(0), Some(Message::Response { result: Ok(_), .. })));
 }
 
 #[test]
@@ -349,7 +357,7 @@ fn override_ends_the_hold_and_a_late_device_adds_its_charges() {
     world.submit_and_sync(WATCH, build_booking("lost", 300));
     world.restore_snapshot(backup);
     assert_held(&world.submit_and_sync(LAPTOP, build_booking("new", 200)), Reason::CloudRestored);
-    world.send_request(Request::OverrideRestoreHold).unwrap();
+    override_hold(&mut world);
     world.sync(LAPTOP);
     assert_committed(&world.get_status(LAPTOP, "new"));
 
@@ -365,7 +373,7 @@ fn pending_device_effect_becomes_unknown_after_a_cloud_restore() {
     world.connect(LAPTOP);
     world.submit(LAPTOP, build_trip("trip", 300));
     world.restore_snapshot(world.log.clone());
-    world.send_request(Request::OverrideRestoreHold).unwrap();
+    override_hold(&mut world);
     world.sync(PHONE);
     assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));
 }

@@ -6,18 +6,24 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Version,
-    contract::WriteId,
+    contract::{JsonText, WriteId},
     item::{self, LiveVersion},
     limits,
     token::{ReadPoint, ReadToken},
 };
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{Error, Result};
 
 pub(crate) fn is_false(value: &bool) -> bool {
     !value
+}
+
+/// Reads a write's `value` as an action's writes and an import do: a string is its content, and other JSON is its text.
+pub fn deserialize_value<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    let value = JsonText::deserialize(deserializer)?.into_item_value().map_err(de::Error::custom)?;
+    value.map(|bytes| String::from_utf8(bytes.into())).transpose().map_err(de::Error::custom)
 }
 
 /// All live versions of one key.
@@ -85,6 +91,9 @@ pub fn encode_value(bytes: &[u8]) -> (Option<String>, Option<String>) {
 #[serde(deny_unknown_fields)]
 pub struct Put {
     pub key: String,
+    /// A string is stored as its content, and any other JSON as its text.
+    #[serde(default, deserialize_with = "deserialize_value")]
+    #[schemars(with = "Option<JsonText>")]
     pub value: Option<String>,
     /// Replaces `value` for binary data.
     pub value_base64: Option<String>,
@@ -111,7 +120,9 @@ pub struct Delete {
 #[serde(deny_unknown_fields)]
 pub struct ItemWrite {
     pub key: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// A string is stored as its content, and any other JSON as its text.
+    #[serde(default, deserialize_with = "deserialize_value", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<JsonText>")]
     pub value: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub value_base64: Option<String>,

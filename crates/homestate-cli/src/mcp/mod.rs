@@ -3,24 +3,30 @@
 //! Each tool call opens the store, or goes through its daemon, so other commands keep working while
 //! an agent is connected.
 
+mod pages;
 mod reads;
+mod rights;
 mod session;
+mod transport;
 
 use anyhow::Result;
 use clap::Args;
-use homestate_api::{Action, CancelAction, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
+use homestate_api::{Action, CancelAction, Empty, Get, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
 use rmcp::{
     ServerHandler, ServiceExt,
-    handler::server::wrapper::Parameters,
-    model::{CallToolResult, Implementation, ServerCapabilities, ServerConfig},
+    model::{CallToolResult, ContentBlock, Implementation, ServerCapabilities, ServerConfig},
     tool, tool_handler, tool_router,
 };
 use schemars::JsonSchema;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::sync::Mutex;
 
-use self::session::Session;
+use self::{
+    rights::{WriteRights, parse_allowed_prefix},
+    session::Session,
+    transport::{Parameters, StdioTransport},
+};
 use crate::{
     exec::ExecArgs,
     output::Output,
@@ -36,6 +42,9 @@ pub struct McpArgs {
     /// Never connect; an action that needs the gate is held
     #[arg(long)]
     offline: bool,
+    /// Let the model write under this prefix with the device's rights, not only a member's; may be repeated
+    #[arg(long = "allow-write", value_name = "PREFIX", value_parser = parse_allowed_prefix)]
+    allowed_prefixes: Vec<String>,
     #[command(flatten)]
     exec: ExecArgs,
 }
@@ -47,13 +56,24 @@ struct RecallParameters {
     key: Option<String>,
     /// Every key that starts with this text, such as "rule/travel/".
     prefix: Option<String>,
+    /// `next_page` of the previous result.
+    page: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct PageParameters {
+    /// `next_page` of the previous result.
+    page: Option<String>,
 }
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct RememberParameters {
     key: String,
-    value: String,
+    #[serde(deserialize_with = "homestate_api::deserialize_value")]
+    #[schemars(with = "String", required)]
+    value: Option<String>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -61,6 +81,7 @@ struct RememberParameters {
 struct ResolveParameters {
     key: String,
     /// The value that replaces every version.
+    #[serde(default, deserialize_with = "homestate_api::deserialize_value")]
     value: Option<String>,
     /// Delete the item instead.
     #[serde(default)]
@@ -82,22 +103,32 @@ struct Server {
 
 pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<Output> {
     drop(Target::open(&directory)?);
-    let session = Mutex::new(Session::new(arguments.exec.build_command(), arguments.offline));
-    Server { directory, session }.serve(rmcp::transport::stdio()).await?.waiting().await?;
+    let rights = WriteRights::new(arguments.allowed_prefixes);
+    let session = Mutex::new(Session::new(rights, arguments.exec.build_command(), arguments.offline));
+    Server { directory, session }.serve(StdioTransport::start()).await?.waiting().await?;
     Ok(Output::default())
 }
 
 impl Server {
     /// An error is a tool result, so that the model can read it and correct its call.
-    async fn run_tool(&self, tool: impl AsyncFnOnce(&mut Session, &Target) -> Result<Value>) -> CallToolResult {
-        let mut session = self.session.lock().await;
-        let result = match Target::open(&self.directory) {
-            Ok(target) => tool(&mut session, &target).await,
-            Err(error) => Err(error),
+    async fn run_tool<Input, Document: Serialize>(
+        &self,
+        Parameters { input, context }: Parameters<Input>,
+        tool: impl AsyncFnOnce(&mut Session, &Target, Input) -> Result<Document>,
+    ) -> CallToolResult {
+        let run = async {
+            let input = input?;
+            let mut session = self.session.lock().await;
+            let target = Target::open(&self.directory)?;
+            // A call that has started is finished, so that an effect's outcome is recorded.
+            anyhow::ensure!(!context.ct.is_cancelled(), "the request was cancelled before it started");
+            Ok(serde_json::to_string(&tool(&mut session, &target, input).await?)?)
         };
-        match result {
-            Ok(document) => CallToolResult::structured(document),
-            Err(error) => CallToolResult::structured_error(json!({ "error": format!("{error:#}") })),
+        match run.await {
+            Ok(text) => CallToolResult::success(vec![ContentBlock::text(text)]),
+            Err(error) => {
+                CallToolResult::error(vec![ContentBlock::text(json!({ "error": format!("{error:#}") }).to_string())])
+            }
         }
     }
 }
@@ -106,34 +137,47 @@ impl Server {
 impl Server {
     /// Read one key, or every key under a prefix. An absent key has no versions. An item in conflict has several, and
     /// none is the winner. Later actions run only if what you recalled is still current, so recall narrow prefixes.
+    /// A result with next_page is incomplete, and does not count as a read that the policy requires.
     #[tool(annotations(read_only_hint = true))]
-    async fn recall(&self, Parameters(input): Parameters<RecallParameters>) -> CallToolResult {
-        self.run_tool(async |session, target| session.recall(target, input.key, input.prefix).await).await
+    async fn recall(&self, call: Parameters<RecallParameters>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| match input.page {
+            Some(page) => session.continue_read(target, &page).await,
+            None => session.recall(target, input.key, input.prefix).await,
+        })
+        .await
     }
 
     /// Save a value. It works offline. A concurrent write by another device is kept too, as a conflict.
     #[tool]
-    async fn remember(&self, Parameters(input): Parameters<RememberParameters>) -> CallToolResult {
-        self.run_tool(async |session, target| session.write_item(target, input.key, Some(input.value), false).await)
-            .await
+    async fn remember(&self, call: Parameters<RememberParameters>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| {
+            anyhow::ensure!(input.value.is_some(), "value is null; call forget to delete a key");
+            session.write_item(target, input.key, input.value, false).await
+        })
+        .await
     }
 
     /// Delete a key.
     #[tool]
-    async fn forget(&self, Parameters(input): Parameters<homestate_api::Get>) -> CallToolResult {
-        self.run_tool(async |session, target| session.write_item(target, input.key, None, false).await).await
+    async fn forget(&self, call: Parameters<Get>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| session.write_item(target, input.key, None, false).await)
+            .await
     }
 
     /// List the items that have concurrent versions.
     #[tool(annotations(read_only_hint = true))]
-    async fn list_conflicts(&self) -> CallToolResult {
-        self.run_tool(async |session, target| session.list_conflicts(target).await).await
+    async fn list_conflicts(&self, call: Parameters<PageParameters>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| match input.page {
+            Some(page) => session.continue_read(target, &page).await,
+            None => session.list_conflicts(target).await,
+        })
+        .await
     }
 
     /// Replace the versions of a key that you have seen with one value, or delete it.
     #[tool]
-    async fn resolve_conflict(&self, Parameters(input): Parameters<ResolveParameters>) -> CallToolResult {
-        self.run_tool(async |session, target| {
+    async fn resolve_conflict(&self, call: Parameters<ResolveParameters>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| {
             anyhow::ensure!(input.value.is_some() != input.delete, "pass exactly one of value and delete");
             session.write_item(target, input.key, input.value, true).await
         })
@@ -142,8 +186,8 @@ impl Server {
 
     /// Show a budget in minor units (cents). `available` can be spent online and `local_share` offline.
     #[tool(annotations(read_only_hint = true))]
-    async fn check_budget(&self, Parameters(input): Parameters<BudgetParameters>) -> CallToolResult {
-        self.run_tool(async |_, target| match input.name {
+    async fn check_budget(&self, call: Parameters<BudgetParameters>) -> CallToolResult {
+        self.run_tool(call, async |_, target, input| match input.name {
             Some(name) => Ok(json!(target.call(ShowBudget { name }).await?)),
             None => Ok(json!(target.call(ListBudgets {}).await?)),
         })
@@ -152,40 +196,40 @@ impl Server {
 
     /// Show the action kinds, each with its budget and the reads that it requires.
     #[tool(annotations(read_only_hint = true))]
-    async fn get_policy(&self) -> CallToolResult {
-        self.run_tool(async |_, target| Ok(json!(target.call(ShowPolicy {}).await?))).await
+    async fn get_policy(&self, call: Parameters<Empty>) -> CallToolResult {
+        self.run_tool(call, async |_, target, _| Ok(target.call(ShowPolicy {}).await?)).await
     }
 
     /// Report whether an action could run on this device now, and if not, why. It has no side effect. "held" with
     /// reason needs_gate means that submit_action will ask the cloud.
     #[tool(annotations(read_only_hint = true))]
-    async fn explain_action(&self, Parameters(action): Parameters<Action>) -> CallToolResult {
-        self.run_tool(async |session, target| session.explain_action(target, action).await).await
+    async fn explain_action(&self, call: Parameters<Action>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| session.explain_action(target, input).await).await
     }
 
     /// Run an action at most once, if everything you recalled is still current. Leave `reads` empty: your recalls are
     /// attached for you. The state is committed, held or refused, and a refusal says what changed.
     #[tool(annotations(idempotent_hint = true))]
-    async fn submit_action(&self, Parameters(action): Parameters<Action>) -> CallToolResult {
-        self.run_tool(async |session, target| session.submit_action(target, action).await).await
+    async fn submit_action(&self, call: Parameters<Action>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| session.submit_action(target, input).await).await
     }
 
     /// Show the state and outcome of an action that was submitted earlier.
     #[tool(annotations(read_only_hint = true))]
-    async fn get_action_status(&self, Parameters(request): Parameters<GetActionStatus>) -> CallToolResult {
-        self.run_tool(async |session, target| session.present_status(target.call(request).await?)).await
+    async fn get_action_status(&self, call: Parameters<GetActionStatus>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| Ok(session.present_status(target.call(input).await?))).await
     }
 
     /// Cancel a held action. One that has already committed stays committed.
     #[tool(annotations(idempotent_hint = true))]
-    async fn cancel_action(&self, Parameters(request): Parameters<CancelAction>) -> CallToolResult {
-        self.run_tool(async |_, target| Ok(json!(target.call(request).await?))).await
+    async fn cancel_action(&self, call: Parameters<CancelAction>) -> CallToolResult {
+        self.run_tool(call, async |_, target, input| Ok(target.call(input).await?)).await
     }
 
     /// Exchange changes with the cloud now, and get held actions decided.
     #[tool(annotations(idempotent_hint = true))]
-    async fn sync(&self) -> CallToolResult {
-        self.run_tool(async |session, target| session.synchronize(target).await).await
+    async fn sync(&self, call: Parameters<Empty>) -> CallToolResult {
+        self.run_tool(call, async |session, target, _| session.synchronize(target).await).await
     }
 }
 

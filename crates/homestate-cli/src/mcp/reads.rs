@@ -9,7 +9,7 @@ use anyhow::Result;
 use homestate_api::{Changes, Get, Item, MAX_PAGE_ITEMS};
 use homestate_core::{
     Version,
-    token::{ReadToken, Selector},
+    token::{Coverage, Read, ReadToken, Selector},
 };
 use serde_json::{Value, json};
 
@@ -34,11 +34,12 @@ impl ReadLog {
     }
 
     /// Notes that the model knows `item`.
-    pub fn record_item(&mut self, item: &Item) {
-        self.item_tokens.insert(item.key.clone(), item.token.clone());
-        if let Some(token) = self.declared.get_mut(&(item.key.clone(), false)) {
-            *token = item.token.clone();
+    pub fn record_item_token(&mut self, token: ReadToken) {
+        let key = token.read.get_name().to_owned();
+        if let Some(declared) = self.declared.get_mut(&(key.clone(), false)) {
+            *declared = token.clone();
         }
+        self.item_tokens.insert(key, token);
     }
 
     pub fn get_item_token(&self, key: &str) -> Option<ReadToken> {
@@ -69,10 +70,15 @@ impl ReadLog {
             (Selector::Key { versions, .. }, Some(version)) => !item.conflict && versions.contains(version),
             _ => false,
         };
-        for key in writes.keys() {
+        for (key, version) in writes {
             let item = target.call(Get { key: key.clone() }).await?;
             if is_own(&item) {
-                self.record_item(&item);
+                self.record_item_token(item.token);
+            } else if let Some(mut token) = self.get_item_token(key).or_else(|| self.get_prefix_token(key)) {
+                // The model has not seen the other versions, so its next write supersedes only this one.
+                let selector = Selector::Key { key: key.clone(), versions: vec![*version], is_absent: false };
+                token.read = Read { selector, is_flagged: false, coverage: Coverage::AllItems };
+                self.item_tokens.insert(key.clone(), token);
             }
         }
         for ((prefix, is_prefix), token) in &mut self.declared {
@@ -89,7 +95,7 @@ impl ReadLog {
                 && !changes.has_more
                 && changes.items.iter().all(is_own)
             {
-                *token = renewed;
+                *token = renewed.with_coverage(token.read.coverage);
             }
         }
         Ok(())

@@ -1,50 +1,82 @@
 //! What the tools do. The model never sees or passes a read token: the session attaches them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
 use homestate_api::*;
-use homestate_core::token::ReadToken;
+use homestate_core::{
+    contract::Executor,
+    token::{Coverage, ReadToken},
+};
+use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::reads::ReadLog;
+use super::{pages::PagedRead, reads::ReadLog, rights::WriteRights};
 use crate::{exec::EffectCommand, target::Target};
 
-/// A larger result would not fit a model's context.
-const MAX_RECALLED_ITEMS: usize = 1_000;
+const MAX_UNFINISHED_READS: usize = 16;
 
 pub struct Session {
     reads: ReadLog,
     /// The reads that were attached to each submitted request id. A retry must have the same content.
     attached_reads: HashMap<String, Vec<ReadToken>>,
+    /// By `next_page`, oldest first.
+    unfinished_reads: VecDeque<(String, PagedRead)>,
+    rights: WriteRights,
     effect_command: Option<EffectCommand>,
     is_offline: bool,
 }
 
+/// An action's status, with what the model should do next and the `recall` calls that this needs.
+#[derive(Serialize)]
+pub struct PresentedStatus {
+    #[serde(flatten)]
+    status: ActionStatus,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recall: Option<Vec<Value>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_step: Option<&'static str>,
+}
+
 impl Session {
-    pub fn new(effect_command: Option<EffectCommand>, is_offline: bool) -> Self {
-        Self { reads: ReadLog::default(), attached_reads: HashMap::new(), effect_command, is_offline }
+    pub fn new(rights: WriteRights, effect_command: Option<EffectCommand>, is_offline: bool) -> Self {
+        let (reads, attached_reads, unfinished_reads) = Default::default();
+        Self { reads, attached_reads, unfinished_reads, rights, effect_command, is_offline }
     }
 
     pub async fn recall(&mut self, target: &Target, key: Option<String>, prefix: Option<String>) -> Result<Value> {
-        match (key, prefix) {
-            (Some(key), None) => {
-                let item = target.call(Get { key }).await?;
-                self.reads.declare_read(item.token.clone());
-                Ok(self.present_item(&item))
-            }
-            (None, Some(prefix)) => {
-                let page = target.call(List { prefix, limit: Some(MAX_RECALLED_ITEMS), page: None }).await?;
-                self.reads.declare_read(page.token.context("the prefix has too much data; recall a longer prefix")?);
-                Ok(self.present_items(&page.items))
-            }
+        let read = match (key, prefix) {
+            (Some(key), None) => PagedRead::start_key(target, &mut self.reads, key).await?,
+            (None, Some(prefix)) => PagedRead::start_prefix(target, &mut self.reads, prefix).await?,
             _ => bail!("pass exactly one of key and prefix"),
-        }
+        };
+        self.present_page(target, read).await
     }
 
     pub async fn list_conflicts(&mut self, target: &Target) -> Result<Value> {
-        let page = target.call(ListConflicts {}).await?;
-        Ok(self.present_items(&page.items[..page.items.len().min(MAX_RECALLED_ITEMS)]))
+        self.present_page(target, PagedRead::start_conflicts(target).await?).await
+    }
+
+    pub async fn continue_read(&mut self, target: &Target, page: &str) -> Result<Value> {
+        let index = self.unfinished_reads.iter().position(|(next_page, _)| next_page == page);
+        let (_, read) = index
+            .and_then(|index| self.unfinished_reads.remove(index))
+            .with_context(|| format!("page {page:?} is unknown or was already returned; start again without page"))?;
+        self.present_page(target, read).await
+    }
+
+    async fn present_page(&mut self, target: &Target, mut read: PagedRead) -> Result<Value> {
+        let mut document = read.take_page(target, &mut self.reads).await?;
+        if !read.is_finished() {
+            let next_page = format!("{:08x}", rand::random::<u32>());
+            document["next_page"] = next_page.as_str().into();
+            document["next_step"] = "This read is incomplete. Repeat the call with page set to next_page.".into();
+            if self.unfinished_reads.len() == MAX_UNFINISHED_READS {
+                self.unfinished_reads.pop_front();
+            }
+            self.unfinished_reads.push_back((next_page, read));
+        }
+        Ok(document)
     }
 
     /// Writes `value`, or deletes if it is `None`. Only a resolution supersedes a whole conflict.
@@ -55,6 +87,7 @@ impl Session {
         value: Option<String>,
         is_resolution: bool,
     ) -> Result<Value> {
+        self.rights.check_write(target, &target.call(ShowPolicy {}).await?, &key, value.is_none()).await?;
         let replaces = self.reads.get_item_token(&key);
         if is_resolution {
             ensure!(replaces.is_some(), "recall {key:?} or call list_conflicts first, to see every version");
@@ -63,6 +96,8 @@ impl Session {
             ensure!(!is_flagged, "{key:?} is in conflict; call resolve_conflict");
         }
         let replaces = replaces.or_else(|| self.reads.get_prefix_token(&key));
+        let is_covered = replaces.as_ref().is_none_or(|token| token.read.coverage == Coverage::AllItems);
+        ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
         let version = target.call(Write { writes: vec![write], request_id: None }).await?.versions[0];
         self.reads.absorb_own_writes(target, &[(key.clone(), version)].into()).await?;
@@ -70,23 +105,34 @@ impl Session {
         Ok(json!({ "key": key, "version": version, "conflict": conflict }))
     }
 
-    pub async fn explain_action(&self, target: &Target, action: Action) -> Result<Value> {
-        let action = self.attach_reads(action)?;
-        self.present_status(target.call(ExplainAction { action }).await?)
+    pub async fn explain_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
+        let action = self.prepare_action(target, action).await?;
+        Ok(self.present_status(target.call(ExplainAction { action }).await?))
     }
 
-    pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<Value> {
+    pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
         let stated_count = action.reads.len();
-        let action = self.attach_reads(action)?;
+        let action = self.prepare_action(target, action).await?;
         let (request_id, reads) = (action.request_id.clone(), action.reads[stated_count..].to_vec());
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
         let filter = StreamEffects { request_id: Some(request_id.clone()), kind: None };
         let request = SubmitAction { action, offline: self.is_offline, timeout_s: None };
-        let status = target.call_with_handler(request, self.effect_command.clone(), filter).await?;
+        let status = match target.call_with_handler(request, self.effect_command.clone(), filter).await {
+            Ok(status) => status,
+            // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
+            Err(error) => match target.call(GetActionStatus { request_id }).await {
+                Ok(earlier) => bail!(
+                    "{error:#}. An action with this request_id exists; to retry it, do not take a new request_id. \
+                     Its status is {}",
+                    serde_json::to_string(&earlier)?
+                ),
+                Err(_) => return Err(error),
+            },
+        };
         self.attached_reads.insert(request_id, reads);
         let own_writes = written_keys.into_iter().zip(status.write_versions.iter().copied()).collect();
         self.reads.absorb_own_writes(target, &own_writes).await?;
-        self.present_status(status)
+        Ok(self.present_status(status))
     }
 
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
@@ -95,8 +141,18 @@ impl Session {
         Ok(json!(target.call_with_handler(request, self.effect_command.clone(), StreamEffects::default()).await?))
     }
 
-    fn attach_reads(&self, mut action: Action) -> Result<Action> {
+    /// Checks the action's writes, selects its executor and attaches the session's reads.
+    async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<Action> {
         ensure!(!action.accept_conflicts, "accept_conflicts is not available; call resolve_conflict");
+        let mut policy = target.call(ShowPolicy {}).await?;
+        for write in &action.writes {
+            self.rights.check_write(target, &policy, &write.key, write.value.is_none()).await?;
+        }
+        // With the executor `none`, the action would be charged and the handler would not run.
+        let policy_executor = policy.take_kind(&action.kind).and_then(|kind| kind.executor);
+        if action.executor == Executor::Default && policy_executor.is_none() && self.effect_command.is_some() {
+            action.executor = Executor::Device;
+        }
         match self.attached_reads.get(&action.request_id) {
             Some(reads) => action.reads.extend(reads.iter().cloned()),
             None => action.reads.extend(self.reads.iter_tokens().cloned()),
@@ -104,12 +160,11 @@ impl Session {
         Ok(action)
     }
 
-    /// Adds what the model should do next, and the `recall` calls that this needs.
-    pub fn present_status(&self, status: ActionStatus) -> Result<Value> {
+    pub fn present_status(&self, status: ActionStatus) -> PresentedStatus {
         let keys = &status.changed_keys;
         let build_required_read = |name: &String| json!({ if name.ends_with('/') { "prefix" } else { "key" }: name });
         let (recall, next_step) = match (status.state, status.reason) {
-            (ActionState::Committed, _) => return Ok(json!(status)),
+            (ActionState::Committed, _) => return PresentedStatus { status, recall: None, next_step: None },
             (ActionState::Held, _) => {
                 (Vec::new(), "The action has not run. Do not submit another one; call get_action_status later.")
             }
@@ -125,25 +180,14 @@ impl Session {
             ),
             (_, Some(Reason::MissingRead)) => (
                 keys.iter().map(build_required_read).collect(),
-                "The policy requires reads that you have not made. Make each call in recall, check the plan against \
-                 the results, and submit with a new request_id.",
+                "The policy requires reads that you have not made. Make each call in recall, with all of its pages, \
+                 check the plan against the results, and submit with a new request_id.",
             ),
             (_, Some(Reason::MissingSpend)) => {
                 (Vec::new(), "Add spend, with the most that the action may cost, and submit with a new request_id.")
             }
             _ => (Vec::new(), "The refusal is final and nothing ran. Tell the user the reason."),
         };
-        let mut document = serde_json::to_value(status)?;
-        (document["recall"], document["next_step"]) = (recall.into(), next_step.into());
-        Ok(document)
-    }
-
-    fn present_items(&mut self, items: &[Item]) -> Value {
-        json!({ "items": items.iter().map(|item| self.present_item(item)).collect::<Vec<_>>() })
-    }
-
-    fn present_item(&mut self, item: &Item) -> Value {
-        self.reads.record_item(item);
-        json!({ "key": item.key, "conflict": item.conflict, "versions": item.versions })
+        PresentedStatus { status, recall: Some(recall), next_step: Some(next_step) }
     }
 }

@@ -1,11 +1,14 @@
 //! `homestate mcp`, through the client of the official Rust SDK.
 
+mod raw;
+
 use rmcp::{
     RoleClient, ServiceExt, model::CallToolRequestParams, service::RunningService, transport::TokioChildProcess,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+pub use self::raw::RawAgent;
 use crate::support::*;
 
 pub struct Agent {
@@ -15,9 +18,13 @@ pub struct Agent {
 
 impl Agent {
     pub fn connect(device: &Device) -> Self {
+        Self::connect_with(device, &[])
+    }
+
+    fn connect_with(device: &Device, options: &[&str]) -> Self {
         let runtime = Runtime::new().unwrap();
         let mut command = tokio::process::Command::from(device.build_command(PROGRAM));
-        command.args(["mcp", "--exec", RECORDING_HANDLER]);
+        command.args(["mcp", "--exec", RECORDING_HANDLER]).args(options);
         let client = runtime.block_on(async { ().serve(TokioChildProcess::new(command).unwrap()).await }).unwrap();
         Self { client: Some(client), runtime }
     }
@@ -104,4 +111,112 @@ fn write_under_a_recalled_prefix_does_not_overwrite_an_unseen_insert() {
     sync_devices(&[&phone, &laptop]);
     assert_eq!(agent.call_tool("remember", json!({ "key": "rule/red-eye", "value": "allowed" }))["conflict"], true);
     assert_eq!(agent.call_tool("submit_action", build_booking("trip"))["reason"], "stale_read");
+}
+
+#[test]
+fn writes_have_a_members_rights_and_never_create_a_grant() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let policy = json!({
+        "kinds": { "note": {}, "pay": { "grant": "approval/pay" } },
+        "writers": { "rule/": { "roles": ["owner"] }, "list/": { "members": ["gisela"] } },
+    });
+    laptop.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    assert_eq!(laptop.run(&["mcp", "--allow-write", "grant/"]).exit_code, Some(2));
+    for (prefix, key, is_allowed) in [
+        ("rule/seat/", "rule/limit", false),
+        ("rule/seat/", "rule/seat/side", true),
+        ("rule/seat/", "list/milk", true),
+        ("", "grant/travel", false),
+        ("", "approval/pay", false),
+    ] {
+        let agent = Agent::connect_with(&laptop, &["--allow-write", prefix]);
+        agent.call_tool("recall", json!({ "key": key }));
+        let write = json!({ "key": key, "value": "yes" });
+        let action = json!({ "request_id": key, "kind": "note", "writes": [write] });
+        for (tool, arguments) in [("remember", write.clone()), ("resolve_conflict", write), ("submit_action", action)] {
+            assert_eq!(agent.call_tool(tool, arguments)["error"].is_null(), is_allowed, "{tool} {key}");
+        }
+        assert_eq!(laptop.get_values(key).len(), usize::from(is_allowed));
+    }
+    laptop.call(&["put", "grant/travel", "yes"]);
+    let agent = Agent::connect(&laptop);
+    assert!(agent.call_tool("forget", json!({ "key": "rule/seat/side" }))["error"].is_string());
+    assert!(agent.call_tool("forget", json!({ "key": "grant/travel" }))["error"].is_null());
+}
+
+#[test]
+fn omitted_executor_is_the_policys_or_else_the_handler() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let policy = json!({ "kinds": { "call": {}, "note": { "executor": "none" } } });
+    laptop.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    let agent = Agent::connect(&laptop);
+    for kind in ["call", "call", "note"] {
+        assert_eq!(agent.call_tool("submit_action", json!({ "request_id": kind, "kind": kind }))["state"], "committed");
+    }
+    let restarted = Agent::connect(&laptop);
+    restarted.call_tool("recall", json!({ "prefix": "rule/" }));
+    let retried = restarted.call_tool("submit_action", json!({ "request_id": "call", "kind": "call" }));
+    assert!(retried["error"].as_str().unwrap().contains(r#""outcome":"succeeded""#), "{retried}");
+    assert_eq!(fixture.read_effects(), ["call"]);
+}
+
+#[test]
+fn pages_fit_a_context_and_only_the_last_satisfies_a_required_read() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let build_value = |index| if index == 7 { "é\u{1}".repeat(30_000) } else { "v".repeat(100) };
+    let build_line =
+        |key: String, value: String| json!({ "key": key, "value": value, "conflict": true }).to_string() + "\n";
+    let mut lines: String =
+        (0..1_100).map(|index| build_line(format!("rule/{index:04}"), build_value(index))).collect();
+    lines.extend((0..2_200).map(|index| build_line(format!("split/{}", index / 2), index.to_string())));
+    laptop.run_with_input(&["import", "-"], lines).expect_json(0);
+    let agent = Agent::connect(&laptop);
+    let read_pages = |tool, mut arguments: Value, check_unfinished: &dyn Fn()| {
+        let mut values = std::collections::BTreeMap::<String, String>::new();
+        loop {
+            let page = agent.call_tool(tool, arguments.clone());
+            assert!(page.to_string().len() < 50_000);
+            for item in page["items"].as_array().unwrap() {
+                *values.entry(item["key"].as_str().unwrap().into()).or_default() +=
+                    item["versions"][0]["value"].as_str().unwrap();
+            }
+            if page["next_page"].is_null() {
+                assert!(agent.call_tool(tool, arguments)["error"].is_string());
+                return values;
+            }
+            check_unfinished();
+            arguments["page"] = page["next_page"].clone();
+        }
+    };
+    let get_reason = || agent.call_tool("explain_action", build_booking("trip"))["reason"].clone();
+    let rules = read_pages("recall", json!({ "prefix": "rule/" }), &|| assert_eq!(get_reason(), "missing_read"));
+    assert!(rules.into_values().eq((0..1_100).map(build_value)));
+    assert_eq!(
+        read_pages("recall", json!({ "key": "rule/0007" }), &|| drop(get_reason()))["rule/0007"],
+        build_value(7)
+    );
+    assert_eq!(read_pages("list_conflicts", json!({}), &|| {}).len(), 1_100);
+    assert_eq!(agent.call_tool("submit_action", build_booking("trip"))["outcome"], "succeeded");
+}
+
+#[test]
+fn each_session_supersedes_only_what_it_recalled() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for (key, has_daemon) in [("direct", false), ("daemon", true)] {
+        let _daemon = has_daemon.then(|| laptop.start_daemon(&["--offline"]));
+        let [planner, editor] = [(); 2].map(|()| Agent::connect(&laptop));
+        laptop.call(&["put", key, "old"]);
+        planner.call_tool("recall", json!({ "key": key }));
+        editor.call_tool("remember", json!({ "key": key, "value": "unseen" }));
+        editor.call_tool("recall", json!({ "key": key }));
+        for value in ["draft", "planned"] {
+            assert_eq!(planner.call_tool("remember", json!({ "key": key, "value": value }))["conflict"], true);
+        }
+        assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
+    }
 }

@@ -125,17 +125,17 @@ impl Policy {
     }
 
     /// Removes and returns the terms of `kind`.
-    pub(super) fn take_kind(&mut self, kind: &str) -> Option<KindPolicy> {
+    pub fn take_kind(&mut self, kind: &str) -> Option<KindPolicy> {
         self.kinds.remove(kind).or_else(|| self.kinds.remove(ANY_KIND))
     }
 
     /// Reports whether [`Self::find_write_violation`] depends on the writer of `key`.
-    pub(crate) fn is_restricted(&self, key: &str) -> bool {
+    pub fn is_restricted(&self, key: &str) -> bool {
         key.starts_with(GRANT_PREFIX) || self.writers.keys().any(|prefix| key.starts_with(prefix))
     }
 
     /// Describes why `principal` may not put or delete `key`.
-    pub(crate) fn find_write_violation(&self, principal: &Principal, key: &str, is_delete: bool) -> Option<String> {
+    pub fn find_write_violation(&self, principal: &Principal, key: &str, is_delete: bool) -> Option<String> {
         if key.starts_with(GRANT_PREFIX) {
             if is_delete {
                 return None;

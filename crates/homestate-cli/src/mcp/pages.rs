@@ -1,0 +1,110 @@
+//! Splits a read into pages that fit a model's context.
+//!
+//! The position stays in the server and each page is returned once, so a model that has the last
+//! page has had them all. Until then the read can make an action stale, but covers no required read.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts};
+use homestate_core::token::{Coverage, ReadToken};
+use serde_json::{Value, json};
+
+use super::reads::ReadLog;
+use crate::target::Target;
+
+/// About 20,000 tokens of JSON.
+const MAX_PAGE_BYTES: usize = 48_000;
+/// Fits a page even if JSON escapes every byte in six.
+const PART_BYTES: usize = 7_000;
+
+/// An item, or a part of one that exceeds a page.
+struct Entry {
+    document: Value,
+    byte_count: usize,
+    /// The item's token, on its last part.
+    token: Option<ReadToken>,
+}
+
+#[derive(Default)]
+pub struct PagedRead {
+    entries: VecDeque<Entry>,
+    /// The request for the items after `entries`.
+    next_request: Option<List>,
+    /// Is declared with the last page.
+    token: Option<ReadToken>,
+    is_single_key: bool,
+}
+
+impl PagedRead {
+    pub async fn start_key(target: &Target, reads: &mut ReadLog, key: String) -> Result<Self> {
+        let item = target.call(Get { key }).await?;
+        reads.declare_read(item.token.clone().with_coverage(Coverage::NoItems));
+        let token = Some(item.token.clone());
+        Ok(Self { entries: split_item(item).into(), token, is_single_key: true, next_request: None })
+    }
+
+    pub async fn start_prefix(target: &Target, reads: &mut ReadLog, prefix: String) -> Result<Self> {
+        // A change cursor is a read of the prefix that returned no items.
+        let changes = target.call(Changes { prefix: prefix.clone(), ..Changes::default() }).await?;
+        reads.declare_read(changes.cursor.parse()?);
+        Ok(Self { next_request: Some(List { prefix, ..List::default() }), ..Self::default() })
+    }
+
+    pub async fn start_conflicts(target: &Target) -> Result<Self> {
+        let items = target.call(ListConflicts {}).await?.items;
+        Ok(Self { entries: items.into_iter().flat_map(split_item).collect(), ..Self::default() })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.entries.is_empty() && self.next_request.is_none()
+    }
+
+    pub async fn take_page(&mut self, target: &Target, reads: &mut ReadLog) -> Result<Value> {
+        if let Some(request) = self.next_request.clone().filter(|_| self.entries.is_empty()) {
+            let page = target.call(request.clone()).await?;
+            self.entries.extend(page.items.into_iter().flat_map(split_item));
+            self.token = page.token;
+            self.next_request = page.next_page.map(|page| List { page: Some(page), ..request });
+        }
+        let (mut documents, mut byte_count) = (Vec::new(), 0);
+        while let Some(entry) =
+            self.entries.pop_front_if(|entry| byte_count == 0 || byte_count + entry.byte_count <= MAX_PAGE_BYTES)
+        {
+            byte_count += entry.byte_count;
+            entry.token.into_iter().for_each(|token| reads.record_item_token(token));
+            documents.push(entry.document);
+        }
+        if self.is_finished() {
+            self.token.take().into_iter().for_each(|token| reads.declare_read(token));
+        }
+        let is_whole_item = self.is_single_key && documents[0].get("part").is_none();
+        Ok(if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) })
+    }
+}
+
+fn split_item(Item { key, conflict, versions, token }: Item) -> Vec<Entry> {
+    let build_entry = |document: Value| Entry { byte_count: document.to_string().len() + 1, document, token: None };
+    let mut entries = vec![build_entry(json!({ "key": key, "conflict": conflict, "versions": versions }))];
+    if entries[0].byte_count > MAX_PAGE_BYTES {
+        let parts: Vec<ItemVersion> = versions.into_iter().flat_map(split_version).collect();
+        let build_part = |(part, version)| json!({ "key": key, "conflict": conflict, "versions": [version], "part": part, "part_count": parts.len() });
+        entries = (1..).zip(&parts).map(build_part).map(build_entry).collect();
+    }
+    entries.last_mut().expect("an item has a part").token = Some(token);
+    entries
+}
+
+/// Returns copies of `version` whose values, concatenated, are its value.
+fn split_version(mut version: ItemVersion) -> Vec<ItemVersion> {
+    let is_binary = version.value_base64.is_some();
+    let Some(text) = version.value.take().or(version.value_base64.take()) else { return vec![version] };
+    let (mut parts, mut remainder) = (Vec::new(), text.as_str());
+    while parts.is_empty() || !remainder.is_empty() {
+        let (part, tail) = remainder.split_at(remainder.floor_char_boundary(PART_BYTES));
+        let (value, value_base64) = if is_binary { (None, Some(part.into())) } else { (Some(part.into()), None) };
+        parts.push(ItemVersion { value, value_base64, ..version.clone() });
+        remainder = tail;
+    }
+    parts
+}

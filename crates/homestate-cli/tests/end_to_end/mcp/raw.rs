@@ -1,0 +1,93 @@
+//! An MCP client that writes its own lines, for what the SDK cannot send.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    process::{ChildStdout, Stdio},
+};
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+pub struct RawAgent {
+    process: Process,
+    output: BufReader<ChildStdout>,
+}
+
+impl RawAgent {
+    pub fn connect(device: &Device, handler: &str) -> Self {
+        let mut command = device.build_command(PROGRAM);
+        command.args(["mcp", "--exec", handler]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut process = Process(command.spawn().unwrap());
+        let mut agent = Self { output: BufReader::new(process.0.stdout.take().unwrap()), process };
+        let client = json!({ "name": "test", "version": "1" });
+        let parameters = json!({ "protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": client });
+        agent.send_line(json!({ "jsonrpc": "2.0", "id": 0, "method": "initialize", "params": parameters }).to_string());
+        agent.read_line();
+        agent.send_line(r#"{"jsonrpc": "2.0", "method": "notifications/initialized"}"#);
+        agent
+    }
+
+    fn send_line(&mut self, line: impl AsRef<[u8]>) {
+        self.process.0.stdin.as_mut().unwrap().write_all(&[line.as_ref(), b"\n"].concat()).unwrap();
+    }
+
+    fn read_line(&mut self) -> String {
+        (&mut self.output).lines().next().unwrap().unwrap()
+    }
+
+    fn read_message(&mut self) -> Value {
+        serde_json::from_str(&self.read_line()).unwrap()
+    }
+
+    fn send_call(&mut self, id: u32, name: &str, arguments: &str) {
+        let parameters = format!(r#"{{"name": "{name}", "arguments": {arguments}}}"#);
+        self.send_line(format!(r#"{{"jsonrpc": "2.0", "method": "tools/call", "params": {parameters}, "id": {id}}}"#));
+    }
+
+    /// Returns the response's line.
+    pub fn call_tool(&mut self, name: &str, arguments: &str) -> String {
+        self.send_call(1, name, arguments);
+        self.read_line()
+    }
+}
+
+#[test]
+fn malformed_request_gets_an_error_with_its_id() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let mut agent = RawAgent::connect(&laptop, "true");
+    agent.send_call(7, "remember", r#"{"key": "note", "value": "\ud83d"}"#);
+    let response = agent.read_message();
+    assert_eq!((&response["id"], &response["result"]["isError"]), (&json!(7), &json!(true)));
+    let cases: [(&[u8], Value); 3] = [
+        (br#"{"jsonrpc": "2.0", "method": "tools/call", "params": {"name": "\ud83d"}, "id": "a"}"#, json!("a")),
+        (b"{\"jsonrpc\": \"2.0\", \"method\": \"ping\", \"params\": {\"a\": \"\xf0\x9f\"}, \"id\": 8}", json!(8)),
+        (b"{", Value::Null),
+    ];
+    for (line, expected_id) in cases {
+        agent.send_line(line);
+        let response = agent.read_message();
+        assert!(response["id"] == expected_id && response["error"]["message"].is_string(), "{response}");
+    }
+    assert!(agent.call_tool("recall", r#"{"key": "note"}"#).contains(r#""versions":[]"#));
+}
+
+#[test]
+fn cancelled_request_that_is_queued_does_not_run() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let mut agent = RawAgent::connect(&laptop, "cat >> effects.jsonl; until [ -e release ]; do sleep 0.02; done");
+    let build_action = |request_id| json!({ "request_id": request_id, "kind": "call" }).to_string();
+    agent.send_call(1, "submit_action", &build_action("running"));
+    wait_until("the first effect runs", || fixture.get_path("effects.jsonl").exists());
+    agent.send_call(2, "submit_action", &build_action("cancelled"));
+    agent.send_line(r#"{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 2}}"#);
+    agent.send_line(r#"{"jsonrpc": "2.0", "method": "ping", "id": 3}"#);
+    assert_eq!(agent.read_message()["id"], 3);
+    agent.send_call(4, "submit_action", &build_action("later"));
+    std::fs::write(fixture.get_path("release"), "").unwrap();
+    while agent.read_message()["id"] != 4 {}
+    assert_eq!(fixture.read_effects(), ["running", "later"]);
+    assert_eq!(laptop.call(&["action", "list"])["actions"].as_array().unwrap().len(), 2);
+}

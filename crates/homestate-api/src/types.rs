@@ -17,7 +17,7 @@ use crate::{
 
 pub const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
-const MAX_TIMEOUT_S: f64 = 7.0 * 86_400.0;
+pub(crate) const MAX_TIMEOUT_S: f64 = 7.0 * 86_400.0;
 
 pub fn convert_timeout(timeout_s: f64) -> Result<Duration> {
     if !(0.0..=MAX_TIMEOUT_S).contains(&timeout_s) {

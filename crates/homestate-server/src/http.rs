@@ -8,7 +8,7 @@ use std::{
 use axum::{
     Extension, Json, Router,
     extract::{DefaultBodyLimit, FromRequest, Request, State},
-    http::{Method, header},
+    http::Method,
     middleware::{Next, from_fn, from_fn_with_state},
     response::Response,
     routing::{get, post},
@@ -128,9 +128,7 @@ async fn check_token(
     if request.extensions().get::<FromNode>().is_some() {
         return Ok(next.run(request).await);
     }
-    let token =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    let token = token.ok_or(NodeError::Unauthenticated)?;
+    let token = homestate_api::http::get_bearer_token(request.headers()).ok_or(NodeError::Unauthenticated)?;
     node.check_membership()?;
     if !node.list_token_hashes(api).iter().any(|hash| hash.matches(token)) {
         // A node that was down may have missed a new token.

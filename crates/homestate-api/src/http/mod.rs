@@ -2,6 +2,7 @@
 //! read. The daemon and the cloud nodes supply the base path, the token and the [`Backend`].
 
 mod keep_alive;
+mod limits;
 mod openapi;
 mod stream;
 
@@ -35,15 +36,21 @@ impl IntoResponse for Error {
     }
 }
 
+/// Returns the token of the `Authorization` header. The name of its scheme is case-insensitive.
+pub fn get_bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().as_bytes())
+}
+
+fn reject_method(name: &str, method: &http::Method, allowed: &'static str) -> HttpResponse {
+    let error = Error::invalid_input(format!("operation {name:?} does not accept {method}; it accepts {allowed}"));
+    (StatusCode::METHOD_NOT_ALLOWED, [(header::ALLOW, allowed)], error).into_response()
+}
+
 /// Checks the `Authorization: Bearer` header in constant time.
 pub fn verify_bearer_token(headers: &HeaderMap, expected: &str) -> Result<()> {
-    let presented = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-    match presented {
-        Some((scheme, token))
-            if scheme.eq_ignore_ascii_case("bearer") && token.trim().as_bytes().ct_eq(expected.as_bytes()).into() =>
-        {
-            Ok(())
-        }
+    match get_bearer_token(headers) {
+        Some(token) if token.ct_eq(expected.as_bytes()).into() => Ok(()),
         _ => Err(Error::new(ErrorCode::Unauthenticated, "the Authorization header has no valid bearer token")),
     }
 }
@@ -58,7 +65,10 @@ pub async fn serve_operation(
 ) -> Result<HttpResponse> {
     let (parts, body) = request.into_parts();
     let query = parts.uri.query().unwrap_or("");
-    if name == CHANGE_STREAM_PATH && parts.method == http::Method::GET {
+    if name == CHANGE_STREAM_PATH {
+        if parts.method != http::Method::GET {
+            return Ok(reject_method(name, &parts.method, "GET"));
+        }
         return stream::stream_changes(backend, query, &parts.headers).await;
     }
     let descriptor = OPERATIONS
@@ -77,8 +87,11 @@ pub async fn serve_operation(
             (descriptor.parse_body)(if body.is_empty() { b"{}" } else { &body })?
         }
         method => {
-            let error = Error::invalid_input(format!("operation {name:?} does not accept {method}; use POST"));
-            return Ok((StatusCode::METHOD_NOT_ALLOWED, [(header::ALLOW, "POST")], error).into_response());
+            return Ok(reject_method(
+                name,
+                &method,
+                if descriptor.method == Method::Get { "GET, POST" } else { "POST" },
+            ));
         }
     };
     let response = backend.execute(request).await?;

@@ -1,15 +1,19 @@
 //! The OpenAPI 3.1 document, generated from the table of operations.
 
-use schemars::{JsonSchema, Schema, generate::SchemaSettings};
+use schemars::{JsonSchema, Schema, generate::SchemaSettings, transform::RecursiveTransform};
 use serde_json::{Map, Value, json};
 
-use super::CHANGE_STREAM_PATH;
+use super::{
+    CHANGE_STREAM_PATH,
+    limits::{add_limits, describe_limits},
+};
 use crate::{Changes, Error, Imported, Method, OPERATIONS, Scope, StreamEffects};
 
 /// Describes the daemon's API for [`Scope::Device`], and a cloud node's otherwise.
 pub fn build_openapi_document(scope: Scope) -> Value {
     let mut generator = SchemaSettings::draft2020_12()
         .with(|settings| settings.definitions_path = "/components/schemas".into())
+        .with_transform(RecursiveTransform(add_limits))
         .into_generator();
     let error = json!({ "description": "An error", "content": build_json_content(generator.subschema_for::<Error>()) });
     let mut paths = Map::new();
@@ -27,10 +31,11 @@ pub fn build_openapi_document(scope: Scope) -> Value {
         }
     };
     for descriptor in OPERATIONS.iter().filter(|descriptor| descriptor.is_served(scope)) {
-        let request = (descriptor.build_request_schema)(&mut generator);
+        let mut request = (descriptor.build_request_schema)(&mut generator);
+        add_limits(&mut request);
         let content = build_json_content((descriptor.build_response_schema)(&mut generator));
         let (method, operation) = match descriptor.method {
-            Method::Get => ("get", build_query_operation(descriptor.summary, &request)),
+            Method::Get => ("get", build_query_operation(descriptor.summary, request)),
             Method::Post => {
                 let body = json!({ "required": true, "content": build_json_content(request) });
                 ("post", json!({ "summary": descriptor.summary, "requestBody": body }))
@@ -40,11 +45,11 @@ pub fn build_openapi_document(scope: Scope) -> Value {
     }
     let event_content = json!({ "text/event-stream": { "schema": { "type": "string" } } });
     let summary = "Follow changes as `item`, `checkpoint` and `reset` events. `Last-Event-ID` resumes the stream.";
-    let operation = build_query_operation(summary, &Changes::json_schema(&mut generator));
+    let operation = build_query_operation(summary, Changes::json_schema(&mut generator));
     add_path(CHANGE_STREAM_PATH, "get", operation, event_content.clone());
     if scope == Scope::Device {
         let summary = "Act as the effect handler: receive `effect` events, and answer each with effect/finish.";
-        let operation = build_query_operation(summary, &StreamEffects::json_schema(&mut generator));
+        let operation = build_query_operation(summary, StreamEffects::json_schema(&mut generator));
         add_path("effect/stream", "get", operation, event_content);
         let lines = json!({ "application/jsonl": { "schema": { "type": "string" } } });
         add_path("export", "get", json!({ "summary": "Read every item as JSON Lines." }), lines.clone());
@@ -54,7 +59,7 @@ pub fn build_openapi_document(scope: Scope) -> Value {
     }
     json!({
         "openapi": "3.1.0",
-        "info": { "title": "homestate", "version": env!("CARGO_PKG_VERSION") },
+        "info": { "title": "homestate", "description": describe_limits(), "version": env!("CARGO_PKG_VERSION") },
         "security": [{ "bearer": [] }],
         "paths": paths,
         "components": {
@@ -68,7 +73,8 @@ fn build_json_content(schema: Schema) -> Value {
     json!({ "application/json": { "schema": schema } })
 }
 
-fn build_query_operation(summary: &str, request: &Schema) -> Value {
+fn build_query_operation(summary: &str, mut request: Schema) -> Value {
+    add_limits(&mut request);
     let required = request.get("required").and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
     let properties = request.get("properties").and_then(Value::as_object).into_iter().flatten();
     let parameters = properties.map(|(name, schema)| {

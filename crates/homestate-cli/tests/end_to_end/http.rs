@@ -47,7 +47,7 @@ impl HttpClient {
         Self { base_url: self.base_url.clone(), headers: others.chain([(name, value.to_owned())]).collect() }
     }
 
-    fn send_request(&self, method: &str, path: &str, body: String) -> ureq::http::Response<ureq::Body> {
+    pub fn send_request(&self, method: &str, path: &str, body: String) -> ureq::http::Response<ureq::Body> {
         let request = ureq::http::Request::builder().method(method).uri(format!("{}/{path}", self.base_url));
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
         AGENT.run(request.body(body).unwrap()).unwrap()
@@ -145,6 +145,12 @@ pub fn check_errors(client: &HttpClient) {
     assert_eq!(get_status(client, "POST", "put", json!({ "key": "\0policy", "value": "" })), 400);
     assert_eq!(get_status(client, "POST", "list", json!({ "prefix": "\0" })), 400);
     assert_eq!(get_status(client, "GET", "put?key=a&value=b", Value::Null), 405);
+    for (path, expected) in [("get", "GET, POST"), ("put", "POST"), ("changes/stream", "GET")] {
+        let response = client.send_request("PUT", path, String::new());
+        assert_eq!((response.status().as_u16(), response.headers()["allow"].to_str().unwrap()), (405, expected));
+    }
+    let lowercase = client.with_header("authorization", &client.headers[0].1.replace("Bearer", "bearer"));
+    assert_eq!(lowercase.fetch("GET", "get?key=a", Value::Null).0, 200);
     assert_eq!(get_status(client, "GET", "absent", Value::Null), 404);
     assert_eq!(get_status(client, "GET", "action/status?request_id=absent", Value::Null), 404);
 }

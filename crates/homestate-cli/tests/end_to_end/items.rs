@@ -1,5 +1,7 @@
 //! Reads, writes, conflicts, import and export.
 
+mod json_text;
+
 use serde_json::json;
 
 use crate::support::*;

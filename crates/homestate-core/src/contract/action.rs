@@ -11,12 +11,11 @@ use crate::{
     Cursor, DeviceId, Error, Result,
     escrow::{validate_amount, validate_budget_name},
     item::PreparedWrite,
-    limits::{self, validate_size},
+    limits::{self, MAX_NAME_BYTES, validate_size},
     token::{ReadSet, ReadToken, Selector},
     view::ItemView,
 };
 
-pub const MAX_NAME_BYTES: usize = 256;
 pub const MAX_PAYLOAD_BYTES: usize = limits::MAX_VALUE_BYTES;
 /// A result stays in the action's record, which never expires.
 pub const MAX_RESULT_BYTES: usize = 16 << 10;

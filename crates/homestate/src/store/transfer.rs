@@ -10,12 +10,12 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Version,
+    contract::JsonText,
     item::{Item, LiveVersion},
     limits,
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
 
 use super::{Store, StoreTransaction, Write};
 use crate::{Error, Result};
@@ -29,7 +29,7 @@ const MAX_LINE_BYTES: u64 = 7 * limits::MAX_VALUE_BYTES as u64;
 struct Line {
     key: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    value: Option<Box<RawValue>>,
+    value: Option<JsonText>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -46,7 +46,7 @@ impl Line {
     fn from_version(item: &Item, live: &LiveVersion) -> Self {
         let mut line = Self { key: item.key.clone(), ..Self::default() };
         match live.value.as_deref().map(|value| std::str::from_utf8(value).map_err(|_| value)) {
-            Some(Ok(text)) => line.value = Some(to_raw_value(text).expect("a string is serializable")),
+            Some(Ok(text)) => line.value = Some(serde_json::Value::from(text).into()),
             Some(Err(binary)) => line.value_base64 = Some(STANDARD.encode(binary)),
             None => line.deleted = true,
         }
@@ -58,11 +58,7 @@ impl Line {
 
     fn into_write(self) -> Result<Write, String> {
         let value: Option<Bytes> = match (self.value, self.value_base64, self.deleted) {
-            (Some(text), None, false) if text.get().starts_with('"') => {
-                Some(serde_json::from_str::<String>(text.get()).map_err(|error| format!("value: {error}"))?.into())
-            }
-            // Parsing a document would round its long numbers.
-            (Some(document), None, false) => Some(document.get().to_owned().into()),
+            (Some(text), None, false) => text.into_item_value().map_err(|error| format!("value: {error}"))?,
             (None, Some(encoded), false) => {
                 Some(STANDARD.decode(encoded).map_err(|error| format!("value_base64: {error}"))?.into())
             }

@@ -7,6 +7,7 @@ use homestate_core::{
     contract::{self, ActionState, Consistency, Executor, JsonText, OnUnavailable, Outcome, Spend},
     escrow::BudgetStatus,
 };
+use serde_json::json;
 
 use crate::error::Result;
 
@@ -83,7 +84,7 @@ pub struct Action {
 }
 
 pub(crate) fn parse_json_text(text: Option<String>) -> Result<Option<JsonText>> {
-    Ok(text.as_deref().map(serde_json::from_str).transpose()?)
+    Ok(text.as_deref().map(str::parse).transpose()?)
 }
 
 impl Action {
@@ -199,7 +200,11 @@ impl homestate::action::EffectHandler for ForeignHandler {
             // UniFFI turns a foreign exception into a panic, which the task catches.
             match tokio::task::spawn_blocking(move || handler.run_effect(effect)).await {
                 Ok(EffectResult { outcome, charged, result_json }) => {
-                    contract::EffectResult { outcome, charged, result: parse_json_text(result_json).unwrap_or(None) }
+                    // The effect has ended, so an invalid result does not change the outcome.
+                    let describe_error =
+                        |error| Some(json!({ "error": format!("the handler's result is {error}") }).into());
+                    let result = parse_json_text(result_json).unwrap_or_else(describe_error);
+                    contract::EffectResult { outcome, charged, result }
                 }
                 Err(_) => Outcome::Unknown.into(),
             }

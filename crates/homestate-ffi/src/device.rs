@@ -1,33 +1,46 @@
-//! The device object. All devices of a process share one runtime with two threads.
+//! The device object.
 
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
 };
-
 use homestate::{Options, PageRequest, action::FileGuard};
 use homestate_core::{
     contract::{Outcome, Report},
     escrow::BudgetDefinition,
 };
 use parking_lot::Mutex;
-use tokio::runtime::Runtime;
+use tokio::runtime::Handle;
 
 use crate::{
     action::{ForeignHandler, parse_json_text},
     error::Result,
+    process::Process,
     *,
 };
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(2).thread_name("homestate").enable_all().build().expect("cannot start the runtime's threads")
-});
-
 #[derive(uniffi::Object)]
 pub struct Device {
-    /// `None` after `shut_down`.
-    device: Mutex<Option<homestate::Device>>,
+    /// The process that opened the store.
+    process: Process,
+    state: Mutex<State>,
+}
+
+enum State {
+    Open(homestate::Device),
+    /// The future completes when the store is released.
+    Closed(Shared<BoxFuture<'static, ()>>),
+}
+
+impl Drop for Device {
+    /// A forked child must not checkpoint or unlock its parent's store.
+    fn drop(&mut self) {
+        if !self.process.is_current() {
+            std::mem::forget(std::mem::replace(self.state.get_mut(), State::Closed(async {}.boxed().shared())));
+        }
+    }
 }
 
 fn build_options(guard_directory: Option<String>) -> Options {
@@ -37,13 +50,23 @@ fn build_options(guard_directory: Option<String>) -> Options {
     }
 }
 
+async fn close_device(device: homestate::Device) {
+    device.clone().close().await;
+    // Another thread may hold the last handle, and must not call the application when it drops it.
+    device.replace_effect_handler(None);
+}
+
 impl Device {
-    pub(crate) fn get_handle(&self) -> Result<homestate::Device> {
-        Ok(self.device.lock().clone().ok_or(homestate::Error::DeviceClosed)?)
+    fn get_handle(&self) -> Result<homestate::Device> {
+        self.process.require_current()?;
+        match &*self.state.lock() {
+            State::Open(device) => Ok(device.clone()),
+            State::Closed(_) => Err(homestate::Error::DeviceClosed.into()),
+        }
     }
 
     fn run_online<T>(&self, call: impl AsyncFnOnce(&homestate::Device) -> homestate::Result<T>) -> Result<T> {
-        Ok(RUNTIME.block_on(call(&self.get_handle()?))?)
+        Ok(self.process.runtime.block_on(call(&self.get_handle()?))?)
     }
 }
 
@@ -53,27 +76,42 @@ impl Device {
     /// excluded from backups; by default it is under `XDG_STATE_HOME`.
     #[uniffi::constructor(default(guard_directory = None))]
     pub fn join(directory: String, name: String, invite: String, guard_directory: Option<String>) -> Result<Self> {
-        let device =
-            RUNTIME.block_on(homestate::Device::join(directory, &name, &invite, build_options(guard_directory)))?;
-        Ok(Self { device: Mutex::new(Some(device)) })
+        let (process, options) = (Process::get_current()?, build_options(guard_directory));
+        let device = process.runtime.block_on(homestate::Device::join(directory, &name, &invite, options))?;
+        Ok(Self { process, state: Mutex::new(State::Open(device)) })
     }
 
     /// Opens a store without connecting.
     #[uniffi::constructor(default(guard_directory = None))]
     pub fn new(directory: String, guard_directory: Option<String>) -> Result<Self> {
-        let _context = RUNTIME.enter();
-        Ok(Self { device: Mutex::new(Some(homestate::Device::open(directory, build_options(guard_directory))?)) })
+        let process = Process::get_current()?;
+        let _context = process.runtime.enter();
+        let device = homestate::Device::open(directory, build_options(guard_directory))?;
+        Ok(Self { process, state: Mutex::new(State::Open(device)) })
     }
 
-    /// Waits for running effects, ends the connections and releases the store.
+    /// Waits for running effects, ends the connections and releases the store. In an effect handler it
+    /// returns at once, and the rest follows the handler's return. In a forked child it does nothing.
     pub fn shut_down(&self) {
-        let device = self.device.lock().take();
-        device.into_iter().for_each(|device| RUNTIME.block_on(device.close()));
+        if !self.process.is_current() {
+            return;
+        }
+        let mut state = self.state.lock();
+        let closing = match &*state {
+            State::Open(device) => self.process.runtime.spawn(close_device(device.clone())).map(drop).boxed().shared(),
+            State::Closed(closing) => closing.clone(),
+        };
+        let previous = std::mem::replace(&mut *state, State::Closed(closing.clone()));
+        drop((state, previous));
+        // Only the library's own threads, on which handlers run, are inside a runtime.
+        if Handle::try_current().is_err() {
+            self.process.runtime.block_on(closing);
+        }
     }
 
-    /// Only for the Python package, which passes it to `homestate_call_packed`.
-    pub fn get_address(&self) -> u64 {
-        std::ptr::from_ref(self).expose_provenance() as u64
+    /// Checks every stored record. The next sync repairs what is damaged.
+    pub fn verify(&self) -> Result<Verification> {
+        Ok(self.get_handle()?.verify()?.into())
     }
 
     pub fn get_item(&self, key: String) -> Result<Item> {
@@ -110,7 +148,7 @@ impl Device {
         let mut subscription = self.get_handle()?.resume_subscription(token.parse()?);
         let receive =
             async { tokio::time::timeout(Duration::from_millis(timeout_ms), subscription.receive_changes()).await };
-        let Ok(page) = RUNTIME.block_on(receive) else {
+        let Ok(page) = self.process.runtime.block_on(receive) else {
             return Ok(ChangePage { keys: Vec::new(), token, reset: false });
         };
         let homestate::ChangePage { changes, token, is_reset, .. } = page?;
@@ -152,7 +190,7 @@ impl Device {
 
     /// While enabled, the device stays connected and reconnects by itself.
     pub fn set_background_sync(&self, enabled: bool) -> Result<()> {
-        let (device, _context) = (self.get_handle()?, RUNTIME.enter());
+        let (device, _context) = (self.get_handle()?, self.process.runtime.enter());
         if enabled {
             device.start_background_sync()
         } else {
@@ -179,6 +217,7 @@ impl Device {
             held_actions,
             conflict_count,
             stored_bytes,
+            guard_directory: guard.directory.map(|directory| directory.display().to_string()),
             guard_problem: guard.problem,
             stranded_shares: guard.stranded_shares.into_iter().map(|share| (share.budget, share.amount)).collect(),
             last_error: device.get_sync_state().get_last_error().map(str::to_owned),
@@ -187,7 +226,7 @@ impl Device {
 
     /// Without a handler, an action whose executor is the device stays held.
     pub fn set_effect_handler(&self, handler: Arc<dyn EffectHandler>) -> Result<()> {
-        let _context = RUNTIME.enter();
+        let _context = self.process.runtime.enter();
         self.get_handle().map(|device| device.set_effect_handler(Arc::new(ForeignHandler(handler))))
     }
 
@@ -244,6 +283,7 @@ impl Device {
 
     /// Online and owner only, like the methods that follow. `period` is day, week or month.
     /// Without `escrow`, a budget keeps its cap, and a new one has 0.
+    #[uniffi::method(default(escrow = None))]
     pub fn set_budget(
         &self,
         name: String,

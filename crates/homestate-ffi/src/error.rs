@@ -24,19 +24,6 @@ pub enum HomestateError {
     Internal(String),
 }
 
-impl HomestateError {
-    pub(crate) fn get_variant_name(&self) -> &'static str {
-        match self {
-            Self::InvalidInput(_) => "InvalidInput",
-            Self::PermissionDenied(_) => "PermissionDenied",
-            Self::NotFound(_) => "NotFound",
-            Self::Unavailable(_) => "Unavailable",
-            Self::Locked(_) => "Locked",
-            Self::Internal(_) => "Internal",
-        }
-    }
-}
-
 impl From<Error> for HomestateError {
     fn from(error: Error) -> Self {
         use homestate_core::Error as Core;

@@ -1,14 +1,16 @@
 //! The records of items and of synchronization.
 
 use homestate::ReadToken;
+use serde::Serialize;
 
 use crate::error::Result;
 
-#[derive(uniffi::Record)]
+#[derive(uniffi::Record, Serialize)]
 pub struct ItemVersion {
     pub version: String,
     pub device: String,
     /// Absent for a delete.
+    #[serde(with = "serde_bytes")]
     pub value: Option<Vec<u8>>,
     /// The write has reached the cloud.
     pub synced: bool,
@@ -17,7 +19,7 @@ pub struct ItemVersion {
 }
 
 /// An absent item has no versions, and an item in conflict has several.
-#[derive(uniffi::Record)]
+#[derive(uniffi::Record, Serialize)]
 pub struct Item {
     pub key: String,
     pub conflict: bool,
@@ -39,7 +41,7 @@ impl Item {
     }
 }
 
-#[derive(uniffi::Record)]
+#[derive(uniffi::Record, Serialize)]
 pub struct ItemList {
     pub items: Vec<Item>,
     /// The read of the whole prefix.
@@ -89,6 +91,8 @@ pub struct Status {
     pub held_actions: u64,
     pub conflict_count: u64,
     pub stored_bytes: u64,
+    /// Where the rollback guard is.
+    pub guard_directory: Option<String>,
     /// Why the rollback guard lets no local or escrow action run now.
     pub guard_problem: Option<String>,
     /// By budget, what this device had when it lost its guard, or what a copy of its store has.

@@ -8,7 +8,9 @@ mod device;
 mod error;
 mod item;
 mod packed;
+mod process;
+mod verification;
 
-pub use self::{action::*, device::Device, error::HomestateError, item::*};
+pub use self::{action::*, device::Device, error::HomestateError, item::*, verification::Verification};
 
 uniffi::setup_scaffolding!();

@@ -4,6 +4,7 @@ Reads and writes are local and work offline. An action runs only if what it read
 """
 
 from ._device import Device, Plan, Transaction
+from ._effects import Effect, EffectResult
 from ._errors import (
     ConflictError,
     EffectFailed,
@@ -26,12 +27,15 @@ from ._ffi.homestate_ffi import (
     Status,
     SyncOutcome,
     SyncReport,
+    Verification,
 )
-from ._types import Action, Effect, Item, ItemList, ItemVersion, Spend
+from ._json import JsonText
+from ._types import Action, Item, ItemList, ItemVersion, Spend
 
 __all__ = [
     "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "Device", "Effect",
-    "EffectFailed", "Executor", "HomestateError", "InternalError", "InvalidInputError", "Item", "ItemList",
-    "ItemVersion", "LockedError", "NotFoundError", "Outcome", "PermissionDeniedError", "Plan", "ResetError",
-    "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction", "UnavailableError",
+    "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError", "InvalidInputError",
+    "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome", "PermissionDeniedError",
+    "Plan", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction",
+    "UnavailableError", "Verification",
 ]  # fmt: skip

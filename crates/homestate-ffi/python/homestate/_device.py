@@ -6,34 +6,27 @@ import builtins
 import contextlib
 import dataclasses
 import json
-import logging
 import os
 import time
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Literal
 
-from ._errors import EffectFailed, ResetError, translate_errors
+import msgpack
+
+from ._buffer import install_buffer_writer
+from ._effects import Effect, EffectHandler
+from ._errors import ResetError, translate_errors
 from ._ffi import homestate_ffi as ffi
-from ._packed import GET, LIST, LIST_CONFLICTS, PUT, call_packed
-from ._types import (
-    Action,
-    Effect,
-    Item,
-    ItemList,
-    Read,
-    Value,
-    convert_action,
-    convert_effect,
-    encode_json,
-    encode_value,
-    get_token,
-)
+from ._json import encode_json
+from ._types import Action, Item, ItemList, Read, Value, convert_action, encode_value, get_token
+
+install_buffer_writer()
 
 Path = str | os.PathLike[str]
 
 # Python handles a signal only between two foreign calls.
 _WATCH_POLL_MS = 200
-_logger = logging.getLogger("homestate")
 
 
 def _build_write(key: str, value: Value | None, replaces: Read | None) -> ffi.Write:
@@ -46,27 +39,13 @@ def _encode_put_value(value: Value) -> bytes:
     return value.encode() if isinstance(value, str) else value
 
 
-def _convert_list(packed: tuple[str, Any]) -> ItemList:
-    return ItemList(list(map(Item, packed[1])), packed[0])
+def _unpack_list(packed: bytes) -> ItemList:
+    items, token = msgpack.unpackb(packed, use_list=False)
+    return ItemList(list(map(Item, items)), token)
 
 
 def _convert_path(path: Path | None) -> str | None:
     return None if path is None else os.fspath(path)
-
-
-class _EffectHandler(ffi.EffectHandler):
-    def __init__(self, handler: Callable[[Effect], Any]) -> None:
-        self._handler = handler
-
-    def run_effect(self, effect: ffi.Effect) -> ffi.EffectResult:
-        try:
-            result = self._handler(convert_effect(effect))
-        except EffectFailed as error:
-            return ffi.EffectResult(outcome=ffi.Outcome.FAILED, result_json=json.dumps(str(error)))
-        except BaseException:
-            _logger.exception("the outcome of effect %r is unknown", effect.request_id)
-            return ffi.EffectResult(outcome=ffi.Outcome.UNKNOWN)
-        return ffi.EffectResult(outcome=ffi.Outcome.SUCCEEDED, result_json=json.dumps(result, default=repr))
 
 
 class Transaction:
@@ -75,6 +54,7 @@ class Transaction:
     def __init__(self) -> None:
         self._writes: list[ffi.Write] = []
 
+    @translate_errors
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> None:
         self._writes.append(_build_write(key, _encode_put_value(value), replaces))
 
@@ -113,7 +93,6 @@ class Device:
     def __init__(self, directory: Path, *, guard_directory: Path | None = None) -> None:
         """Opens a store without connecting."""
         self._device = ffi.Device(os.fspath(directory), _convert_path(guard_directory))
-        self._address = self._device.get_address()
 
     @classmethod
     @translate_errors
@@ -121,11 +100,13 @@ class Device:
         """Redeems `invite` and creates a store. It does not sync."""
         device = cls.__new__(cls)
         device._device = ffi.Device.join(os.fspath(directory), name, invite, _convert_path(guard_directory))
-        device._address = device._device.get_address()
         return device
 
     def close(self) -> None:
-        """Waits for running effects, ends the connections and releases the store."""
+        """Waits for running effects, ends the connections and releases the store.
+
+        In an effect handler it returns at once, and the rest follows the handler's return.
+        """
         self._device.shut_down()
 
     def __enter__(self) -> Device:
@@ -134,19 +115,25 @@ class Device:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    @translate_errors
     def get(self, key: str) -> Item:
-        return Item(call_packed(self._address, GET, key))
+        return Item(msgpack.unpackb(self._device.get_packed_item(key), use_list=False))
 
+    @translate_errors
     def list(self, prefix: str = "") -> ItemList:
-        return _convert_list(call_packed(self._address, LIST, prefix))
+        return _unpack_list(self._device.list_packed_items(prefix))
 
+    @translate_errors
     def list_conflicts(self) -> ItemList:
-        return _convert_list(call_packed(self._address, LIST_CONFLICTS, ""))
+        return _unpack_list(self._device.list_packed_conflicts())
 
+    @translate_errors
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> str:
-        """Saves durably and returns the version. It supersedes exactly what the read `replaces` saw."""
-        token = b"" if replaces is None else get_token(replaces).encode()
-        return str(call_packed(self._address, PUT, key, _encode_put_value(value), token))
+        """Saves durably and returns the version.
+
+        It supersedes exactly what the read `replaces` saw, or else what this object last read of `key`.
+        """
+        return self._device.save_write(_build_write(key, _encode_put_value(value), replaces))
 
     @translate_errors
     def delete(self, key: str, *, replaces: Read | None = None) -> str:
@@ -192,11 +179,11 @@ class Device:
         return self._device.sync_for(round(duration_s * 1000), peer)
 
     @translate_errors
-    def list_cloud_addresses(self) -> list[str]:
+    def list_cloud_addresses(self) -> builtins.list[str]:
         return self._device.list_cloud_addresses()
 
     @translate_errors
-    def set_cloud_addresses(self, addresses: list[str]) -> None:
+    def set_cloud_addresses(self, addresses: builtins.list[str]) -> None:
         """Replaces the cloud's addresses, offline too. Each is `host:port`."""
         self._device.set_cloud_addresses(addresses)
 
@@ -210,13 +197,20 @@ class Device:
         return self._device.get_status()
 
     @translate_errors
+    def verify(self) -> ffi.Verification:
+        """Checks every stored record. The next sync repairs what is damaged."""
+        return self._device.verify()
+
+    @translate_errors
     def set_effect_handler(self, handler: Callable[[Effect], Any]) -> None:
         """Runs each committed effect at most once, on another thread.
 
-        A return is `succeeded`, with the returned value as the JSON result. EffectFailed is `failed`,
-        and any other exception is `unknown`.
+        A return is `succeeded`, with the returned value, or that of an EffectResult, as the JSON result.
+        EffectFailed is `failed`, and any other exception is `unknown`. A coroutine runs in its own event loop.
         """
-        self._device.set_effect_handler(_EffectHandler(handler))
+        self._device.set_effect_handler(EffectHandler(handler))
+        # A library thread that calls Python while the interpreter exits would abort the process.
+        weakref.finalize(self, self._device.shut_down)
 
     def begin_plan(self) -> Plan:
         return Plan(self)

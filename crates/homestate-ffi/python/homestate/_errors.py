@@ -47,7 +47,7 @@ class EffectFailed(Exception):
     """Raised by an effect handler to state that certainly nothing happened."""
 
 
-ERROR_TYPES: dict[str, type[HomestateError]] = {
+_ERROR_TYPES: dict[str, type[HomestateError]] = {
     "InvalidInput": InvalidInputError,
     "PermissionDenied": PermissionDeniedError,
     "NotFound": NotFoundError,
@@ -67,6 +67,8 @@ def translate_errors(function: Callable[_Parameters, _Result]) -> Callable[_Para
         try:
             return function(*arguments, **keywords)
         except ffi.HomestateError as error:
-            raise ERROR_TYPES[type(error).__name__](str(error)) from None
+            raise _ERROR_TYPES[type(error).__name__](str(error)) from None
+        except UnicodeEncodeError as error:
+            raise InvalidInputError(f"the text has a lone surrogate: {error}") from None
 
     return call_function

@@ -1,22 +1,18 @@
-"""Items, actions and effects."""
+"""Items and actions."""
 
-import json
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from ._errors import ConflictError
 from ._ffi import homestate_ffi as ffi
+from ._json import encode_json
 
 Value = str | bytes
 
 
 def encode_value(value: Value | None) -> bytes | None:
     return value.encode() if isinstance(value, str) else value
-
-
-def encode_json(document: Any) -> str | None:
-    return None if document is None else json.dumps(document)
 
 
 class ItemVersion(NamedTuple):
@@ -34,8 +30,8 @@ class Item:
 
     __slots__ = ("key", "token", "_versions")
 
-    def __init__(self, packed: tuple[str, str, Sequence[Any]]) -> None:
-        self.key, self.token, self._versions = packed
+    def __init__(self, packed: tuple[str, bool, Sequence[Any], str]) -> None:
+        self.key, _, self._versions, self.token = packed
 
     @property
     def versions(self) -> list[ItemVersion]:
@@ -49,7 +45,9 @@ class Item:
     def value(self) -> bytes | None:
         """The only value, or None if the key is absent. Raises ConflictError if there are several."""
         if self.conflict:
-            raise ConflictError(f"{self.key!r} has {len(self._versions)} versions; read `versions` and write with `replaces`")
+            raise ConflictError(
+                f"{self.key!r} has {len(self._versions)} versions; read `versions` and write with `replaces`"
+            )
         return self.versions[0].value if self._versions else None
 
     @property
@@ -128,20 +126,3 @@ def convert_action(action: Action) -> ffi.Action:
         refuse_if_unavailable=action.refuse_if_unavailable,
         accept_conflicts=action.accept_conflicts,
     )
-
-
-@dataclass(frozen=True)
-class Effect:
-    """What an effect handler is told about a committed action."""
-
-    request_id: str
-    kind: str
-    spend: Spend | None
-    idempotency_key: str | None
-    payload: Any
-
-
-def convert_effect(effect: ffi.Effect) -> Effect:
-    spend = None if effect.spend is None else Spend(effect.spend.budget, effect.spend.amount)
-    payload = None if effect.payload_json is None else json.loads(effect.payload_json)
-    return Effect(effect.request_id, effect.kind, spend, effect.idempotency_key, payload)

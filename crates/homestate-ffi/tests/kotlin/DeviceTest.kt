@@ -9,7 +9,7 @@ class RecordingHandler : EffectHandler {
     override fun runEffect(effect: Effect): EffectResult {
         requestIds.add(effect.requestId)
         check(effect.kind != "crash") { "this handler fails on purpose" }
-        return EffectResult(Outcome.SUCCEEDED)
+        return EffectResult(Outcome.SUCCEEDED, resultJson = effect.payloadJson)
     }
 }
 
@@ -35,6 +35,22 @@ fun main(arguments: Array<String>) {
     check(laptop.submitAction(Action("crash", "crash", executor = Executor.DEVICE)).outcome == Outcome.UNKNOWN)
     check(handler.requestIds == listOf("day", "crash"))
     check(runCatching { laptop.getItem("") }.exceptionOrNull() is HomestateException.InvalidInput)
+
+    for (text in listOf("94.95886283158103", "18446744073709551617", "[7, 30]", "[".repeat(125) + "]".repeat(125))) {
+        val echo = Action("echo-${text.length}", "echo", executor = Executor.DEVICE, payloadJson = text)
+        check(laptop.submitAction(echo).resultJson == text)
+    }
+    val surrogate = Action("surrogate", "echo", payloadJson = "\"\\ud83d\"")
+    check(runCatching { laptop.submitAction(surrogate) }.exceptionOrNull() is HomestateException.InvalidInput)
+    check(runCatching { laptop.saveWrite(Write("\ud83d", byteArrayOf())) }.isFailure)
+
+    check(laptop.getItem("seat").versions.isEmpty())
+    phone.saveWrite(Write("seat", "unseen".toByteArray()))
+    listOf(phone, laptop).forEach { it.sync() }
+    laptop.saveWrite(Write("seat", "planned".toByteArray()))
+    check(laptop.getItem("seat").conflict)
+    laptop.setBudget("weekly", 1000UL, "EUR", "week")
+    check(laptop.verify().intact)
 
     listOf(laptop, phone).forEach { device -> device.use { it.shutDown() } }
     println("The Kotlin test passed.")

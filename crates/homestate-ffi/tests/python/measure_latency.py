@@ -5,22 +5,22 @@ The stores and the calls are those of crates/homestate-cli/tests/end_to_end/late
 
 import os
 import random
-import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterable
+from typing import Any
 
 from conftest import run_admin_command
 
 import homestate
-from homestate import _packed
 
 
-def format_key(index):
+def format_key(index: int) -> str:
     return f"item/{index // 20:05}/{index % 20:02}"
 
 
-def measure_calls(call, inputs):
+def measure_calls(call: Callable[[Any], object], inputs: Iterable[Any]) -> str:
     durations = []
     for argument in inputs:
         started_at_ns = time.perf_counter_ns()
@@ -30,19 +30,7 @@ def measure_calls(call, inputs):
     return f"{durations[len(durations) // 2]} / {durations[len(durations) * 99 // 100]}"
 
 
-def measure_overhead(device, call, operation, key, value=b""):
-    """Returns the median microseconds that `call` adds to its one foreign call. The two alternate."""
-    encoded_key, differences = key.encode(), []
-    for _ in range(500):
-        started_at_ns = time.perf_counter_ns()
-        call(key)
-        called_at_ns = time.perf_counter_ns()
-        _packed._call(device._address, operation, encoded_key, len(encoded_key), value, len(value), b"", 0)
-        differences.append((called_at_ns - started_at_ns) - (time.perf_counter_ns() - called_at_ns))
-    return f"{statistics.median(differences) / 1000:.0f}"
-
-
-def measure_store(directory, item_count):
+def measure_store(directory: str, item_count: int) -> None:
     household = run_admin_command("create", "--name", "latency")["household"]
     invite = run_admin_command("invite", "--household", household, "--member", "gisela", "--role", "owner")["invite"]
     with homestate.Device.join(f"{directory}/store", "laptop", invite, guard_directory=f"{directory}/guard") as device:
@@ -53,17 +41,14 @@ def measure_store(directory, item_count):
         device.sync()
         device.set_background_sync(True)
         keys = [format_key(random.randrange(item_count)) for _ in range(2000)]
-        actions = [homestate.Action(str(index), "gated", reads=[device.get(key)]) for index, key in enumerate(keys[:200])]
+        actions = [
+            homestate.Action(str(index), "gated", reads=[device.get(key)]) for index, key in enumerate(keys[:200])
+        ]
         gated = measure_calls(device.submit_action, actions)
         put = measure_calls(lambda key: device.put(f"new/{key}", "a" * 250), keys)
         get = measure_calls(device.get, keys)
         listed = measure_calls(device.list, [key[:-2] for key in keys])
         print(f"| Python, {item_count} items | {put} | {get} | {listed} | {gated} |")
-        device.set_background_sync(False)
-        put = measure_overhead(device, lambda key: device.put(key, b"a" * 250), _packed.PUT, "new/key", b"a" * 250)
-        get = measure_overhead(device, device.get, _packed.GET, keys[0])
-        listed = measure_overhead(device, device.list, _packed.LIST, keys[0][:-2])
-        print(f"| Interpreter overhead | {put} | {get} | {listed} | |")
 
 
 if __name__ == "__main__":

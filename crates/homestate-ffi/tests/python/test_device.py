@@ -6,7 +6,7 @@ import homestate
 from homestate import Action, ActionState, Executor, Outcome, Spend
 
 
-def test_conflict_has_no_single_value_until_it_is_resolved(laptop, phone):
+def test_conflict_has_no_single_value_until_it_is_resolved(laptop: homestate.Device, phone: homestate.Device) -> None:
     assert not laptop.get("seat") and laptop.get("seat").value is None
     laptop.put("seat", "aisle")
     phone.put("seat", b"\xffwindow")
@@ -15,12 +15,12 @@ def test_conflict_has_no_single_value_until_it_is_resolved(laptop, phone):
     (item,) = laptop.list_conflicts()
     assert {version.value for version in item.versions} == {b"aisle", b"\xffwindow"}
     with pytest.raises(homestate.ConflictError):
-        item.value
+        _ = item.value
     laptop.put("seat", "middle", replaces=item)
     assert laptop.get("seat").text == "middle"
 
 
-def test_transaction_saves_all_writes_or_none(laptop):
+def test_transaction_saves_all_writes_or_none(laptop: homestate.Device) -> None:
     with pytest.raises(ZeroDivisionError), laptop.begin_transaction() as transaction:
         transaction.put("a/0", "discarded")
         raise ZeroDivisionError
@@ -33,7 +33,7 @@ def test_transaction_saves_all_writes_or_none(laptop):
     assert [item.text for item in laptop.list("a/")] == ["one", "two"]
 
 
-def test_watch_yields_pushed_writes_and_deletes(laptop, phone):
+def test_watch_yields_pushed_writes_and_deletes(laptop: homestate.Device, phone: homestate.Device) -> None:
     laptop.set_background_sync(True)
     changes = laptop.watch("rule/", timeout_s=120)
     phone.put("other", "ignored")
@@ -46,7 +46,7 @@ def test_watch_yields_pushed_writes_and_deletes(laptop, phone):
     assert deleted.key == "rule/seat" and not deleted
 
 
-def test_errors_have_types_and_name_the_cause(laptop, phone):
+def test_errors_have_types_and_name_the_cause(laptop: homestate.Device, phone: homestate.Device) -> None:
     with pytest.raises(homestate.LockedError):
         homestate.Device("laptop")
     with pytest.raises(homestate.NotFoundError, match="join"):
@@ -65,12 +65,18 @@ def test_errors_have_types_and_name_the_cause(laptop, phone):
 
 @pytest.mark.parametrize(
     ("error", "outcome", "spent"),
-    [(None, Outcome.SUCCEEDED, 700), (homestate.EffectFailed("sold out"), Outcome.FAILED, 0), (OSError(), Outcome.UNKNOWN, 700)],
+    [
+        (None, Outcome.SUCCEEDED, 700),
+        (homestate.EffectFailed("sold out"), Outcome.FAILED, 0),
+        (OSError(), Outcome.UNKNOWN, 700),
+    ],
 )
-def test_handler_runs_once_and_sets_the_outcome(laptop, error, outcome, spent):
+def test_handler_runs_once_and_sets_the_outcome(
+    laptop: homestate.Device, error: Exception | None, outcome: Outcome, spent: int
+) -> None:
     payloads = []
 
-    def run_effect(effect):
+    def run_effect(effect: homestate.Effect) -> None:
         payloads.append(effect.payload)
         if error:
             raise error
@@ -94,3 +100,14 @@ def test_timed_sync_reports_what_remains_and_why(laptop: homestate.Device) -> No
     assert "no answer" in (laptop.get_status().last_error or "")
     laptop.set_cloud_addresses(addresses)
     assert laptop.sync_for(60).complete and laptop.get_status().last_error is None
+
+
+def test_put_supersedes_only_what_this_object_read(laptop: homestate.Device, phone: homestate.Device) -> None:
+    assert not laptop.get("seat") and not laptop.list("meal/")
+    for key in ("seat", "meal/friday"):
+        phone.put(key, "unseen")
+    phone.sync()
+    laptop.sync()
+    for key in ("seat", "meal/friday"):
+        laptop.put(key, "planned")
+        assert {version.value for version in laptop.get(key).versions} == {b"unseen", b"planned"}

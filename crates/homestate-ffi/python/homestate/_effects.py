@@ -1,0 +1,85 @@
+"""Runs the application's effect handler, and turns its return or exception into an outcome."""
+
+import asyncio
+import inspect
+import logging
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any
+
+from ._errors import EffectFailed
+from ._ffi import homestate_ffi as ffi
+from ._json import decode_json, encode_result
+from ._types import Spend
+
+_logger = logging.getLogger("homestate")
+
+
+@dataclass(frozen=True)
+class Effect:
+    """What an effect handler is told about a committed action.
+
+    In `payload`, a number that a `float` would round is a `Decimal`. `payload_json` is the submitter's text.
+    """
+
+    request_id: str
+    kind: str
+    spend: Spend | None
+    idempotency_key: str | None
+    payload: Any
+    payload_json: str | None = None
+
+
+@dataclass(frozen=True)
+class EffectResult:
+    """Returned by a handler that succeeded and knows the amount really `charged`, in minor units."""
+
+    result: Any = None
+    charged: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.charged is not None and not (type(self.charged) is int and 0 <= self.charged < 1 << 64):
+            raise ValueError(f"charged is {self.charged!r}; it must be a non-negative int of minor units")
+
+
+def _convert_effect(effect: ffi.Effect) -> Effect:
+    spend = None if effect.spend is None else Spend(effect.spend.budget, effect.spend.amount)
+    payload = decode_json(effect.payload_json)
+    return Effect(effect.request_id, effect.kind, spend, effect.idempotency_key, payload, effect.payload_json)
+
+
+async def _await_result(awaitable: Awaitable[Any]) -> Any:
+    return await awaitable
+
+
+def _build_result(outcome: ffi.Outcome, result: Any, charged: int | None = None) -> ffi.EffectResult:
+    """The effect has ended, so a result that cannot be encoded does not change the outcome."""
+    try:
+        result_json = encode_result(result)
+        result_json.encode()
+    except Exception as error:
+        result_json = encode_result({"error": f"the handler's result is not valid JSON: {error!a}"})
+    return ffi.EffectResult(outcome=outcome, charged=charged, result_json=result_json)
+
+
+class EffectHandler(ffi.EffectHandler):
+    def __init__(self, handler: Callable[[Effect], Any]) -> None:
+        if not callable(handler) or inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler):
+            raise TypeError(f"handler must be a function or a coroutine function without `yield`, not {handler!r}")
+        self._handler = handler
+
+    def run_effect(self, effect: ffi.Effect) -> ffi.EffectResult:
+        try:
+            result = self._handler(_convert_effect(effect))
+            while inspect.isawaitable(result):
+                result = asyncio.run(_await_result(result))
+            if inspect.isgenerator(result) or inspect.isasyncgen(result):
+                raise TypeError("the handler returned a generator, whose body has not run")
+        except EffectFailed as error:
+            return _build_result(ffi.Outcome.FAILED, str(error))
+        except BaseException:
+            _logger.exception("the outcome of effect %r is unknown", effect.request_id)
+            return ffi.EffectResult(outcome=ffi.Outcome.UNKNOWN)
+        if isinstance(result, EffectResult):
+            return _build_result(ffi.Outcome.SUCCEEDED, result.result, result.charged)
+        return _build_result(ffi.Outcome.SUCCEEDED, result)

@@ -1,0 +1,144 @@
+"""Effect handlers, process exit and fork."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from decimal import Decimal
+from typing import Any
+
+import pytest
+
+import homestate
+from homestate import Action, Device, Effect, EffectResult, Executor, JsonText, Outcome, Spend
+
+# Only ends a test that would otherwise hang.
+TIMEOUT_S = 120
+ACTION = Action("1", "buy", executor=Executor.DEVICE)
+
+
+def run_script(laptop: Device, script: str) -> str:
+    """Runs `script` in another interpreter, with the store open as `device`."""
+    laptop.close()
+    prelude = (
+        "import os, sys, threading, homestate\n"
+        "device = homestate.Device('laptop')\n"
+        "action = homestate.Action('1', 'buy', executor=homestate.Executor.DEVICE)\n"
+    )
+    return subprocess.check_output([sys.executable, "-c", prelude + script], text=True, timeout=TIMEOUT_S)
+
+
+def test_coroutine_handler_runs_and_reports_the_charge(laptop: Device) -> None:
+    async def run_effect(effect: Effect) -> EffectResult:
+        await asyncio.sleep(0)
+        return EffectResult({"booked": effect.request_id}, charged=900)
+
+    laptop.set_budget("weekly", limit=1000, currency="EUR", period="week")
+    laptop.set_effect_handler(run_effect)
+    status = laptop.submit_action(Action("1", "buy", spend=Spend("weekly", 500), executor=Executor.DEVICE))
+    assert (status.outcome, status.result_json) == (Outcome.SUCCEEDED, '{"booked": "1"}')
+    laptop.sync()
+    assert laptop.get_action_status("1").overcharged and laptop.get_budget("weekly").spent == 900
+
+
+def test_generator_handler_is_never_succeeded(laptop: Device) -> None:
+    def run_effect(effect: Effect) -> Iterator[Effect]:
+        yield effect
+
+    with pytest.raises(TypeError, match="yield"):
+        laptop.set_effect_handler(run_effect)
+    laptop.set_effect_handler(lambda effect: run_effect(effect))
+    assert laptop.submit_action(ACTION).outcome is Outcome.UNKNOWN
+
+
+def test_close_in_a_handler_returns_and_keeps_the_outcome(laptop: Device) -> None:
+    run_script(laptop, "device.set_effect_handler(lambda effect: device.close())\ndevice.submit_action(action)")
+    with Device("laptop") as reopened:
+        assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
+
+
+def test_exit_waits_for_a_running_handler(laptop: Device) -> None:
+    script = """
+import atexit
+started, exiting = threading.Event(), threading.Event()
+device.set_effect_handler(lambda effect: (started.set(), exiting.wait()))
+atexit.register(exiting.set)
+device.submit_action(action, offline=True)
+device.set_background_sync(True)
+started.wait()
+"""
+    run_script(laptop, script)
+    with Device("laptop") as reopened:
+        assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
+
+
+def test_forked_child_gets_an_error_and_can_open_another_store(laptop: Device, phone: Device) -> None:
+    phone.close()
+    script = """
+device.set_effect_handler(print)
+device.put('before', 'fork')
+if os.fork() == 0:
+    for call in (device.sync, lambda: device.put('child', 'value')):
+        try:
+            call()
+        except homestate.InvalidInputError as error:
+            print(error)
+    device.close()
+    del device, call
+    with homestate.Device('phone') as phone:
+        phone.sync()
+    sys.exit()
+assert os.wait()[1] == 0
+device.put('after', 'fork')
+device.sync()
+"""
+    assert run_script(laptop, script).count("forked child") == 2
+    with Device("laptop") as reopened:
+        assert [item.key for item in reopened.list()] == ["after", "before"] and reopened.verify().intact
+        assert os.path.isdir(reopened.get_status().guard_directory or "")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("94.95886283158103", 94.95886283158103),
+        ("18446744073709551617", 18446744073709551617),
+        ("0.1234567890123456789012", Decimal("0.1234567890123456789012")),
+        ("[7, 30]", [7, 30]),
+        ("[" * 125 + "]" * 125, None),
+    ],
+)
+def test_json_is_unchanged_from_payload_to_result(laptop: Device, text: str, expected: Any) -> None:
+    effects: list[Effect] = []
+
+    def echo_payload(effect: Effect) -> Any:
+        effects.append(effect)
+        return effect.payload
+
+    laptop.set_effect_handler(echo_payload)
+    assert (
+        laptop.submit_action(Action("1", "echo", executor=Executor.DEVICE, payload=JsonText(text))).result_json == text
+    )
+    assert effects[0].payload_json == text
+    assert expected is None or (effects[0].payload, type(effects[0].payload)) == (expected, type(expected))
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda device: device.put("key", "\ud83d"),
+        lambda device: device.get("\ud83d"),
+        lambda device: device.submit_action(Action("1", "echo", payload="\ud83d")),
+    ],
+)
+def test_lone_surrogate_is_invalid_input(laptop: Device, call: Callable[[Device], object]) -> None:
+    with pytest.raises(homestate.InvalidInputError):
+        call(laptop)
+
+
+@pytest.mark.parametrize("result", ["\ud83d", float("nan"), {(1, 2): 3}])
+def test_invalid_result_is_named_and_keeps_the_outcome(laptop: Device, result: Any) -> None:
+    laptop.set_effect_handler(lambda effect: result)
+    status = laptop.submit_action(ACTION)
+    assert status.outcome is Outcome.SUCCEEDED and "the handler's result is" in (status.result_json or "")

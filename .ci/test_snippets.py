@@ -11,13 +11,15 @@ import shlex
 import signal
 import subprocess
 import textwrap
-import tomllib
 from pathlib import Path
 
 import pytest
+import tomllib
 
 REPOSITORY = Path(__file__).parents[1]
-PAGES = sorted(str(path.relative_to(REPOSITORY)) for glob in ["README.md", "docs/*.md"] for path in REPOSITORY.glob(glob))
+PAGES = sorted(
+    str(path.relative_to(REPOSITORY)) for glob in ["README.md", "docs/*.md"] for path in REPOSITORY.glob(glob)
+)
 TIMEOUT_S = 600
 
 # The dev build is on PATH and in target/release, and CI has run the tests, so a page's `cargo` compiles nothing.
@@ -34,7 +36,7 @@ cargo() {
 """
 
 
-def read_blocks(page):
+def read_blocks(page: str) -> list[tuple[str, str]]:
     """Returns the language and the text of each block that is not marked `not-run`."""
     blocks = re.findall(r"^ *```([^\n]*)\n(.*?)^ *```", (REPOSITORY / page).read_text(), re.DOTALL | re.MULTILINE)
     return [(info, textwrap.dedent(text)) for info, text in blocks if "not-run" not in info.split()]
@@ -65,7 +67,7 @@ EXPECTED_OUTPUTS = {
 }
 
 
-def run_script(script, directory):
+def run_script(script: str, directory: Path) -> str:
     (directory / "target").mkdir()
     (directory / "target/release").symlink_to(REPOSITORY / "target/debug")
     for name in ["Cargo.lock", "Cargo.toml", "crates", "examples", "workloads"]:
@@ -84,7 +86,7 @@ def run_script(script, directory):
 
 
 @pytest.mark.parametrize("page", [page for page in PAGES if read_blocks(page)])
-def test_code_blocks(page, tmp_path):
+def test_code_blocks(page: str, tmp_path: Path) -> None:
     commands = []
     for language, text in read_blocks(page):
         if language == "sh":

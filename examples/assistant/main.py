@@ -24,7 +24,9 @@ def run_household_command(cluster: str, field: str, *arguments: str) -> str:
 
 
 def join_device(cluster: str, household: str, directory: Path, name: str) -> Device:
-    invite = run_household_command(cluster, "invite", "invite", "--household", household, "--member=gisela", "--role=owner")
+    invite = run_household_command(
+        cluster, "invite", "invite", "--household", household, "--member=gisela", "--role=owner"
+    )
     return Device.join(directory / name, name, invite, guard_directory=directory / "guard")
 
 

@@ -7,7 +7,7 @@ from matplotlib import pyplot
 
 pyplot.rcParams["svg.fonttype"] = "none"
 figure, axes = pyplot.subplots(figsize=(7, 3.5), layout="constrained")
-for label, path in zip(["device", "server"], sys.argv[1:3]):
+for label, path in zip(["device", "server"], sys.argv[1:3], strict=False):
     with open(path, newline="") as input_file:
         rows = [row for row in csv.DictReader(input_file) if int(row["day"]) <= 365]
     axes.plot([int(row["day"]) for row in rows], [float(row["metadata_percent"]) for row in rows], label=label)

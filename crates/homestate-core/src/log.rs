@@ -58,8 +58,8 @@ pub struct LiveWrite {
 
 /// One household's committed log on a server.
 pub trait HouseholdLog: LogSource {
-    /// Returns up to `limit` tombstones of absent items, oldest first, beyond the newest
-    /// max(50,000, live item count). The counts may date from the last compaction, but each
+    /// Returns up to `limit` tombstones of absent items, oldest first, that are too old or too
+    /// many to keep. The counts may date from the last compaction, but each
     /// tombstone is live and its item absent now. Must be cheap when the result is empty.
     fn find_purgeable_tombstones(&mut self, limit: usize) -> Result<Vec<LiveWrite>>;
 

@@ -31,7 +31,12 @@ pub struct StorageOptions {
     /// Superseded values leave the files this long after the write that superseded them, at the
     /// latest, even if they take too little space for a compaction.
     pub erase_interval: Duration,
-    /// A household keeps at least this many tombstones.
+    /// A younger tombstone is purged only beyond `max_tombstone_count`.
+    pub min_tombstone_age: Duration,
+    /// An older tombstone is always purged.
+    pub max_tombstone_age: Duration,
+    pub max_tombstone_count: u64,
+    /// Between the two ages, a household keeps at least this many tombstones.
     pub retained_tombstone_count: u64,
     /// It also keeps at least this many for each of its items.
     pub retained_tombstones_per_item: u64,
@@ -59,7 +64,12 @@ impl Default for StorageOptions {
             segment_bytes: 8 << 20,
             record_bytes: 64 << 10,
             block_bytes: 8 << 10,
-            erase_interval: Duration::from_secs(7 * 24 * 3600),
+            // A day less than the promised week, for the queue of erasures.
+            erase_interval: Duration::from_secs(6 * 24 * 3600),
+            min_tombstone_age: Duration::from_secs(90 * 24 * 3600),
+            // Ages are known to within two weeks, so this keeps none beyond 400 days.
+            max_tombstone_age: Duration::from_secs(386 * 24 * 3600),
+            max_tombstone_count: 1_000_000,
             retained_tombstone_count: 50_000,
             retained_tombstones_per_item: 1,
             max_read_bytes: usize::MAX,

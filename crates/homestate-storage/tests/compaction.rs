@@ -99,7 +99,8 @@ fn deleting_large_values_or_the_household_returns_disk_space() {
 #[test]
 fn disk_use_follows_live_data_over_a_million_create_and_delete_cycles() {
     const CYCLES_PER_APPEND: u64 = 2000;
-    let (fixture, actor) = (Fixture::new(build_manual_options()), ActorId(1));
+    let options = StorageOptions { min_tombstone_age: Duration::ZERO, ..build_manual_options() };
+    let (fixture, actor) = (Fixture::new(options), ActorId(1));
     fixture.write_batch([Write::put("stable", "value")]);
     let household = fixture.get_household();
     let (mut sequence, mut max_file_bytes) = (0, 0);
@@ -138,6 +139,17 @@ fn disk_use_follows_live_data_over_a_million_create_and_delete_cycles() {
     assert!(max_file_bytes < 6_000_000, "the files reached {max_file_bytes} bytes");
     let live_count = household.lock().unwrap().get_live_positions().unwrap().len();
     assert!((50_001..70_000).contains(&live_count), "{live_count} writes are live");
+}
+
+#[test]
+fn young_tombstones_are_purgeable_only_beyond_the_largest_count() {
+    for (max_tombstone_count, expected) in [(20, 1..1), (15, 1..6)] {
+        let min_tombstone_age = StorageOptions::default().min_tombstone_age;
+        let fixture = Fixture::new(StorageOptions { min_tombstone_age, max_tombstone_count, ..build_tiny_options() });
+        fixture.write_batch((0..20).rev().map(|number| Write::delete(format!("deleted/{number}"))));
+        let tombstones = fixture.get_household().lock().unwrap().find_purgeable_tombstones(100).unwrap();
+        assert!(tombstones.iter().map(|tombstone| tombstone.position).eq(expected), "{tombstones:?}");
+    }
 }
 
 #[test]

@@ -7,11 +7,13 @@ use homestate_fs::Location;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    FILE_HEADER_BYTES, decode_document, encode_document,
+    FILE_HEADER_BYTES, decode_document, decode_versioned_document, encode_versioned_document,
     file::{Block, FileExtent, FileId, FileKind, FileSet},
+    tombstone_ages::TombstoneAges,
 };
-use crate::{Result, error::PathContext};
+use crate::{Result, StorageError, error::PathContext};
 
+const FORMAT_VERSION: u32 = 2;
 /// A reader that starts in the middle of a segment decodes at most about this much before its record.
 const SPAN_BYTES: u64 = 32 << 10;
 /// The approximate size of a write's version, lengths and detail.
@@ -29,17 +31,25 @@ pub struct Manifest {
     pub item_count: u64,
     /// The live deletes of absent items.
     pub tombstone_count: u64,
+    /// Stored after the other fields, which are those of format version 1.
+    #[serde(skip)]
+    pub tombstone_ages: TombstoneAges,
 }
 
 impl Manifest {
     pub fn read(files: &mut FileSet, extent: Option<FileExtent>) -> Result<Self> {
         let Some(extent) = extent else { return Ok(Self::default()) };
         let path = extent.id.get_path(files.get_directory());
-        decode_document(&path, &path.read_file().with_committed_path(&path)?)
+        let bytes = path.read_file().with_committed_path(&path)?;
+        match decode_versioned_document(FORMAT_VERSION, &path, &bytes) {
+            Err(StorageError::UnsupportedVersion { version: 1, .. }) => decode_document(&path, &bytes),
+            result => result.map(|(manifest, tombstone_ages)| Self { tombstone_ages, ..manifest }),
+        }
     }
 
     pub fn write(&self, directory: &Location) -> Result<FileExtent> {
-        let (id, bytes) = (FileId::generate(directory, FileKind::Manifest), encode_document(self));
+        let id = FileId::generate(directory, FileKind::Manifest);
+        let bytes = encode_versioned_document(FORMAT_VERSION, &(self, &self.tombstone_ages));
         let path = id.get_path(directory);
         path.write_file(&bytes).with_path(&path)?;
         Ok(FileExtent { id, length: bytes.len() as u64 })

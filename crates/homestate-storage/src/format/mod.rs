@@ -7,6 +7,7 @@ pub mod file;
 pub mod frame;
 pub mod manifest;
 pub mod table;
+pub mod tombstone_ages;
 
 use std::path::Path;
 

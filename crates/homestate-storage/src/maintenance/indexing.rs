@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use homestate_core::{Position, Version, wire::encode_positions};
+use homestate_core::wire::encode_positions;
 
-use super::Job;
+use super::{Job, tombstones::find_purgeable_tombstones};
 use crate::{
     Result, StorageOptions,
+    background::get_unix_time_s,
     format::{
         append_serialized,
         catalog::LogState,
@@ -87,13 +88,15 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
     let mut run =
         Run { file, last_position, entry_count, tables, actor_dictionary, live_positions, purgeable_tombstones: None };
 
-    let excess_count = manifest.tombstone_count.saturating_sub(
-        options.retained_tombstone_count.max(manifest.item_count * options.retained_tombstones_per_item),
+    manifest.tombstone_ages.record_head(
+        last_position,
+        get_unix_time_s(files.get_directory()),
+        options.max_tombstone_age,
     );
-    if excess_count > 0 {
-        let runs = [&manifest.runs[..], std::slice::from_ref(&run)].concat();
+    let tombstones = find_purgeable_tombstones(files, &mut manifest, &run, options)?;
+    if !tombstones.is_empty() {
         let mut bytes = Vec::new();
-        append_serialized(&mut bytes, &find_oldest_tombstones(files, &runs, excess_count as usize)?);
+        append_serialized(&mut bytes, &tombstones);
         run.purgeable_tombstones = Some(output.write_block(&bytes, Compression::Disabled)?);
     }
     run.file = output.finish()?;
@@ -200,26 +203,4 @@ impl RunWriter<'_> {
         }
         table.finish(&mut self.output)
     }
-}
-
-fn find_oldest_tombstones(files: &mut FileSet, runs: &[Run], count: usize) -> Result<Vec<(Position, Version, String)>> {
-    let mut oldest = std::collections::BinaryHeap::<(Position, Version, String)>::new();
-    for kind in [TableKind::SystemKeys, TableKind::UserKeys] {
-        let mut cursor = IndexCursor::open(files, runs, kind, BlockCaching::Disabled)?;
-        cursor.seek(files, &[])?;
-        loop {
-            let versions = cursor.read_versions(files)?;
-            let Some(key) = cursor.get_key() else { break };
-            for stored in versions.iter().filter(|_| is_absent(&versions)) {
-                if oldest.len() < count || oldest.peek().is_some_and(|newest| stored.position < newest.0) {
-                    oldest.push((stored.position, stored.version, String::from_utf8_lossy(key).into_owned()));
-                }
-                if oldest.len() > count {
-                    oldest.pop();
-                }
-            }
-            cursor.advance(files)?;
-        }
-    }
-    Ok(oldest.into_sorted_vec())
 }

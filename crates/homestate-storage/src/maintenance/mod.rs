@@ -6,6 +6,7 @@
 mod compaction;
 mod indexing;
 mod policy;
+mod tombstones;
 
 use std::sync::Arc;
 

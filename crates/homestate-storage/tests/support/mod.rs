@@ -36,6 +36,7 @@ pub fn build_tiny_options() -> StorageOptions {
         record_bytes: 1500,
         block_bytes: 96,
         retained_tombstone_count: 1,
+        min_tombstone_age: std::time::Duration::ZERO,
         ..build_manual_options()
     }
 }

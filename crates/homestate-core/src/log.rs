@@ -9,7 +9,7 @@ use crate::{
     knowledge::{EpochHistory, VersionVector},
     record::Record,
     view::ItemView,
-    wire::{CatchUpEnd, EarlyLedger, LogChunk, RecoveryActor, StagedCatchUp},
+    wire::{CatchUpEnd, EarlyLedger, LogChunk, ReuploadActor, StagedCatchUp},
 };
 
 /// An actor's highest sequence among the writes that have a position. It is never compacted.
@@ -117,5 +117,5 @@ pub trait Replica: LogSource {
 
     /// Returns the whole actor table with the live sequences if [`Self::rewind`] was called, even
     /// before a restart, and [`Self::finish_catch_up`] has not been since. Cheap otherwise.
-    fn get_recovery(&mut self) -> Result<Option<Vec<RecoveryActor>>>;
+    fn get_reupload_actors(&mut self) -> Result<Option<Vec<ReuploadActor>>>;
 }

@@ -16,7 +16,7 @@ use crate::{
 pub const PREFIX: char = '\0';
 /// Holds the highest position of a purged tombstone.
 pub const PURGE_HORIZON_KEY: &str = "\0purge";
-/// Holds the position of the last recovery's end. A receiver behind it gets a staged catch-up,
+/// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub(crate) const REPAIR_HORIZON_KEY: &str = "\0repair";
 
@@ -103,7 +103,7 @@ pub fn get_purge_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position
     Ok(read_value(view, PURGE_HORIZON_KEY, Position::max)?.unwrap_or(0))
 }
 
-/// Returns the position at which the last recovery after a cloud restore ended, or 0.
+/// Returns the position at which the last reupload after a cloud restore ended, or 0.
 pub(crate) fn get_repair_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
     Ok(read_value(view, REPAIR_HORIZON_KEY, Position::max)?.unwrap_or(0))
 }

@@ -163,7 +163,7 @@ pub struct Hello {
     /// CPU time, and save bytes and waiting.
     pub round_trip_ms: u32,
     /// Present from a rewind until the next finished catch-up: one entry for each actor seen.
-    pub recovery: Option<Vec<RecoveryActor>>,
+    pub reupload: Option<Vec<ReuploadActor>>,
     /// Identifies the store among those of its device. `None` while its rollback guard is unavailable.
     pub holder: Option<HolderId>,
     /// The last restore that the store has seen.
@@ -175,7 +175,7 @@ pub struct Hello {
 /// The device may have dropped superseded writes that the restored cloud lost, so its upload alone
 /// does not tell the cloud which older versions are superseded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecoveryActor {
+pub struct ReuploadActor {
     pub actor: ActorId,
     pub device: DeviceId,
     /// The highest sequence seen, with or without a position.

@@ -247,11 +247,11 @@ fn removed_device_is_disconnected_and_its_relayed_delete_is_flagged() {
 }
 
 #[test]
-fn removing_a_device_discards_its_unfinished_recovery_upload() {
+fn removing_a_device_discards_its_unfinished_reupload() {
     let mut cloud = Cloud::new();
     let Message::Hello(hello) = build_hello(Knowledge::default()) else { unreachable!() };
     cloud.open_session(LAPTOP);
-    let hello = Message::Hello(Hello { recovery: Some(Vec::new()), ..hello });
+    let hello = Message::Hello(Hello { reupload: Some(Vec::new()), ..hello });
     cloud.exchange_messages(LAPTOP, [hello, build_upload(&[build_put(LAPTOP, 2, "a")])]);
     assert!(!cloud.log.list_items("\0upload/", None, 1).unwrap().is_empty());
     cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });

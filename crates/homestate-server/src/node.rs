@@ -5,7 +5,7 @@ use std::sync::Arc;
 use homestate_consensus::{Consensus, ShardId};
 use homestate_core::{
     Error, HouseholdId, Position, Principal, Role,
-    authority::is_recovery_running,
+    authority::is_reupload_running,
     contract,
     log::HouseholdLog,
     membership::{self, directory::is_directory},
@@ -77,13 +77,13 @@ impl Node {
         let mut read = Some(read);
         loop {
             let result = self.read_replica(household, |log| {
-                let is_readable = !is_recovery_running(log)?;
+                let is_readable = !is_reupload_running(log)?;
                 read.take_if(|_| is_readable).map(|read| read(log)).transpose()
             })?;
             if let Some(result) = result {
                 return Ok(result);
             }
-            // The authority finishes the recovery before it answers any request.
+            // The authority finishes the reupload before it answers any request.
             let request = Request::Contract(contract::Request::GetOutbox);
             self.submit_at_leader(household, Principal::for_cloud(Role::Owner), request).await?;
         }

@@ -85,7 +85,7 @@ impl Evaluator<'_> {
         let has_holds = !held.is_index_empty || !held.deferred.is_empty();
         let is_relevant = has_holds || write_count > self.decision_write_count;
         let is_due = is_timer_due || held.needs_evaluation || (is_relevant && self.overlay.has_system_writes());
-        if is_due && !self.household.is_recovery_running {
+        if is_due && !self.household.is_reupload_running {
             self.resume_deferred_requests()?;
             self.resume_stored_actions(sessions)?;
         }

@@ -20,20 +20,20 @@ mod ingest;
 mod maintenance;
 mod overlay;
 mod partial_uploads;
-mod recovery;
+mod reupload;
 mod round;
 mod session;
 mod shared_scan;
 
 use std::collections::BTreeMap;
 
-pub use self::{generation::begin_generation, recovery::is_recovery_running};
+pub use self::{generation::begin_generation, reupload::is_reupload_running};
 use self::{
     held::HeldActions,
     ingest::MarkerRules,
     overlay::Overlay,
     partial_uploads::PartialUploads,
-    recovery::Repair,
+    reupload::Repair,
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -64,7 +64,7 @@ pub enum Round {
 struct Household {
     marker_rules: MarkerRules,
     repair_horizon: Position,
-    is_recovery_running: bool,
+    is_reupload_running: bool,
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
     held: HeldActions,
@@ -90,7 +90,7 @@ impl Household {
                 policy: Default::default(),
             },
             repair_horizon: system::get_repair_horizon(view)?,
-            is_recovery_running: is_recovery_running(view)?,
+            is_reupload_running: is_reupload_running(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
             held: HeldActions::load(view)?,
@@ -189,7 +189,7 @@ impl Authority {
             true => session.is_activation_due(self.archive_progress),
             false => !session.inbox.is_empty(),
         };
-        self.is_recovery_running()
+        self.is_reupload_running()
             || self.is_timer_due(now_ms)
             || self.sessions.values().any(has_input)
             || self.household.as_ref().is_some_and(|household| household.partial_uploads.needs_round())
@@ -217,10 +217,10 @@ impl Authority {
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
         }
-        if self.is_recovery_running() {
+        if self.is_reupload_running() {
             let household = self.household.as_mut().expect("loaded above");
             let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
-            evaluator.continue_recovery(&mut self.repair)?;
+            evaluator.continue_reupload(&mut self.repair)?;
             self.sessions.values_mut().for_each(Session::queue_keepalive);
             self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
@@ -320,8 +320,8 @@ impl Authority {
         let (Some(download), Some(household), true) = (&mut session.download, &self.household, is_downloading) else {
             return Ok(None);
         };
-        // The repair horizon is above the head until the last round of a recovery has committed.
-        if household.is_recovery_running || log.get_head()?.position < household.repair_horizon {
+        // The repair horizon is above the head until the last round of a reupload has committed.
+        if household.is_reupload_running || log.get_head()?.position < household.repair_horizon {
             return Ok(None);
         }
         if download.log_sender.get_sent_position() < household.repair_horizon {
@@ -330,8 +330,8 @@ impl Authority {
         download.poll_message(log, self.now_ms)
     }
 
-    fn is_recovery_running(&self) -> bool {
-        self.household.as_ref().is_some_and(|household| household.is_recovery_running)
+    fn is_reupload_running(&self) -> bool {
+        self.household.as_ref().is_some_and(|household| household.is_reupload_running)
     }
 
     fn is_timer_due(&self, now_ms: i64) -> bool {

@@ -5,7 +5,7 @@ use super::{
     download::Download,
     ingest,
     overlay::Overlay,
-    recovery::upload::{Upload, discard_uploads},
+    reupload::upload::{Upload, discard_uploads},
     session::{Phase, Session},
     shared_scan::SharedScan,
 };
@@ -46,7 +46,7 @@ impl<'a> Evaluator<'a> {
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
         let mut has_seen_request = false;
         while let Some(message) = session.inbox.pop_front_if(|message| match message {
-            _ if self.household.is_recovery_running => false,
+            _ if self.household.is_reupload_running => false,
             Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
             _ => true,
         }) {
@@ -140,15 +140,15 @@ impl<'a> Evaluator<'a> {
             return Ok(());
         }
         let mut log_sender = LogSender::new(self.overlay.log, &hello)?;
-        if hello.recovery.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
+        if hello.reupload.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
             log_sender.omit_superseded(self.overlay.log)?;
         }
         let download = Download::new(log_sender, &hello);
-        if let Some(actors) = hello.recovery {
+        if let Some(actors) = hello.reupload {
             let fork = hello.knowledge.cursor.position;
             let upload = Upload::open(&mut self.overlay, session.principal.device, fork, actors)?;
             session.unconfirmed_replies.push(Message::Staged(upload.get_last_versions().clone()));
-            session.recovery = Some(Box::new(upload));
+            session.reupload = Some(Box::new(upload));
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
         let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
@@ -172,7 +172,7 @@ impl<'a> Evaluator<'a> {
             return Ok(());
         }
         self.upload_bytes += batch.get_encoded_bytes();
-        if let Some(upload) = &mut session.recovery {
+        if let Some(upload) = &mut session.reupload {
             upload.store_batch(&mut self.overlay, &batch)?;
             session.unconfirmed_replies.push(Message::Staged(batch.versions.iter_last_versions().collect()));
             session.record_upload(&batch);
@@ -192,10 +192,10 @@ impl<'a> Evaluator<'a> {
             session.close(CloseReason::Unavailable);
             return Ok(());
         }
-        if let Some(upload) = session.recovery.take() {
-            // It is evaluated again after the recovery.
+        if let Some(upload) = session.reupload.take() {
+            // It is evaluated again after the reupload.
             session.inbox.push_front(Message::BacklogEnd);
-            return self.start_recovery(&session.principal, *upload);
+            return self.start_reupload(&session.principal, *upload);
         }
         session.phase = Phase::Synchronized;
         let device = session.principal.device;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::{
-    Household, SessionId, archive::ArchiveWait, download::Download, overlay::Overlay, recovery::upload::Upload,
+    Household, SessionId, archive::ArchiveWait, download::Download, overlay::Overlay, reupload::upload::Upload,
 };
 use crate::{
     Principal, Result,
@@ -37,7 +37,7 @@ pub(super) struct Session {
     pub awaited_request_count: u32,
     pub is_downloading: bool,
     /// The upload of a rewound device, until its end.
-    pub recovery: Option<Box<Upload>>,
+    pub reupload: Option<Box<Upload>>,
     /// Writes that the device holds and has not been told that the log has.
     pub unacknowledged: VersionVector,
     /// What the device has been told about the actors in `unacknowledged`.
@@ -59,7 +59,7 @@ impl Session {
             download: None,
             awaited_request_count: 0,
             is_downloading: false,
-            recovery: None,
+            reupload: None,
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
             archive_wait: ArchiveWait::default(),
@@ -99,10 +99,10 @@ impl Session {
 
     /// Reports whether another session of the rewound device has taken over its upload.
     pub fn is_upload_replaced(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
-        self.recovery.as_ref().map_or(Ok(false), |upload| upload.is_replaced(overlay))
+        self.reupload.as_ref().map_or(Ok(false), |upload| upload.is_replaced(overlay))
     }
 
-    /// Keeps a waiting device from timing out. A rewound one would start its recovery again.
+    /// Keeps a waiting device from timing out. A rewound one would start its reupload again.
     pub fn queue_keepalive(&mut self) {
         if self.download.is_some() && self.outbox.is_empty() {
             self.unconfirmed_replies.push(Message::build_keepalive());
@@ -137,6 +137,6 @@ impl Session {
     /// Releases the replies of the round that has committed.
     pub fn confirm_replies(&mut self) {
         self.outbox.extend(std::mem::take(&mut self.unconfirmed_replies));
-        self.is_downloading = self.awaited_request_count == 0 && self.recovery.is_none() && self.download.is_some();
+        self.is_downloading = self.awaited_request_count == 0 && self.reupload.is_none() && self.download.is_some();
     }
 }

@@ -58,7 +58,7 @@ impl LogSender {
             sender.sent_position = staged.through.position;
         }
         // A new replica must not learn what the household has deleted or overwritten.
-        if sent_position == 0 && hello.recovery.is_none() {
+        if sent_position == 0 && hello.reupload.is_none() {
             let (head, positions) = (sender.initial_head, log.get_live_positions()?);
             if positions.len() < head {
                 sender.get_or_start_staging().live_filter = Some(LiveFilter { head, positions, is_strict: true });

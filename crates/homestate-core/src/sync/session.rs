@@ -229,11 +229,11 @@ impl Session {
         self.remote_partial.prepare_message(message, is_link_slow(round_trip_ms)).map(Some)
     }
 
-    /// Ends a peer session if another session has rewound the replica. Until its recovery has ended,
+    /// Ends a peer session if another session has rewound the replica. Until its reupload has ended,
     /// neither its log nor its pending writes are causally closed.
     fn check_lineage(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<()> {
         if self.kind == SessionKind::Peer {
-            if !replica.contains_cursor(self.checked_head)? || replica.get_recovery()?.is_some() {
+            if !replica.contains_cursor(self.checked_head)? || replica.get_reupload_actors()?.is_some() {
                 return Err(build_divergence_error());
             }
             self.checked_head = replica.get_head()?;
@@ -407,7 +407,7 @@ impl Session {
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32,
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
-            recovery: replica.get_recovery()?,
+            reupload: replica.get_reupload_actors()?,
             holder: self.holder,
             restore_id: restore::get_restore_id(replica)?,
         };

@@ -68,19 +68,19 @@ fn estimate_window_bytes(round_trip_ms: u32) -> usize {
 
 impl Uploader {
     pub fn new(kind: SessionKind, hello: &Hello) -> Self {
-        let (backlog, is_recovery) = (&hello.knowledge.unpositioned, hello.recovery.is_some());
+        let (backlog, is_reupload) = (&hello.knowledge.unpositioned, hello.reupload.is_some());
         let (actor_count, initial_bytes) = (backlog.iter().count(), estimate_window_bytes(hello.round_trip_ms));
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
-        let pacing = if !is_recovery && actor_count > 1 {
+        let pacing = if !is_reupload && actor_count > 1 {
             let options = WindowOptions { initial_bytes, min_bytes: 4 << 10, processing_ms: 40 };
             Pacing::Adaptive(Window::new(hello.round_trip_ms.into(), options))
         } else {
             Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
         };
-        let is_ordinary_upload = kind == SessionKind::Cloud && !is_recovery;
+        let is_ordinary_upload = kind == SessionKind::Cloud && !is_reupload;
         Self {
             pacing,
-            // A peer relays what it gets, perhaps only a part of a run. A recovery has only live writes.
+            // A peer relays what it gets, perhaps only a part of a run. A reupload has only live writes.
             elides_values: is_ordinary_upload,
             is_welcomed: false,
             // About one window once compressed, which bounds what a resumed upload sends twice.

@@ -71,8 +71,8 @@ impl ReadSet {
             let is_scannable = knowledge.cursor.position >= purge_horizon && has_seen(view, knowledge)?;
             let changed_keys =
                 if is_scannable { find_unseen_changes(view, knowledge, reads, ignored)? } else { BTreeSet::new() };
-            // A recovery can bring back a write that the reader had already superseded and compacted.
-            let precedes_recovery = !changed_keys.is_empty() && knowledge.cursor.position < get_repair_horizon(view)?;
+            // A reupload can bring back a write that the reader had already superseded and compacted.
+            let precedes_reupload = !changed_keys.is_empty() && knowledge.cursor.position < get_repair_horizon(view)?;
             for read in reads {
                 match &read.selector {
                     Selector::Prefix(prefix) if !is_scannable => stale_keys.extend([prefix.clone()]),
@@ -88,7 +88,7 @@ impl ReadSet {
                             continue;
                         }
                         // An unseen write may leave an absent item absent. A lookup costs far more than the scan.
-                        let is_proven_stale = is_scannable && !is_absent && !precedes_recovery;
+                        let is_proven_stale = is_scannable && !is_absent && !precedes_reupload;
                         if is_proven_stale || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
                             stale_keys.insert(key.clone());
                         }

@@ -11,7 +11,7 @@ use homestate_core::{
     request::Request,
     token::ReadToken,
     view::ItemView,
-    wire::{CloseReason, Hello, Message, RecoveryActor, Writes, encode_positions},
+    wire::{CloseReason, Hello, Message, ReuploadActor, Writes, encode_positions},
 };
 use homestate_net::{CertificateAuthority, Invite, InviteSecret};
 use proptest::{prelude::*, sample::select};
@@ -54,12 +54,12 @@ fn build_session(batch: Batch) -> Vec<Message> {
 }
 
 /// A rewound device uploads the batch, and then submits an action with a read, a write and a payload.
-fn build_recovery_session() -> Vec<Message> {
+fn build_reupload_session() -> Vec<Message> {
     let mut messages = build_session(build_batch());
     let (mut log, _) = run_session(messages.clone());
     let Message::Hello(hello) = &mut messages[0] else { unreachable!() };
     let (actor, device, live_sequences) = (ActorId(5), DeviceId(1), encode_positions(&(5..=6).collect()));
-    hello.recovery = Some(vec![RecoveryActor { actor, device, sequence: 6, positioned_sequence: 4, live_sequences }]);
+    hello.reupload = Some(vec![ReuploadActor { actor, device, sequence: 6, positioned_sequence: 4, live_sequences }]);
     let token = ReadToken::for_item(&log.get_item("a").unwrap(), hello.knowledge.clone());
     let action = serde_json::json!({
         "request_id": "trip", "kind": "book", "reads": [token], "writes": [{"key": "a", "value": "booked"}],
@@ -100,8 +100,8 @@ proptest! {
     }
 
     #[test]
-    fn mutated_recovery_or_action_never_leaves_an_unreadable_log(index in select(&[0, 1, 3][..]), edits in generate_edits()) {
-        check_mutated_session(build_recovery_session(), index, &edits)?;
+    fn mutated_reupload_or_action_never_leaves_an_unreadable_log(index in select(&[0, 1, 3][..]), edits in generate_edits()) {
+        check_mutated_session(build_reupload_session(), index, &edits)?;
     }
 
     #[test]
@@ -142,7 +142,7 @@ fn decompression_bomb_closes_the_session_and_the_valid_upload_does_not() {
 }
 
 #[test]
-fn unmutated_recovery_session_commits_its_action() {
-    let (mut log, replies) = run_session(build_recovery_session());
+fn unmutated_reupload_session_commits_its_action() {
+    let (mut log, replies) = run_session(build_reupload_session());
     assert!(log.get_item("a").unwrap().iter_values().eq([b"booked".as_slice()]), "{replies:?}");
 }

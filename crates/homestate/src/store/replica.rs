@@ -146,7 +146,7 @@ impl Replica for StoreTransaction<'_> {
         Ok(self.run_mutation(|this| {
             this.flush_index()?;
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
-            this.state.is_recovering = false;
+            this.state.is_reuploading = false;
             this.record_positioned_actors(&end.actors)?;
             this.rebuild_overlay(Some(live_positions))
         })?)
@@ -154,12 +154,12 @@ impl Replica for StoreTransaction<'_> {
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {
         self.discard_staged()?;
-        self.state.is_recovering = true;
+        self.state.is_reuploading = true;
         Ok(self.run_mutation(|this| this.unposition_writes(fork))?)
     }
 
-    fn get_recovery(&mut self) -> core::Result<Option<Vec<core::wire::RecoveryActor>>> {
-        Ok(self.state.is_recovering.then(|| self.list_recovery_actors()).transpose()?)
+    fn get_reupload_actors(&mut self) -> core::Result<Option<Vec<core::wire::ReuploadActor>>> {
+        Ok(self.state.is_reuploading.then(|| self.list_reupload_actors()).transpose()?)
     }
 }
 

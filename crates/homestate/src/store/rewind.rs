@@ -6,7 +6,7 @@ use homestate_core::{
     Cursor, Position, Version,
     knowledge::VersionVector,
     log::LogSource,
-    wire::{RecoveryActor, encode_positions},
+    wire::{ReuploadActor, encode_positions},
 };
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
@@ -85,7 +85,7 @@ impl StoreTransaction<'_> {
     }
 
     /// Returns every actor seen, with the sequences of its live writes.
-    pub(super) fn list_recovery_actors(&mut self) -> Result<Vec<RecoveryActor>> {
+    pub(super) fn list_reupload_actors(&mut self) -> Result<Vec<ReuploadActor>> {
         self.flush_index()?;
         let (mut actors, mut positioned) = (BTreeMap::new(), self.read_lost_positions()?);
         for entry in self.state.actors.read_entries(self.connection, 0)? {
@@ -103,7 +103,7 @@ impl StoreTransaction<'_> {
             }
             ControlFlow::Continue(())
         })?;
-        let build_actor = |(actor, (device, sequence, live_sequences))| RecoveryActor {
+        let build_actor = |(actor, (device, sequence, live_sequences))| ReuploadActor {
             actor,
             device,
             sequence,

@@ -27,7 +27,7 @@ pub(super) struct State {
     pub purge_horizon: Position,
     pub staged: Option<StagedCatchUp>,
     /// Set by a rewind, until the next finished catch-up.
-    pub is_recovering: bool,
+    pub is_reuploading: bool,
     /// The highest sequence of exactly the actors that have a pending write.
     pub unpositioned: VersionVector,
     /// The pending writes that the cloud has acknowledged.

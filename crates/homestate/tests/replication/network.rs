@@ -7,7 +7,7 @@ use homestate::{
     action::MemoryGuard,
     core::{
         EpochId,
-        authority::{Authority, Round, is_recovery_running},
+        authority::{Authority, Round, is_reupload_running},
         batch::Operation,
         membership,
         memory_log::MemoryLog,
@@ -45,7 +45,7 @@ pub struct Coverage {
     pub keepalive_count: u64,
     pub elided_value_count: usize,
     pub rewind_count: u64,
-    pub interrupted_recovery_count: u64,
+    pub interrupted_reupload_count: u64,
     pub delivered_bytes: u64,
     /// Every byte that has crossed a connection.
     pub frame_bytes: usize,
@@ -111,7 +111,7 @@ impl Network {
         self.disconnect_matching(|replicas| replicas.contains(&None));
         self.authority = Authority::new(EpochId(self.generate_id()));
         self.log = backup.unwrap_or_else(|| std::mem::take(&mut self.log));
-        self.coverage.interrupted_recovery_count += u64::from(is_recovery_running(&mut self.log).unwrap());
+        self.coverage.interrupted_reupload_count += u64::from(is_reupload_running(&mut self.log).unwrap());
     }
 
     /// Connects a replica to a peer, or to the cloud in place of its previous connection there.
@@ -154,7 +154,7 @@ impl Network {
         self.connections[connection_index].endpoints.each_ref().map(|endpoint| Some(endpoint.replica.as_ref()?.0))
     }
 
-    /// Returns whether any round ran. It stops after each round of a recovery, so that the test can
+    /// Returns whether any round ran. It stops after each round of a reupload, so that the test can
     /// interleave other operations.
     pub fn run_rounds(&mut self) -> bool {
         let mut round_count = 0;
@@ -166,7 +166,7 @@ impl Network {
                 assert!(self.log.apply(&append).unwrap());
             }
             self.authority.finish_round(&mut self.log).unwrap();
-            if is_recovery_running(&mut self.log).unwrap() {
+            if is_reupload_running(&mut self.log).unwrap() {
                 break;
             }
         }

@@ -357,7 +357,7 @@ fn restored_and_copied_stores_match_the_reference() {
 fn a_restored_cloud_gets_back_what_it_lost() {
     let results = run_seeds(Faults { restores_cloud: true, ..Faults::default() });
     assert!(results.iter().any(|(coverage, _)| coverage.rewind_count > 0));
-    assert!(results.iter().any(|(coverage, _)| coverage.interrupted_recovery_count > 0));
+    assert!(results.iter().any(|(coverage, _)| coverage.interrupted_reupload_count > 0));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use homestate::{
     Store, Write,
-    core::{authority::is_recovery_running, memory_log::MemoryLog, view::ItemView},
+    core::{authority::is_reupload_running, memory_log::MemoryLog, view::ItemView},
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -105,14 +105,14 @@ fn a_catch_up_that_omitted_a_write_for_a_lost_successor_is_not_resumed() {
 }
 
 #[test]
-fn a_large_recovery_becomes_visible_at_once_and_is_appended_in_small_entries() {
+fn a_large_reupload_becomes_visible_at_once_and_is_appended_in_small_entries() {
     let mut network = build_large_loss();
     let connections = [PHONE, LAPTOP].map(|index| network.connect(index, None));
     while !is_loss_visible(&network.stores[PHONE]) {
         connections.into_iter().for_each(|connection| run_exchange(&mut network, connection));
         let log = &mut network.log;
         let [has_first, has_last] = ["large/1", "count"].map(|key| !log.get_item(key).unwrap().is_absent());
-        assert!(has_first == has_last || is_recovery_running(log).unwrap());
+        assert!(has_first == has_last || is_reupload_running(log).unwrap());
     }
     assert_eq!(network.stores[PHONE].list("large/").unwrap().items.len(), LARGE_ITEM_COUNT);
     assert!(network.coverage.max_append_bytes < 2 << 20, "{:?}", network.coverage);
@@ -123,7 +123,7 @@ fn a_large_recovery_becomes_visible_at_once_and_is_appended_in_small_entries() {
 }
 
 #[test]
-fn an_interrupted_recovery_upload_blocks_nothing_and_resumes() {
+fn an_interrupted_reupload_blocks_nothing_and_resumes() {
     let mut network = build_large_loss();
     upload_partially(&mut network, 13_500_000);
     network.restart_cloud(None);
@@ -140,7 +140,7 @@ fn an_interrupted_recovery_upload_blocks_nothing_and_resumes() {
 }
 
 #[test]
-fn a_new_leader_finishes_a_recovery_without_the_device() {
+fn a_new_leader_finishes_a_reupload_without_the_device() {
     let mut network = build_large_loss();
     let connection = network.connect(LAPTOP, None);
     while network.log.get_item("large/1").unwrap().is_absent() {

@@ -9,7 +9,7 @@ use crate::{
     batch::Batch,
     knowledge::VersionVector,
     view::ItemView,
-    wire::{RecoveryActor, decode_positions},
+    wire::{ReuploadActor, decode_positions},
 };
 
 /// Keeps an item far below the size limit of a batch.
@@ -28,13 +28,13 @@ struct Progress {
 impl crate::system::SystemValue for Progress {}
 impl crate::system::SystemValue for Batch {}
 impl crate::system::SystemValue for VersionVector {}
-impl crate::system::SystemValue for Vec<RecoveryActor> {}
+impl crate::system::SystemValue for Vec<ReuploadActor> {}
 
 /// One session's upload.
 #[derive(Debug)]
 pub struct Upload {
     device: DeviceId,
-    actors: Vec<RecoveryActor>,
+    actors: Vec<ReuploadActor>,
     progress: Progress,
     /// The versions of the progress item when this session last read or wrote it.
     progress_versions: Vec<Version>,
@@ -62,7 +62,7 @@ fn build_actors_key(device: DeviceId, index: usize) -> String {
     build_key(device, format_args!("actors/{index}"))
 }
 
-fn collect_knowledge(actors: &[RecoveryActor]) -> VersionVector {
+fn collect_knowledge(actors: &[ReuploadActor]) -> VersionVector {
     actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect()
 }
 
@@ -73,7 +73,7 @@ impl Upload {
         overlay: &mut Overlay<'_>,
         device: DeviceId,
         fork: Position,
-        actors: Vec<RecoveryActor>,
+        actors: Vec<ReuploadActor>,
     ) -> Result<Self> {
         actors.iter().try_for_each(|entry| decode_positions(&entry.live_sequences).map(drop))?;
         super::repair::build_placeholders(actors.iter(), 0).map_or(Ok(()), |batch| batch.validate())?;
@@ -136,11 +136,11 @@ pub(super) fn take_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64
 }
 
 /// Returns the actor table of a finished upload.
-pub(super) fn read_actors(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Vec<RecoveryActor>> {
+pub(super) fn read_actors(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Vec<ReuploadActor>> {
     let progress: Progress = require_private(overlay, &build_progress_key(device))?;
     let mut actors = Vec::new();
     for index in 0..progress.actor_item_count {
-        actors.extend(require_private::<Vec<RecoveryActor>>(overlay, &build_actors_key(device, index))?);
+        actors.extend(require_private::<Vec<ReuploadActor>>(overlay, &build_actors_key(device, index))?);
     }
     Ok(actors)
 }

@@ -1,14 +1,14 @@
 //! Takes back from a rewound device what a restored cloud has lost.
 //!
 //! The device may have compacted those writes, so no prefix of its upload is causally closed, and
-//! the whole upload may not fit in memory or in one entry. A recovery therefore has two phases:
+//! the whole upload may not fit in memory or in one entry. A reupload therefore has two phases:
 //!
 //! 1. [`upload`] stores each batch as a private item. The household works as usual meanwhile, and
 //!    the device may disconnect and resume.
 //! 2. Once the upload is complete, the authority appends its batches and runs the [`repair`], in
 //!    rounds of bounded size. These need no device, and a new leader continues them. Until the last
 //!    has committed, the authority evaluates no message and sends no part of the log, and
-//!    [`is_recovery_running`] tells other readers to wait.
+//!    [`is_reupload_running`] tells other readers to wait.
 
 mod duplicates;
 mod repair;
@@ -26,13 +26,14 @@ use crate::{
     view::ItemView,
 };
 
-const RECOVERY_KEY: &str = "\0recovery";
+/// Format version 1 chose the key.
+const REUPLOAD_KEY: &str = "\0recovery";
 /// A round appends no further batch once it holds this much.
 const MAX_ROUND_BYTES: usize = 1 << 20;
 
 /// The durable state of the second phase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Recovery {
+struct Reupload {
     principal: Principal,
     /// The end of the log that the device shares with this one.
     fork: Position,
@@ -43,12 +44,12 @@ struct Recovery {
     appended_batch_count: u64,
 }
 
-impl system::SystemValue for Recovery {}
+impl system::SystemValue for Reupload {}
 
-/// Reports whether the log ends within a recovery, so that its items are not causally closed. Any
-/// request to the authority is answered only after the recovery's end.
-pub fn is_recovery_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
-    Ok(!view.get_item(RECOVERY_KEY)?.is_absent())
+/// Reports whether the log ends within a reupload, so that its items are not causally closed. Any
+/// request to the authority is answered only after the reupload's end.
+pub fn is_reupload_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+    Ok(!view.get_item(REUPLOAD_KEY)?.is_absent())
 }
 
 /// No device holds a private item, so it never has concurrent versions.
@@ -57,7 +58,7 @@ fn read_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str) ->
 }
 
 fn require_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str) -> Result<T> {
-    read_private(overlay, key)?.ok_or_else(|| Error::Storage(format!("the recovery's item {key:?} is missing")))
+    read_private(overlay, key)?.ok_or_else(|| Error::Storage(format!("the reupload's item {key:?} is missing")))
 }
 
 fn write_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str, value: &T) -> Result<()> {
@@ -66,9 +67,9 @@ fn write_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str, v
 
 impl Evaluator<'_> {
     /// Starts the second phase. The round evaluates no further message.
-    pub(super) fn start_recovery(&mut self, principal: &Principal, upload: Upload) -> Result<()> {
+    pub(super) fn start_reupload(&mut self, principal: &Principal, upload: Upload) -> Result<()> {
         let (fork, batch_count) = upload.finish(&mut self.overlay)?;
-        let recovery = Recovery {
+        let reupload = Reupload {
             principal: principal.clone(),
             fork,
             start_position: self.overlay.get_head_position(),
@@ -76,39 +77,39 @@ impl Evaluator<'_> {
             batch_count,
             appended_batch_count: 0,
         };
-        self.household.is_recovery_running = true;
-        write_private(&mut self.overlay, RECOVERY_KEY, &recovery)
+        self.household.is_reupload_running = true;
+        write_private(&mut self.overlay, REUPLOAD_KEY, &reupload)
     }
 
     /// Fills the round with the next step of the second phase. `repair` persists between the steps.
-    pub(super) fn continue_recovery(&mut self, repair: &mut Option<Box<Repair>>) -> Result<()> {
-        let recovery: Recovery = require_private(&mut self.overlay, RECOVERY_KEY)?;
-        if recovery.appended_batch_count < recovery.batch_count {
-            return self.append_uploaded_batches(recovery);
+    pub(super) fn continue_reupload(&mut self, repair: &mut Option<Box<Repair>>) -> Result<()> {
+        let reupload: Reupload = require_private(&mut self.overlay, REUPLOAD_KEY)?;
+        if reupload.appended_batch_count < reupload.batch_count {
+            return self.append_uploaded_batches(reupload);
         }
         let mut current = match repair.take() {
             Some(current) => current,
-            None => Box::new(Repair::start(&mut self.overlay, &recovery)?),
+            None => Box::new(Repair::start(&mut self.overlay, &reupload)?),
         };
         if !current.run_step(&mut self.overlay)? {
             *repair = Some(current);
             return Ok(());
         }
         let restore_position = self.household.restore.start_position;
-        let removed_devices = membership::list_devices_removed_after(&mut self.overlay, recovery.start_position)?;
+        let removed_devices = membership::list_devices_removed_after(&mut self.overlay, reupload.start_position)?;
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             current.flag_writes_after_removal(overlay, &removed_devices, restore_position)?;
-            duplicates::retire_duplicate_writes(overlay, &current, restore_position, recovery.start_position)?;
+            duplicates::retire_duplicate_writes(overlay, &current, restore_position, reupload.start_position)?;
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {
                 // Above the fork, a position of the lost log means nothing in this one.
-                let horizon = if lost_horizon > recovery.fork { head } else { lost_horizon };
-                system::write_value(overlay, PURGE_HORIZON_KEY, &horizon.max(recovery.initial_purge_horizon))?;
+                let horizon = if lost_horizon > reupload.fork { head } else { lost_horizon };
+                system::write_value(overlay, PURGE_HORIZON_KEY, &horizon.max(reupload.initial_purge_horizon))?;
             }
             system::write_value(overlay, REPAIR_HORIZON_KEY, &(head + 1))
         })?;
-        upload::discard_upload(&mut self.overlay, recovery.principal.device)?;
-        self.overlay.replace_private_item(RECOVERY_KEY, None)?;
+        upload::discard_upload(&mut self.overlay, reupload.principal.device)?;
+        self.overlay.replace_private_item(REUPLOAD_KEY, None)?;
         *self.household = Household::load(&mut self.overlay)?;
         upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)?;
         // A device whose removal was lost may have submitted actions since the restore.
@@ -120,14 +121,14 @@ impl Evaluator<'_> {
         Ok(())
     }
 
-    fn append_uploaded_batches(&mut self, mut recovery: Recovery) -> Result<()> {
+    fn append_uploaded_batches(&mut self, mut reupload: Reupload) -> Result<()> {
         // Whatever their read positions, the writers saw this log only through the fork.
-        let has_purged_since_fork = recovery.fork < recovery.initial_purge_horizon;
-        let purge_horizon = if has_purged_since_fork { Position::MAX } else { recovery.initial_purge_horizon };
-        while recovery.appended_batch_count < recovery.batch_count && self.upload_bytes < MAX_ROUND_BYTES {
+        let has_purged_since_fork = reupload.fork < reupload.initial_purge_horizon;
+        let purge_horizon = if has_purged_since_fork { Position::MAX } else { reupload.initial_purge_horizon };
+        while reupload.appended_batch_count < reupload.batch_count && self.upload_bytes < MAX_ROUND_BYTES {
             let batch =
-                upload::take_batch(&mut self.overlay, recovery.principal.device, recovery.appended_batch_count)?;
-            recovery.appended_batch_count += 1;
+                upload::take_batch(&mut self.overlay, reupload.principal.device, reupload.appended_batch_count)?;
+            reupload.appended_batch_count += 1;
             self.upload_bytes += batch.get_encoded_bytes();
             let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
             // The batch may hold a later policy.
@@ -139,11 +140,11 @@ impl Evaluator<'_> {
             }
             // Any other failure would repeat in each round, and block the household for ever.
             if let Err(error @ Error::Storage(_)) =
-                self.handle_event(&recovery.principal, contract::Event::SystemWrites(system_keys))
+                self.handle_event(&reupload.principal, contract::Event::SystemWrites(system_keys))
             {
                 return Err(error);
             }
         }
-        write_private(&mut self.overlay, RECOVERY_KEY, &recovery)
+        write_private(&mut self.overlay, REUPLOAD_KEY, &reupload)
     }
 }

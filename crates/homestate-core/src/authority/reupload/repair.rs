@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 
-use super::{REPAIR_HORIZON_KEY, Recovery, upload};
+use super::{REPAIR_HORIZON_KEY, Reupload, upload};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
@@ -27,7 +27,7 @@ use crate::{
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     token::SelectorSet,
     view::ItemView,
-    wire::{RecoveryActor, decode_positions},
+    wire::{ReuploadActor, decode_positions},
 };
 
 /// One step scans this much of the log.
@@ -57,7 +57,7 @@ pub struct Repair {
 }
 
 /// Returns one write that is never live for each of `actors`, with its highest sequence.
-pub(super) fn build_placeholders<'a>(actors: impl Iterator<Item = &'a RecoveryActor>, now_ms: i64) -> Option<Batch> {
+pub(super) fn build_placeholders<'a>(actors: impl Iterator<Item = &'a ReuploadActor>, now_ms: i64) -> Option<Batch> {
     let (mut builder, mut listed_actors) = (BatchBuilder::default(), BTreeSet::new());
     for entry in actors.filter(|entry| entry.sequence > 0 && listed_actors.insert(entry.actor)) {
         let header = WriteHeader {
@@ -77,15 +77,15 @@ pub(super) fn build_placeholders<'a>(actors: impl Iterator<Item = &'a RecoveryAc
 
 impl Repair {
     /// The committed log has every uploaded batch, and the round is empty.
-    pub(super) fn start(overlay: &mut Overlay<'_>, recovery: &Recovery) -> Result<Self> {
-        let Recovery { fork, start_position, .. } = *recovery;
+    pub(super) fn start(overlay: &mut Overlay<'_>, reupload: &Reupload) -> Result<Self> {
+        let Reupload { fork, start_position, .. } = *reupload;
         let (end_position, live_positions) = (overlay.get_head_position(), overlay.log.get_live_positions()?);
         let mut uploaded_purge = overlay.get_item(PURGE_HORIZON_KEY)?;
         uploaded_purge.versions.retain(|live| live.position > Some(start_position));
 
         let (mut actors, mut incomplete_actors) = (FxHashMap::default(), Vec::new());
-        for entry in upload::read_actors(overlay, recovery.principal.device)? {
-            let RecoveryActor { actor, sequence, positioned_sequence, .. } = entry;
+        for entry in upload::read_actors(overlay, reupload.principal.device)? {
+            let ReuploadActor { actor, sequence, positioned_sequence, .. } = entry;
             let live_sequences = decode_positions(&entry.live_sequences)?;
             actors.insert(actor, DeviceActor { sequence, positioned_sequence, live_sequences });
             if sequence > overlay.get_highest_sequence(actor)? {

@@ -32,6 +32,7 @@ mod public_addresses;
 mod server;
 mod service_api;
 mod settings;
+mod simulation;
 pub mod state_machine;
 pub mod test_controls;
 mod trust;

@@ -83,6 +83,7 @@ impl World {
 
     fn open_process(&self, node: NodeId, boot_number: u64) -> Result<Process, StateMachineError> {
         let disk = &self.machines[&node].disk;
+        disk.file_system.set_seed(boot_number);
         let state_machine = (self.setup.open_state_machine)(disk)?;
         let (wal, stored) = Wal::open(&disk.file_system.get_location("/wal"), self.setup.wal_segment_bytes)?;
         let (options, initial_map) = (self.options.clone(), self.initial_map.clone());

@@ -78,6 +78,11 @@ impl MemoryFileSystem {
         })))
     }
 
+    /// Two file systems with one seed generate the same ids.
+    pub fn set_seed(&self, seed: u64) {
+        self.0.lock().random = SmallRng::seed_from_u64(seed);
+    }
+
     pub fn get_location(&self, path: impl Into<PathBuf>) -> Location {
         Location::new(Arc::new(self.clone()), path)
     }

@@ -7,7 +7,7 @@ use homestate_consensus::ShardId;
 use homestate_core::log::LogSource;
 use rand::Rng as _;
 
-use super::cluster::{Cluster, Logs};
+use super::{cluster::Cluster, reference::Reference};
 
 struct Upload {
     start_ms: u64,
@@ -16,38 +16,38 @@ struct Upload {
 }
 
 pub struct Archive {
-    pub logs: Logs,
+    pub logs: Reference,
     /// The archive holds exactly the entries that were committed at this time.
     pub time_ms: u64,
-    /// The initial logs of a restored cluster, until its first upload has ended.
-    pub restored_logs: Option<Logs>,
+    /// The cluster was restored, and none of its uploads has ended. `logs` are still an earlier cluster's.
+    pub is_from_earlier_cluster: bool,
     upload: Option<Upload>,
     max_upload_duration_ms: u64,
     pub is_available: bool,
 }
 
 impl Archive {
-    pub fn new(logs: Logs, time_ms: u64, max_upload_duration_ms: u64) -> Self {
-        Self { logs, time_ms, restored_logs: None, upload: None, max_upload_duration_ms, is_available: true }
+    pub fn new(logs: Reference, time_ms: u64, max_upload_duration_ms: u64) -> Self {
+        Self { logs, time_ms, is_from_earlier_cluster: false, upload: None, max_upload_duration_ms, is_available: true }
     }
 
-    /// Starts the archive of a cluster that was restored to `logs`. The previous cluster's upload fails.
-    pub fn begin_generation(&mut self, logs: Logs) {
-        (self.restored_logs, self.upload) = (Some(logs), None);
+    /// Starts the archive of a restored cluster. The previous cluster's upload fails.
+    pub fn begin_generation(&mut self) {
+        (self.is_from_earlier_cluster, self.upload) = (true, None);
     }
 
     pub fn run_step(&mut self, cluster: &mut Cluster, now_ms: u64) -> Result<()> {
         let world = &mut cluster.world;
         if let Some(upload) = self.upload.take_if(|upload| upload.end_ms <= now_ms && self.is_available) {
-            if let Some(logs) = self.restored_logs.take() {
-                self.logs = logs;
+            if std::mem::take(&mut self.is_from_earlier_cluster) {
+                self.logs = Reference::new(&Vec::from_iter(self.logs.households.keys().copied()));
             }
             for (shard, count) in upload.entry_counts.iter().filter(|(_, count)| **count > 0) {
                 self.logs.apply_entries(*shard, &world.checker.logs[shard][..*count])?;
             }
             self.time_ms = upload.start_ms;
             for (household, log) in &mut self.logs.households {
-                cluster.archived_positions.get_or_insert_default().insert(*household, log.get_head()?.position);
+                cluster.archived_positions.get_or_insert_default().insert(*household, log.log.get_head()?.position);
             }
         }
         if self.upload.is_none() {

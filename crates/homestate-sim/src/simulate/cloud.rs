@@ -8,23 +8,28 @@ use homestate_core::{
     HouseholdId, Principal,
     authority::begin_generation,
     escrow::Directive,
-    memory_log::MemoryLog,
     request::Request,
     restore::{Generation, RestoreSource},
 };
+use homestate_storage::StorageOptions;
 use rand::{Rng as _, SeedableRng, rngs::SmallRng, seq::IndexedMutRandom};
 
 use super::{
     archive::Archive,
     choose,
-    cluster::{Cluster, Logs, draw_epoch},
+    cluster::{Cluster, draw_epoch},
     host::{Caller, HostSettings},
     kinds::{Kind, Kinds},
+    reference::Reference,
     socket::Socket,
+    storage::{build_setup, draw_storage_options},
 };
 
 /// Monday, 2027-01-04, 12:00 UTC. Simulated wall clocks count from here.
 pub const ORIGIN_MS: i64 = 1_799_064_000_000;
+/// A restored cluster runs alone while it loads the archive, with clocks that start this far behind.
+const RESTORE_LEAD_MS: u64 = 300_000;
+pub const YEAR_MS: i64 = 365 * 86_400_000;
 pub const WEEK_MS: u64 = 7 * 86_400_000;
 
 pub struct Cloud {
@@ -34,6 +39,7 @@ pub struct Cloud {
     /// How far the true wall clock was stepped.
     clock_step_ms: u64,
     pub settings: HostSettings,
+    pub storage_options: StorageOptions,
     pub cluster: Cluster,
     old_clusters: Vec<Cluster>,
     /// Present in the seeds that restore the cloud.
@@ -45,25 +51,24 @@ pub struct Cloud {
 impl Cloud {
     pub fn new(seed: u64, kinds: &Kinds) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let mut world = simulation::generate_world(random.random());
+        let storage_options = draw_storage_options(&mut random);
+        let mut world =
+            simulation::generate_world_with(random.random(), build_setup(&storage_options, ORIGIN_MS as u64));
         world.wait_until_settled();
         let household_count = if kinds.contains(Kind::Households) { random.random_range(2..=3) } else { 1 };
-        let logs = (1..=household_count).map(|suffix| {
-            let mut log = MemoryLog::default();
-            log.retained_tombstone_count = choose(&mut random, &[None, None, None, Some(1)]);
-            log.max_read_bytes = choose(&mut random, &[None, Some(1), Some(500)]);
-            log.omits_superseded = random.random();
-            (HouseholdId { shard: random.random_range(0..world.map.shard_count), suffix }, log)
-        });
-        let (logs, now_ms) = (Logs::new(logs.collect::<BTreeMap<_, _>>()), world.now_ms);
+        let draw_household = |suffix| HouseholdId { shard: random.random_range(0..world.map.shard_count), suffix };
+        let (households, now_ms): (Vec<_>, _) = ((1..=household_count).map(draw_household).collect(), world.now_ms);
         let max_upload_duration_ms = choose(&mut random, &[0, 200, 1_500]);
-        let mut cluster = Cluster::new(world, 0, ORIGIN_MS, logs.clone());
+        let mut cluster = Cluster::new(world, 0, &households);
         cluster.archived_positions = kinds.contains(Kind::CloudRestore).then(BTreeMap::new);
         Self {
             now_ms,
             clock_step_ms: 0,
             settings: HostSettings::draw(&mut random),
-            archive: kinds.contains(Kind::CloudRestore).then(|| Archive::new(logs, now_ms, max_upload_duration_ms)),
+            archive: kinds
+                .contains(Kind::CloudRestore)
+                .then(|| Archive::new(Reference::new(&households), now_ms, max_upload_duration_ms)),
+            storage_options,
             cluster,
             old_clusters: Vec::new(),
             trace_hash: 0,
@@ -72,7 +77,7 @@ impl Cloud {
     }
 
     pub fn list_households(&self) -> Vec<HouseholdId> {
-        self.cluster.initial_logs.households.keys().copied().collect()
+        self.cluster.reference.households.keys().copied().collect()
     }
 
     /// Returns the true wall time.
@@ -104,6 +109,7 @@ impl Cloud {
     pub fn run_step(&mut self, duration_ms: u64) -> Result<()> {
         self.now_ms += duration_ms;
         self.iter_clusters().for_each(|cluster| cluster.world.run_for(duration_ms));
+        self.cluster.update_reference()?;
         if let Some(archive) = &mut self.archive {
             archive.run_step(&mut self.cluster, self.now_ms)?;
         }
@@ -111,7 +117,7 @@ impl Cloud {
     }
 
     /// Connects to any node that serves the household, which may be a deposed leader or in an old cluster.
-    pub fn open_session(&mut self, household: HouseholdId, principal: Principal) -> Result<Option<Socket>> {
+    pub fn open_session(&mut self, household: HouseholdId, principal: Principal) -> Option<Socket> {
         let old_cluster = self.old_clusters.choose_mut(&mut self.random).filter(|_| self.random.random_bool(0.4));
         old_cluster.unwrap_or(&mut self.cluster).open_session(&self.settings, household, principal)
     }
@@ -122,17 +128,11 @@ impl Cloud {
         household: HouseholdId,
         principal: Principal,
         request: Request,
-    ) -> Result<Option<(NodeId, Caller)>> {
+    ) -> Option<(NodeId, Caller)> {
         self.cluster.submit_call(&self.settings, household, principal, request)
     }
 
-    /// Returns the log of the running leader with the highest term.
-    pub fn get_leader_log(&mut self, household: HouseholdId) -> Result<Option<&mut MemoryLog>> {
-        let leader = self.cluster.world.list_leaders(household.shard).into_iter().max_by_key(|leader| leader.term);
-        leader.map(|leader| self.cluster.get_log(leader.node, household)).transpose()
-    }
-
-    /// Steps the clocks of the existing machines.
+    /// Steps the true wall clock, and has the operator confirm that.
     pub fn step_clocks(&mut self, step_ms: u64) {
         self.clock_step_ms += step_ms;
         for cluster in self.iter_clusters() {
@@ -149,35 +149,43 @@ impl Cloud {
     /// Replaces the cluster with a new one that starts from the archive. The previous one keeps running.
     pub fn restore_cluster(&mut self) -> Result<()> {
         let (wall_ms, generation) = (self.get_wall_time_ms(), self.cluster.generation + 1);
+        let (households, setup) =
+            (self.list_households(), build_setup(&self.storage_options, wall_ms as u64 - RESTORE_LEAD_MS));
+        let has_shards = |world: &simulation::World| households.iter().all(|id| id.shard < world.map.shard_count);
+        let mut worlds =
+            std::iter::repeat_with(|| simulation::generate_world_with(self.random.random(), setup.clone()));
+        let mut cluster =
+            Cluster::new(worlds.find(has_shards).expect("the iterator is endless"), generation, &households);
         let archive = self.archive.as_mut().context("the seed has no archive")?;
-        let mut households = archive.logs.households.clone();
-        let has_shards = |world: &simulation::World| households.keys().all(|id| id.shard < world.map.shard_count);
-        let mut worlds = std::iter::repeat_with(|| simulation::generate_world(self.random.random()));
-        let mut world = worlds.find(has_shards).expect("the iterator is endless");
-        for log in households.values_mut() {
+        let mut logs = archive.logs.clone();
+        archive.begin_generation();
+        // A snapshot promises less than the archive's end, so the restore must also be safe as one.
+        let source = if self.random.random_bool(0.8) { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot };
+        for reference in logs.households.values_mut() {
             let hold = begin_generation(
-                log,
+                &mut reference.log,
                 Generation(generation),
-                RestoreSource::ArchiveEnd,
-                draw_epoch(&mut world),
+                source,
+                draw_epoch(&mut cluster.world),
                 wall_ms,
             )?;
-            log.apply(&hold.context("the restore hold wrote nothing")?)?;
+            reference.apply_append(hold.context("the restore wrote nothing")?)?;
         }
-        let logs = Logs::new(households);
-        archive.begin_generation(logs.clone());
-        let mut cluster = Cluster::new(world, generation, wall_ms, logs);
+        cluster.world.wait_until_settled();
+        cluster.load_logs(logs)?;
+        let catch_up_ms = 500;
+        cluster.world.advance_clocks(RESTORE_LEAD_MS - cluster.world.now_ms - catch_up_ms);
+        cluster.world.run_for(catch_up_ms);
         cluster.archived_positions = Some(BTreeMap::new());
         cluster.started_host_count = self.cluster.started_host_count;
         self.old_clusters.push(std::mem::replace(&mut self.cluster, cluster));
         Ok(())
     }
 
-    pub fn stop_old_clusters(&mut self) -> Result<()> {
+    pub fn stop_old_clusters(&mut self) {
         for cluster in std::mem::take(&mut self.old_clusters) {
             self.trace_hash ^= cluster.world.trace.finish();
-            cluster.stop(&self.settings)?;
+            cluster.stop(&self.settings);
         }
-        Ok(())
     }
 }

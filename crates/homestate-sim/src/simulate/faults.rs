@@ -1,14 +1,13 @@
 //! A household's random operations and faults.
 
 use anyhow::Result;
-use homestate::{DeviceId, action::ActionState};
+use homestate::DeviceId;
 use homestate_check::history::Operation;
-use homestate_core::{contract, restore};
+use homestate_core::{membership, restore};
 use rand::Rng as _;
 
 use super::{
     cloud::Cloud,
-    device::SimulatedDevice,
     household::Household,
     kinds::Kind,
     network::Connection,
@@ -22,7 +21,7 @@ impl Household {
     pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
         let index = self.random.random_range(0..self.devices.len());
         if self.random.random_bool(0.25) {
-            let fresh_device = self.choose_fresh_device();
+            let fresh_device = self.choose_fresh_device(index)?;
             let (workload, device) = (&mut self.workload, &mut self.devices[index]);
             let (random, history) = (&mut self.random, &mut self.history);
             Client { workload, device, random, history, fresh_device, was_cloud_restored: cloud.was_restored() }
@@ -38,11 +37,14 @@ impl Household {
     }
 
     /// Returns a device for an action's `fresh_from`, and its history index unless its store may be replaced or copied.
-    fn choose_fresh_device(&mut self) -> Option<(DeviceId, Option<u32>)> {
+    fn choose_fresh_device(&mut self, submitter: usize) -> Result<Option<(DeviceId, Option<u32>)>> {
         let device = &self.devices[self.random.random_range(0..self.devices.len())];
+        if !self.kinds.contains(Kind::FreshFrom) || !device.has_synchronized || self.random.random_bool(0.7) {
+            return Ok(None);
+        }
         let has_one_store = !self.kinds.contains(Kind::DeviceCopy) && !self.kinds.contains(Kind::DeviceRestore);
-        (self.kinds.contains(Kind::FreshFrom) && device.has_synchronized && self.random.random_bool(0.3))
-            .then(|| (device.get_id(), has_one_store.then_some(device.history_index)))
+        let record = self.devices[submitter].store.read(|view| Ok(membership::get_device(view, device.get_id())?))?;
+        Ok(record.map(|_| (device.get_id(), has_one_store.then_some(device.history_index))))
     }
 
     fn inject_fault(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
@@ -76,9 +78,7 @@ impl Household {
             }
             13 | 14 => {
                 self.history.count_event("cloud.compaction");
-                for leader in cloud.cluster.world.list_leaders(self.id.shard) {
-                    cloud.cluster.get_log(leader.node, self.id)?.compact()?;
-                }
+                cloud.cluster.compact_household(self.id)?;
             }
             15 => self.request_split(cloud)?,
             16 if is_other_device => {
@@ -119,7 +119,7 @@ impl Household {
     fn may_hold_only_copy(&mut self, cloud: &mut Cloud) -> Result<bool> {
         let Some(archive) = cloud.archive.as_mut().filter(|_| cloud.cluster.generation > 0) else { return Ok(false) };
         let is_held =
-            archive.restored_logs.is_some() || restore::get_awaited_devices(archive.logs.get_log(self.id))?.is_some();
+            archive.is_from_earlier_cluster || restore::get_awaited_devices(archive.logs.get_log(self.id))?.is_some();
         Ok(is_held || cloud.has_old_cluster())
     }
 
@@ -145,22 +145,9 @@ impl Household {
         self.history.outcomes.now_ms = cloud.get_wall_time_ms();
     }
 
-    /// A restore is outside the fault model if the cloud and a store have both lost the same period, or if it leaves no
-    /// trace of a sent webhook.
-    pub fn can_survive_restore(&mut self, cloud: &mut Cloud) -> Result<bool> {
-        if self.device_restore_ms.is_some_and(|time_ms| !cloud.is_durable_through(time_ms)) {
-            return Ok(false);
-        }
-        let log = cloud.archive.as_mut().expect("a seed that restores has one").logs.get_log(self.id);
-        for id in &self.dispatchers.delivered {
-            let is_known = |device: &SimulatedDevice| {
-                device.store.get_action_status(&id.request_id).is_ok_and(|status| status.state != ActionState::Held)
-            };
-            if contract::get_record(log, id)?.is_none() && !self.devices.iter().any(is_known) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    /// A restore is outside the fault model if the cloud and a store would both have lost the same period.
+    pub fn can_survive_restore(&self, cloud: &Cloud) -> bool {
+        self.device_restore_ms.is_none_or(|time_ms| cloud.is_durable_through(time_ms))
     }
 
     /// Half of the time, hides what the archive will lack from most devices, and enrolls one that will see it.

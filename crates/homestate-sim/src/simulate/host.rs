@@ -12,10 +12,9 @@ use homestate_consensus::{
     simulation::World,
 };
 use homestate_core::{
-    DeviceId, EpochId, HouseholdId, Position, Principal,
+    DeviceId, EpochId, Error, HouseholdId, Position, Principal,
     escrow::Directive,
-    log::{HouseholdLog, LogSource},
-    memory_log::MemoryLog,
+    log::HouseholdLog,
     record::Append,
     request::{Request, Response},
     restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
@@ -25,11 +24,13 @@ use homestate_server::{
     NodeError, NodeResult,
     household::host::{Ending, Host, HostError, HostIo, Input, Limits, Proposal},
 };
+use homestate_storage::Storage;
 use rand::{Rng as _, rngs::SmallRng};
 
 use super::{
     choose,
     socket::{Socket, Waker},
+    storage::with_log,
 };
 
 /// A host that still has work after this many steps continues in the simulator's next step.
@@ -88,7 +89,9 @@ impl HostSettings {
 
 pub struct SimulatedIo<'a> {
     pub settings: &'a HostSettings,
-    pub log: RefCell<&'a mut MemoryLog>,
+    pub household: HouseholdId,
+    /// `None` once the node has stopped.
+    pub storage: Option<Storage>,
     pub shard_time_ms: Option<i64>,
     pub archive_progress: ArchiveProgress,
 }
@@ -119,11 +122,11 @@ impl HostIo for SimulatedIo<'_> {
     }
 
     fn has_log(&self) -> bool {
-        self.log.borrow_mut().get_head().is_ok_and(|head| head.position > 0)
+        self.storage.as_ref().is_some_and(|storage| storage.get_household(self.household).is_some())
     }
 
     fn with_log<T>(&self, operation: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>) -> NodeResult<T> {
-        Ok(operation(*self.log.borrow_mut())?)
+        with_log(self.storage.as_ref(), self.household, operation)
     }
 
     fn observe_append(&self, _: &Append) {}
@@ -170,6 +173,8 @@ pub enum HostState {
     Idle,
     /// A round has failed, so the host's epoch must not be used again.
     Failed,
+    /// As `Failed`, for an error of storage.
+    Unreadable(String),
 }
 
 pub struct HostDriver {
@@ -253,6 +258,9 @@ impl HostDriver {
                 Ok(step) if step.is_idle => return Ok(HostState::Idle),
                 Ok(step) => step,
                 Err(HostError::Node(NodeError::Unavailable(_))) => return Ok(HostState::Failed),
+                Err(HostError::Node(NodeError::Core(Error::Storage(cause)))) => {
+                    return Ok(HostState::Unreadable(cause));
+                }
                 Err(error) => bail!("the host of household {} on node {}: {error}", self.household, self.node),
             };
             self.waker.set(step.has_more);

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use homestate::{
     DeviceId,
     action::{ActionStatus, Outcome},
 };
 use homestate_check::history::{DeviceIndex, Operation, Replica};
-use homestate_core::{Cursor, HouseholdId, log::LogSource, view::ItemView};
+use homestate_core::{
+    Cursor, HouseholdId,
+    log::{HouseholdLog, LogSource},
+    system,
+    view::ItemView,
+};
 use rand::{Rng as _, SeedableRng, rngs::SmallRng};
 
 use super::{
@@ -101,7 +106,7 @@ impl Household {
                 |connection: &Connection| connection.involves_device(index) && connection.get_socket().is_some();
             let needs_connection = self.devices[index].has_cloud_link && !self.connections.iter().any(is_own);
             if needs_connection && (!cloud.settings.has_faults || self.random.random_bool(0.3)) {
-                let socket = cloud.open_session(self.id, self.devices[index].store.get_principal().clone())?;
+                let socket = cloud.open_session(self.id, self.devices[index].store.get_principal().clone());
                 let round_trip = Duration::from_millis(choose(&mut self.random, &[0, 120]));
                 self.connections
                     .extend(socket.map(|socket| Connection::to_cloud(index, socket, round_trip, cloud.now_ms)));
@@ -165,7 +170,7 @@ impl Household {
     /// Returns true once every action is decided, every webhook has ended, and a sync of all devices has left the
     /// authority's log unchanged.
     pub fn poll_full_sync(&mut self, cloud: &mut Cloud) -> Result<bool> {
-        let head = cloud.get_leader_log(self.id)?.map(|log| log.get_head()).transpose()?;
+        let head = Some(cloud.cluster.reference.get_log(self.id).get_head()?);
         let is_idle = self.dispatchers.is_idle()
             && self.service.is_idle()
             && !self.has_requests()
@@ -245,20 +250,49 @@ impl Household {
         for device in &self.devices {
             self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);
         }
-        for node in cloud.cluster.world.list_nodes() {
-            if cloud.cluster.world.get_replica(node, self.id.shard).is_some() {
-                let items = cloud.cluster.get_log(node, self.id)?.list_items("", None, usize::MAX)?;
-                self.history.record_final_state(Replica::Server(node as u32), &items);
-            }
-        }
-        if let Some(count) = cloud.cluster.initial_logs.get_log(self.id).retained_tombstone_count {
-            // Each outbox entry leaves a tombstone, which counts against the retention as a user's does.
-            let count = count.saturating_sub(self.dispatchers.enqueued.len()) as u64;
-            self.history.record(Operation::TombstoneRetention { count });
-        }
+        self.check_servers(cloud)?;
         let outcomes = self.check_outcomes(cloud.was_restored());
         let result = self.history.check()?;
         outcomes.map(|()| result)
+    }
+
+    /// Records each replica's final state, and compares all of its items, system items too, with the reference model.
+    fn check_servers(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let cluster = &mut cloud.cluster;
+        cluster.update_reference()?;
+        let reference = cluster.reference.get_log(self.id);
+        let (expected_items, purge_horizon): (Vec<_>, _) =
+            (reference.iter_items().collect(), system::get_purge_horizon(reference)?);
+        for node in cluster.world.list_nodes() {
+            if cluster.world.get_replica(node, self.id.shard).is_none() {
+                continue;
+            }
+            let read_items = |log: &mut dyn HouseholdLog| {
+                let stored: homestate_core::Result<Vec<_>> =
+                    expected_items.iter().map(|item| log.get_item(&item.key)).collect();
+                Ok((stored?, log.list_items("", None, usize::MAX)?))
+            };
+            let (stored_items, listed_items) = cluster
+                .read_log(node, self.id, read_items)?
+                .with_context(|| format!("node {node} is still damaged"))?;
+            if let Some((stored, expected)) =
+                stored_items.iter().zip(&expected_items).find(|(stored, expected)| stored != expected)
+            {
+                bail!("node {node} has {stored:?}, and the reference model has {expected:?}");
+            }
+            self.history.record_final_state(Replica::Server(node as u32), &listed_items);
+        }
+        // Without a purge no put may be flagged for a purged delete. A purge in a lost log leaves no trace.
+        let may_purge = cloud.storage_options.retained_tombstone_count == 1;
+        ensure!(
+            may_purge || purge_horizon == 0,
+            "tombstones within the retention were purged, through {purge_horizon}"
+        );
+        if purge_horizon > 0 || may_purge && cloud.was_restored() {
+            self.history.count_event("cloud.purge");
+            self.history.record(Operation::TombstoneRetention { count: 0 });
+        }
+        Ok(())
     }
 
     fn check_outcomes(&mut self, was_cloud_restored: bool) -> Result<()> {

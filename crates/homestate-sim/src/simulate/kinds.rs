@@ -27,6 +27,12 @@ pub enum Kind {
     Refund,
     /// The operator revokes all escrowed shares, and allows them again.
     Directive,
+    /// One server's files get flipped bits, or are cut or removed.
+    ServerDamage,
+    /// Any number of servers' clocks are in 1970 or a year ahead.
+    ServerClock,
+    /// After the faults a node is replaced, and all nodes lose power as soon as that is done.
+    NodeReplacement,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,6 +53,9 @@ impl Kinds {
             (FreshFrom, 0.3),
             (Refund, 0.3),
             (Directive, 0.2),
+            (ServerDamage, 0.3),
+            (ServerClock, 0.2),
+            (NodeReplacement, 0.1),
         ];
         Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect())
     }

@@ -17,10 +17,13 @@ mod network;
 mod operator;
 mod outbox;
 mod outcomes;
+mod procedures;
+mod reference;
 mod requests;
 mod scenario;
 mod service;
 mod socket;
+mod storage;
 mod stream;
 mod workload;
 
@@ -145,6 +148,9 @@ impl Command {
     pub fn execute(&self, is_json: bool) -> Result<ExitCode> {
         self.seed.checked_add(self.count - 1).context("--seed plus --count exceeds the range of seeds")?;
         let thread_count = self.thread_count.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+        if self.options.trace {
+            tracing_subscriber::fmt().without_time().with_ansi(false).with_writer(std::io::stderr).init();
+        }
         let summary =
             run_seeds(self.seed, self.count, if self.options.trace { 1 } else { thread_count }, &self.options);
         if is_json {

@@ -40,7 +40,7 @@ impl OperatorRequest {
 
     /// The previous attempt may still be evaluated, even after this one.
     pub fn repeat(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let call = cloud.submit_call(self.household, Principal::for_cloud(self.role), self.request.clone())?;
+        let call = cloud.submit_call(self.household, Principal::for_cloud(self.role), self.request.clone());
         let (generation, start_ms) = (cloud.cluster.generation, cloud.now_ms);
         self.attempt = call.map(|(node, caller)| Attempt { node, generation, caller, start_ms });
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! A dispatcher can crash at any step, and a second one can start for the same effect, as after an election.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use homestate_core::{
@@ -36,10 +36,6 @@ struct Task {
 #[derive(Default)]
 pub struct Dispatchers {
     running: Vec<Task>,
-    /// Every action that has been in the outbox.
-    pub enqueued: BTreeSet<ActionId>,
-    /// The actions whose webhook has reached its target.
-    pub delivered: BTreeSet<ActionId>,
     /// What the idempotent target did with each action.
     stored_outcomes: BTreeMap<ActionId, Outcome>,
 }
@@ -60,12 +56,8 @@ impl Dispatchers {
         random: &mut SmallRng,
         history: &mut History,
     ) -> Result<()> {
-        let (has_faults, mut pending) = (cloud.settings.has_faults, contract::Outbox::new());
-        for node in cloud.cluster.list_serving_nodes(household.shard) {
-            pending.extend(contract::get_outbox(cloud.cluster.get_log(node, household)?)?);
-        }
-        for (action, entry) in pending {
-            self.enqueued.insert(action.clone());
+        let has_faults = cloud.settings.has_faults;
+        for (action, entry) in contract::get_outbox(cloud.cluster.reference.get_log(household))? {
             let is_running = self.running.iter().any(|task| task.action == action);
             let start_share = match (is_running, has_faults) {
                 (false, false) => 1.0,
@@ -136,7 +128,6 @@ impl Dispatchers {
         if random.random_bool(0.1) {
             return Ok(Outcome::Unknown);
         }
-        self.delivered.insert(id.clone());
         let outcome = match self.stored_outcomes.get(&id) {
             Some(&outcome) => {
                 ensure!(

@@ -16,7 +16,7 @@ use rand::{Rng as _, seq::IndexedRandom};
 
 use super::{
     choose,
-    cloud::Cloud,
+    cloud::{Cloud, YEAR_MS},
     device::SimulatedDevice,
     household::Household,
     kinds::Kind,
@@ -27,7 +27,6 @@ use crate::fleet::household::parse_action_id;
 
 const BUDGET_LIMIT: u64 = 1_000;
 const ESCROW_CAP: u64 = 600;
-const YEAR_MS: i64 = 365 * 86_400_000;
 const INVITE_LIFETIME_MS: i64 = 30 * 86_400_000;
 const MEMBER: &str = "member";
 
@@ -107,14 +106,18 @@ impl Household {
 
     pub fn request_enrollment(&mut self, cloud: &mut Cloud) -> Result<()> {
         self.last_device.0 += 1;
-        let (secret_hash, member) = ([self.last_device.0 as u8; 32], MEMBER.to_owned());
+        self.request_invite(cloud, self.last_device)
+    }
+
+    fn request_invite(&mut self, cloud: &mut Cloud, device: DeviceId) -> Result<()> {
+        let (secret_hash, member) = ([device.0 as u8; 32], MEMBER.to_owned());
         let request = membership::Request::CreateInvite {
             secret_hash,
             member,
             role: Role::Owner,
             lifetime_ms: INVITE_LIFETIME_MS,
         };
-        self.send_request(cloud, Purpose::Invite(self.last_device), None, Request::Membership(request))
+        self.send_request(cloud, Purpose::Invite(device), None, Request::Membership(request))
     }
 
     pub fn request_split(&mut self, cloud: &mut Cloud) -> Result<()> {
@@ -231,7 +234,10 @@ impl Household {
             }
             (Purpose::Refund { .. }, Err(Error::NotFound(_))) if has_lost_data => {}
             // A restore holds budgets, and can lose an invite.
-            (Purpose::Split | Purpose::Enrollment(_), Err(Error::PermissionDenied(_))) if cloud.was_restored() => {}
+            (Purpose::Split, Err(Error::PermissionDenied(_))) if cloud.was_restored() => {}
+            (Purpose::Enrollment(device), Err(Error::PermissionDenied(_))) if cloud.was_restored() => {
+                self.request_invite(cloud, device)?
+            }
             // The split may name a device that was removed meanwhile, or whose enrollment a restore has lost.
             (Purpose::Split, Err(Error::InvalidInput(_) | Error::NotFound(_)))
                 if cloud.was_restored() || !self.history.outcomes.removed_devices.is_empty() => {}

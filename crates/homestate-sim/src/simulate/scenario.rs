@@ -14,7 +14,7 @@ use rand::{Rng as _, SeedableRng, rngs::SmallRng};
 
 use super::{
     Counts, Options, choose,
-    cloud::{Cloud, WEEK_MS},
+    cloud::{Cloud, ORIGIN_MS, WEEK_MS, YEAR_MS},
     household::Household,
     kinds::{Kind, Kinds},
     workload::ACTION_EXPIRY_S,
@@ -23,10 +23,10 @@ use super::{
 const STEP_COUNT: usize = 400;
 const DRAIN_TIMEOUT_MS: u64 = 120_000;
 
-struct Scenario {
-    random: SmallRng,
+pub(super) struct Scenario {
+    pub random: SmallRng,
     kinds: Kinds,
-    cloud: Cloud,
+    pub cloud: Cloud,
     households: Vec<Household>,
     /// The only node of the current cluster that may lose its disk, and the copies of that disk.
     victim: (NodeId, BTreeMap<NodeId, Vec<Disk>>),
@@ -56,7 +56,7 @@ impl Scenario {
         Self { random, kinds, cloud, households, victim: Default::default(), has_stepped_clocks: false }
     }
 
-    fn run_step(&mut self, duration_ms: u64) -> Result<()> {
+    pub(super) fn run_step(&mut self, duration_ms: u64) -> Result<()> {
         self.cloud.run_step(duration_ms)?;
         self.households.iter_mut().try_for_each(|household| household.run_step(&mut self.cloud, duration_ms))
     }
@@ -122,7 +122,7 @@ impl Scenario {
     }
 
     fn inject_cloud_event(&mut self) -> Result<()> {
-        match self.random.random_range(0..10) {
+        match self.random.random_range(0..14) {
             0 if !self.has_stepped_clocks && self.random.random_bool(0.4) => {
                 self.count_event("cloud.next_budget_period");
                 self.has_stepped_clocks = true;
@@ -136,6 +136,17 @@ impl Scenario {
             4..7 => self.toggle_archive()?,
             7 | 8 if self.cloud.archive.is_some() => self.restore_cloud()?,
             9 if self.cloud.has_old_cluster() => self.stop_old_clusters()?,
+            10 | 11 if self.kinds.contains(Kind::ServerDamage) => {
+                self.count_event("cloud.damaged_file");
+                self.cloud.cluster.damage_file(self.victim.0)?;
+            }
+            12 | 13 if self.kinds.contains(Kind::ServerClock) => {
+                self.count_event("cloud.wrong_clock");
+                let error_ms = choose(&mut self.random, &[-ORIGIN_MS, YEAR_MS, 0]);
+                for machine in self.cloud.cluster.world.machines.values_mut().filter(|_| self.random.random()) {
+                    machine.clock_error_ms = error_ms;
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -158,11 +169,9 @@ impl Scenario {
     }
 
     fn restore_cloud(&mut self) -> Result<()> {
-        for household in &mut self.households {
-            if !household.can_survive_restore(&mut self.cloud)? {
-                self.count_event("cloud.restore_skipped");
-                return Ok(());
-            }
+        if !self.households.iter().all(|household| household.can_survive_restore(&self.cloud)) {
+            self.count_event("cloud.restore_skipped");
+            return Ok(());
         }
         self.count_event(if self.cloud.was_restored() { "cloud.repeated_restore" } else { "cloud.restore" });
         let archive_ms = self.cloud.archive.as_ref().context("the seed has no archive")?.time_ms;
@@ -178,7 +187,7 @@ impl Scenario {
     }
 
     fn stop_old_clusters(&mut self) -> Result<()> {
-        self.cloud.stop_old_clusters()?;
+        self.cloud.stop_old_clusters();
         self.households.iter_mut().for_each(|household| household.handle_old_clusters_stop(&self.cloud));
         Ok(())
     }
@@ -189,7 +198,14 @@ impl Scenario {
         self.cloud.archive.iter_mut().for_each(|archive| archive.is_available = true);
         self.stop_old_clusters()?;
         simulation::end_faults(&mut self.cloud.cluster.world);
+        self.cloud.cluster.world.machines.values_mut().for_each(|machine| machine.clock_error_ms = 0);
+        self.cloud.cluster.repair_nodes()?;
+        self.cloud.step_clocks(0);
         self.households.iter_mut().for_each(Household::end_faults);
+        if self.kinds.contains(Kind::NodeReplacement) {
+            self.count_event("cloud.node_replacement");
+            self.replace_node()?;
+        }
         self.run_until("the answers to all requests", |household, _| Ok(!household.has_requests()))?;
         self.households.iter_mut().for_each(Household::discard_removed_devices);
         self.run_until("a sync of all devices", Household::poll_full_sync)?;
@@ -219,7 +235,7 @@ impl Scenario {
             household_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
         }
         let Cloud { cluster, settings, .. } = self.cloud;
-        cluster.stop(&settings)?;
+        cluster.stop(&settings);
         ensure!(
             settings.charged_bytes.get() == 0,
             "{} bytes stay charged after every host has stopped",

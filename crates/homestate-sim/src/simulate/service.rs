@@ -19,7 +19,6 @@ use homestate_core::{
     item::{Basis, PreparedWrite},
     request::{Request, Response},
     restore,
-    view::ItemView,
 };
 use rand::{Rng as _, rngs::SmallRng};
 
@@ -181,11 +180,11 @@ impl ServiceOperation {
         if matches!(self.task, Task::Read { .. }) && self.generation < cloud.cluster.generation {
             (self.start_ns, self.generation) = (history.read_clock_ns(), cloud.cluster.generation);
         }
-        if matches!(self.task, Task::Write(_)) && self.generation < cloud.cluster.generation {
-            let Some(&node) = cloud.cluster.list_serving_nodes(household.shard).first() else { return Ok(None) };
-            if restore::get_awaited_devices(cloud.cluster.get_log(node, household)?)?.is_some() {
-                return Ok(None);
-            }
+        if matches!(self.task, Task::Write(_))
+            && self.generation < cloud.cluster.generation
+            && restore::get_awaited_devices(cloud.cluster.reference.get_log(household))?.is_some()
+        {
+            return Ok(None);
         }
         let Some(answer) = &self.answer else {
             let Some(response) = self.request.poll_response(cloud)? else { return Ok(None) };
@@ -197,11 +196,15 @@ impl ServiceOperation {
                 {
                     return self.request.repeat(cloud).map(|()| None);
                 }
-                let log = cloud.cluster.get_log(node, household)?;
-                let item = log.get_item(key)?;
-                let token = ReadToken::for_item(&item, log.get_read_point()?);
-                let basis = token.get_basis(log, &item)?;
-                read = Some((item, token, basis));
+                read = cloud.cluster.read_log(node, household, |log| {
+                    let item = log.get_item(key)?;
+                    let token = ReadToken::for_item(&item, log.get_read_point()?);
+                    let basis = token.get_basis(log, &item)?;
+                    Ok((item, token, basis))
+                })?;
+                if read.is_none() {
+                    return self.request.repeat(cloud).map(|()| None);
+                }
             }
             let (generation, time_ms, time_ns) = (cloud.cluster.generation, cloud.now_ms, history.read_clock_ns());
             self.answer = Some(Answer { generation, time_ms, time_ns, response, read });

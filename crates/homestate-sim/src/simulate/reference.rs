@@ -1,0 +1,71 @@
+//! The reference model of the households' logs: the committed Raft entries, applied in memory and never compacted.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use homestate_consensus::ShardId;
+use homestate_core::{HouseholdId, memory_log::MemoryLog, record::Append};
+use homestate_server::state_machine::Entry;
+
+#[derive(Clone, Default)]
+pub struct ReferenceLog {
+    pub log: MemoryLog,
+    /// One per epoch, so that they rebuild the log in few entries.
+    pub appends: Vec<Append>,
+}
+
+impl ReferenceLog {
+    /// Ignores an append that does not start at the head, as a node does.
+    pub fn apply_append(&mut self, append: Append) -> Result<()> {
+        if self.log.apply(&append)? {
+            match self.appends.last_mut().filter(|last| last.epoch == append.epoch) {
+                Some(last) => last.records.extend(append.records),
+                None => {
+                    ensure!(
+                        self.appends.iter().all(|earlier| earlier.epoch != append.epoch),
+                        "epoch {:?} was resumed",
+                        append.epoch
+                    );
+                    self.appends.push(append);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
+pub struct Reference {
+    pub households: BTreeMap<HouseholdId, ReferenceLog>,
+    pub applied_counts: BTreeMap<ShardId, usize>,
+}
+
+impl Reference {
+    pub fn new(households: &[HouseholdId]) -> Self {
+        Self {
+            applied_counts: households.iter().map(|household| (household.shard, 0)).collect(),
+            households: households.iter().map(|household| (*household, ReferenceLog::default())).collect(),
+        }
+    }
+
+    /// Applies the new part of `payloads`, which are the shard's entries from the first.
+    pub fn apply_entries(&mut self, shard: ShardId, payloads: &[Bytes]) -> Result<()> {
+        let Some(applied_count) = self.applied_counts.get_mut(&shard) else { return Ok(()) };
+        for payload in
+            payloads[std::mem::replace(applied_count, payloads.len())..].iter().filter(|payload| !payload.is_empty())
+        {
+            match Entry::decode(payload).map_err(|error| anyhow!(error))? {
+                Entry::Append { household, append } => {
+                    self.households.entry(household).or_default().apply_append(append)?
+                }
+                entry => bail!("no simulated code proposes {entry:?}"),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_log(&mut self, household: HouseholdId) -> &mut MemoryLog {
+        &mut self.households.entry(household).or_default().log
+    }
+}

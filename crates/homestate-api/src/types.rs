@@ -105,6 +105,8 @@ define_requests! {
         pub name: String,
         pub device: DeviceId,
         pub amount: u64,
+        /// A retry with the same id transfers once.
+        pub transfer_id: Option<String>,
     }
 
     pub struct SubmitAction {

@@ -48,7 +48,14 @@ pub enum BudgetCommand {
     /// Count the share of a lost device or a lost guard as spent, so that later periods do not reserve it (online, owner only)
     WriteOff { name: String, device: String },
     /// Give part of this device's share to another device, offline too
-    Transfer { name: String, device: String, amount: u64 },
+    Transfer {
+        name: String,
+        device: String,
+        amount: u64,
+        /// A retry with the same id transfers once
+        #[arg(long)]
+        transfer_id: Option<String>,
+    },
     /// Show a budget as this device knows it
     Show { name: String },
     /// Show every budget
@@ -74,8 +81,10 @@ pub async fn run_command(command: BudgetCommand, target: &Target) -> Result<Outp
         BudgetCommand::WriteOff { name, device } => {
             target.call(WriteOffShare { name, device: target.resolve_device(&device).await? }).await?
         }
-        BudgetCommand::Transfer { name, device, amount } => {
-            target.call(TransferShare { name, device: target.resolve_device(&device).await?, amount }).await?
+        BudgetCommand::Transfer { name, device, amount, transfer_id } => {
+            target
+                .call(TransferShare { name, device: target.resolve_device(&device).await?, amount, transfer_id })
+                .await?
         }
         BudgetCommand::Show { name } => target.call(ShowBudget { name }).await?,
         BudgetCommand::List => {

@@ -201,8 +201,8 @@ impl LocalBackend {
             Request::Compact(_) => device.compact().and_then(|()| self.get_status())?.into(),
             Request::ShowBudget(ShowBudget { name }) => device.get_budget(&name)?.into(),
             Request::ListBudgets(_) => BudgetList { budgets: device.list_budgets()? }.into(),
-            Request::TransferShare(TransferShare { name, device: recipient, amount }) => {
-                device.transfer_share(&name, recipient, amount)?;
+            Request::TransferShare(TransferShare { name, device: recipient, amount, transfer_id }) => {
+                device.transfer_share_once(transfer_id.as_deref(), &name, recipient, amount)?;
                 device.get_budget(&name)?.into()
             }
             Request::ExplainAction(ExplainAction { action }) => device.explain_action(&action)?.into(),

@@ -93,7 +93,13 @@ fn transfer_reaches_a_peer_and_the_removed_donor_is_written_off() {
     let [phone, watch] = join_with_share(&fixture);
     let [laptop] = fixture.join_owners(["laptop"]);
     sync_devices(&[&watch]);
-    assert_eq!(watch.call(&["budget", "transfer", "weekly", &phone.id, "2500"])["local_share"], 3_500);
+    let transfer = |amount, id| watch.run(&["budget", "transfer", "weekly", &phone.id, amount, "--transfer-id", id]);
+    assert_eq!(watch.call(&["budget", "transfer", "weekly", &phone.id, "500"])["local_share"], 5_500);
+    assert_eq!(transfer("9000", "allowance").exit_code, Some(1));
+    for _ in 0..2 {
+        assert_eq!(transfer("2000", "allowance").expect_json(0)["local_share"], 3_500);
+    }
+    transfer("1", "allowance").expect_error("another transfer");
     let daemon = watch.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
     phone.call(&["sync", "--peer", daemon.get_field("listen_address")]);
     drop(daemon);

@@ -18,6 +18,10 @@ use super::{
 };
 use crate::{Error, Result, Store};
 
+const TRANSFERS_DOCUMENT: &str = "transfers";
+const MAX_TRANSFER_ID_COUNT: usize = 1024;
+const MAX_TRANSFER_ID_BYTES: usize = 128;
+
 impl Store {
     /// Returns the status of this device's action, or else of the household's only action with that id.
     pub fn get_action_status(&self, request_id: &str) -> Result<ActionStatus> {
@@ -149,7 +153,23 @@ impl Store {
     /// Moves `amount` of this device's share to `recipient`, which can spend it after its next sync
     /// with any replica that has the transfer.
     pub fn transfer_share(&self, name: &str, recipient: DeviceId, amount: u64) -> Result<BudgetStatus> {
+        self.transfer_share_once(None, name, recipient, amount)
+    }
+
+    /// As [`Self::transfer_share`]. A repetition of one of this store's last 1,024 values of `transfer_id` moves nothing.
+    pub fn transfer_share_once(
+        &self,
+        transfer_id: Option<&str>,
+        name: &str,
+        recipient: DeviceId,
+        amount: u64,
+    ) -> Result<BudgetStatus> {
         self.actions.lock().run_step(self, |step, _| {
+            if let Some(id) = transfer_id
+                && !record_transfer(step, id, (name.to_owned(), recipient, amount))?
+            {
+                return Ok(());
+            }
             let holder = get_spending_holder(step)?.ok_or_else(|| {
                 Error::from_invalid_input(
                     "the store is a restore or a copy that has not synchronized, or the device was removed",
@@ -166,6 +186,24 @@ impl Store {
     pub fn get_restore_hold(&self) -> Result<Option<Vec<DeviceId>>> {
         self.read(|transaction| Ok(homestate_core::restore::get_awaited_devices(transaction)?))
     }
+}
+
+/// Returns whether `transfer_id` is new. `terms` are the budget, the recipient and the amount.
+fn record_transfer(step: &mut Step<'_, '_>, transfer_id: &str, terms: (String, DeviceId, u64)) -> Result<bool> {
+    if !(1..=MAX_TRANSFER_ID_BYTES).contains(&transfer_id.len()) {
+        return Err(Error::from_invalid_input(format!("transfer_id must be 1 to {MAX_TRANSFER_ID_BYTES} bytes")));
+    }
+    let mut transfers: Vec<(String, (String, DeviceId, u64))> =
+        step.transaction.read_document(TRANSFERS_DOCUMENT)?.unwrap_or_default();
+    match transfers.iter().find(|(id, _)| id == transfer_id) {
+        Some((_, previous)) if *previous == terms => return Ok(false),
+        Some(_) => {
+            return Err(Error::from_invalid_input(format!("transfer_id {transfer_id:?} names another transfer")));
+        }
+        None => transfers.push((transfer_id.to_owned(), terms)),
+    }
+    transfers.drain(..transfers.len().saturating_sub(MAX_TRANSFER_ID_COUNT));
+    step.transaction.write_document(TRANSFERS_DOCUMENT, &transfers).map(|()| true)
 }
 
 fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<HolderId>> {

@@ -9,7 +9,7 @@ use axum::{
 };
 use homestate_consensus::{ClusterChange, ClusterMap, NodeState};
 use homestate_core::Error;
-use homestate_net::DeviceIssuer;
+use homestate_net::{DeviceIssuer, TrustRoot};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ pub struct ClusterConfiguration {
     /// The SHA-256 hashes of the accepted tokens, the oldest first.
     pub admin_tokens: Vec<TokenHash>,
     pub service_tokens: Vec<TokenHash>,
+    /// The public keys of the node authority and of the current device issuer.
+    #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
+    pub trust_root: TrustRoot,
     /// Those of the node that answers. Empty: devices get the nodes' own addresses.
     pub public_addresses: Vec<String>,
 }
@@ -99,6 +102,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
         revoked_nodes: revoked_nodes.into_iter().collect(),
         admin_tokens: node.list_token_hashes(Api::Admin),
         service_tokens: node.list_token_hashes(Api::Service),
+        trust_root: node.get_device_trust().issuer.trust_root().clone(),
         public_addresses: node.config.public_addresses.clone(),
     }))
 }

@@ -19,7 +19,7 @@ mod pending;
 mod rotation;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr},
     path::{Path, PathBuf},
 };
@@ -114,6 +114,9 @@ struct Manifest {
     /// Of the nodes that have left `options.nodes` too.
     #[serde(default)]
     highest_node_id: NodeId,
+    /// A cluster that has lost every disk no longer knows them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revoked_nodes: BTreeSet<NodeId>,
     /// Its `nodes` are the members when a command last asked the cluster. They only say where to ask.
     options: ClusterOptions,
     bootstrap: BootstrapConfig,
@@ -153,7 +156,13 @@ impl ClusterDirectory {
             initial_nodes: options.nodes.clone(),
             revoked_nodes,
         };
-        let manifest = Manifest { format_version: CONFIG_FORMAT_VERSION, highest_node_id: 0, options, bootstrap };
+        let manifest = Manifest {
+            format_version: CONFIG_FORMAT_VERSION,
+            highest_node_id: 0,
+            revoked_nodes: BTreeSet::new(),
+            options,
+            bootstrap,
+        };
         let directory = Self { path: std::path::absolute(path)?, manifest };
         for node in directory.get_nodes() {
             check_addresses(node, directory.get_nodes())?;

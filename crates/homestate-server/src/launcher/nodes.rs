@@ -19,8 +19,13 @@ impl ClusterDirectory {
     pub async fn refresh_nodes(&mut self, client: &AdminClient) -> Result<ClusterConfiguration> {
         let configuration = client.get_configuration().await.context("cannot read the cluster's node list")?;
         let (manifest, highest_node_id) = (&mut self.manifest, configuration.get_highest_node_id());
-        if manifest.options.nodes != configuration.nodes || manifest.highest_node_id < highest_node_id {
+        let has_new_revocation = configuration.revoked_nodes.iter().any(|id| !manifest.revoked_nodes.contains(id));
+        if has_new_revocation
+            || manifest.options.nodes != configuration.nodes
+            || manifest.highest_node_id < highest_node_id
+        {
             manifest.highest_node_id = manifest.highest_node_id.max(highest_node_id);
+            manifest.revoked_nodes.extend(&configuration.revoked_nodes);
             manifest.options.nodes = configuration.nodes.clone();
             self.save_manifest()?;
         }

@@ -83,6 +83,34 @@ impl ClusterDirectory {
         self.refresh_nodes(&client).await.map(drop)
     }
 
+    /// Call it before a restore. Nodes that have lost every disk start from the files on their hosts, and would accept
+    /// a replaced token or issuer, or a revoked node, again. It refuses in the first cases and repeats the revocations.
+    pub async fn prepare_restore(&self) -> Result<()> {
+        let (client, authority_path) = (self.build_admin_client()?, self.get_path().join(AUTHORITY_FILE));
+        let configuration = client.get_configuration().await?;
+        let describe = |file: &str| {
+            format!(
+                "the cluster does not use this directory's {file}; if the directory is current, create the nodes again \
+                 with `cluster init --from`"
+            )
+        };
+        if authority_path.exists() {
+            let authority: CertificateAuthority = credentials::read_json(&authority_path)?;
+            ensure!(*authority.trust_root() == configuration.trust_root, describe(AUTHORITY_FILE));
+        }
+        if let Ok(token) = self.read_service_token() {
+            let is_accepted = configuration.service_tokens.contains(&TokenHash::compute(token.as_bytes()));
+            ensure!(is_accepted, describe(Api::Service.get_token_file()));
+        }
+        for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
+            let is_member = configuration.nodes.iter().any(|member| member.id == *node);
+            ensure!(!is_member, "node {node} was removed and is a member again; use `cluster init --from`");
+            let path = format!("/v1/admin/cluster/nodes/{node}/revoke");
+            client.call::<Done>(Method::POST, &path, &RevokeNode { force: true }).await?;
+        }
+        Ok(())
+    }
+
     fn list_credentials_directories(&self) -> impl Iterator<Item = std::path::PathBuf> {
         self.get_nodes().iter().map(|node| self.get_credentials_directory(node.id)).filter(|path| path.exists())
     }

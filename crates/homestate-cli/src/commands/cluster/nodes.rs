@@ -1,11 +1,11 @@
 //! The commands that create a cluster's nodes or change its node list.
 
-use std::{net::IpAddr, path::PathBuf};
+use std::{net::IpAddr, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use homestate_server::{
     NodeId,
-    admin::{AdminClient, Done, Method},
+    admin::{AdminClient, AdminError, ClusterStatus, Done, Method},
     config::{Config, NodeAddresses},
     launcher::{ClusterDirectory, ClusterOptions, choose_loopback_addresses, parse_node_addresses},
 };
@@ -151,13 +151,21 @@ pub async fn remove_node(RemoveArgs { target: NodeArgs { cluster, node }, wait }
     if client.get_cluster_status().await?.nodes.iter().any(|member| member.id == node) {
         start_drain(&client, node).await?;
     }
-    wait_for_status(&client, wait, |status| {
+    let find_obstacle = |status: &ClusterStatus| {
         let count =
             status.nodes.iter().find(|member| member.id == node).map_or(0, |member| member.dependent_group_count);
         Ok((count > 0).then(|| format!("node {node} is draining; {count} shards have a replica on it or no leader")))
-    })
-    .await?;
-    client.call::<Done>(Method::DELETE, &format!("{NODES_PATH}/{node}"), &()).await?;
+    };
+    let start = Instant::now();
+    loop {
+        let remaining_s = wait.saturating_sub(start.elapsed().as_secs() as u32);
+        wait_for_status(&client, remaining_s, find_obstacle).await?;
+        match client.call::<Done>(Method::DELETE, &format!("{NODES_PATH}/{node}"), &()).await {
+            // The node checks again, and refuses if a shard is between two leaders at that moment.
+            Err(AdminError::Refused { status: 409, .. }) if remaining_s > 0 => {}
+            result => break result.map(drop)?,
+        };
+    }
     let configuration = directory.refresh_nodes(&client).await?;
     let may_strand_devices = configuration.public_addresses.is_empty() && !directory.has_initial_address();
     if may_strand_devices {

@@ -62,6 +62,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         return restore_stalled_shards(&client, &args, location.is_some()).await;
     }
     let location = location.context("the cluster has no archive; name the backups with --location")?;
+    args.cluster.open_directory()?.prepare_restore().await?;
     let request =
         StartRestore { location, backup: args.backup, household: args.household, allow_gaps: args.allow_gaps };
     let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;

@@ -134,3 +134,32 @@ async fn revoked_node_and_replaced_issuer_lose_access_and_offline_devices_keep_i
     assert_eq!(cluster.list_keys(4, household).await.unwrap(), ["before", "unsent"]);
     load.finish(&cluster.admin).await;
 }
+
+#[tokio::test]
+async fn restore_on_emptied_nodes_brings_back_no_replaced_issuer_and_no_removed_node() {
+    let (mut cluster, backups) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (directory, location) = (copy_operator_files(&cluster), format!("--location {}", backups.path().display()));
+    cluster.create_household().await;
+    for command in ["add-node", "remove-node --node 4", "replace-device-issuer", &format!("backup {location}")] {
+        expect_success(&format!("cluster {command}"), directory.path()).await;
+    }
+    for has_current_issuer in [false, true] {
+        for node in 1..=3 {
+            cluster.processes.kill_node(node).unwrap();
+            std::fs::remove_dir_all(cluster.processes.get_directory().get_data_directory(node)).unwrap();
+            if has_current_issuer {
+                let issuer =
+                    serde_json::to_vec(ClusterSecrets::load(directory.path()).unwrap().authority.device_issuer());
+                let path = cluster.get_path().join(format!("nodes/{node}/credentials/device-issuer.json"));
+                std::fs::write(path, issuer.unwrap()).unwrap();
+            }
+        }
+        (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+        cluster.processes.wait_until_healthy().await.unwrap();
+        if !has_current_issuer {
+            expect_refusal(&format!("cluster restore {location}"), directory.path(), "init --from").await;
+        }
+    }
+    expect_success(&format!("cluster restore {location}"), directory.path()).await;
+    assert_eq!(cluster.admin.get_configuration().await.unwrap().revoked_nodes, [4]);
+}

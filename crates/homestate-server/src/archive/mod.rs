@@ -73,11 +73,12 @@ impl Archive {
 }
 
 impl Node {
-    /// Resolves once the archive has the deletion of `household`, if any, and its log through `position`, or the shard
-    /// has no archive. Only at the leader: it does not resolve when the leader changes.
+    /// Resolves once the archive has `household` through `position` or through its deletion, or the shard has no
+    /// archive. Only at the leader: it does not resolve when the leader changes.
     pub(crate) async fn wait_until_archived(&self, household: HouseholdId, position: Position) {
         let mut progress = self.archive.progress.subscribe();
         while self.storage.get_archive_progress(household).get_position() < position
+            && !self.storage.is_deleted(household)
             || self.storage.is_deletion_unarchived(household)
         {
             self.archive.request_flush();

@@ -1,0 +1,68 @@
+# The continuous archive
+
+## Problem
+
+An audit of 0f8d324 reproduced four kinds of failure in backups:
+
+- A restore forgot whatever no device had received. A cloud service action committed twice and sent two webhooks.
+- `--keep` deleted every object under `data/`, `shards/` and `backups/` whose second path part was a number, such as
+  `data/2025/invoices.csv`. An emptied cluster's scheduled backup pruned the good backups.
+- An incremental backup named earlier objects without checking that they existed.
+- A shard that lost two disks could only be repaired by emptying every node.
+
+The restore protocol ([restore](../docs/restore.md)) needs an archive that says how much of each log it has, and that an
+older cluster can no longer extend once a restore has begun.
+
+## What is archived
+
+| Option | Result |
+|---|---|
+| Queue Raft entries and upload them | Rejected on paper. While the store is down, either memory or the WAL grows without bound, and a new leader needs the old leader's queue or a log that is already truncated. It would still need a second path for that case |
+| One stream for each shard | Rejected on paper: 2,400 shards at one object a second |
+| **Read each household's log from its archived position, one stream for each process** | Chosen. An outage costs one segment of memory. A compaction in between is handled as a backup handles it, with the live positions and the actor table, so backups and segments share their reader |
+
+An increment counts only once it reaches the head. A prefix of a compacted log is not causally closed, and even a prefix
+without gaps can end inside a round, between a conflict marker and its write.
+
+## Who knows the archived position
+
+| Option | Result |
+|---|---|
+| A new leader reads it from the store | Rejected. With the store down it knows only 0, every device looks inactive, and one leader change stops the gate |
+| Items in the shard's directory log | Rejected. That log is archived too, so each flush causes the next, and an estimated 70 MB a day for each shard |
+| **A record in the shard's replicated state** | Chosen. The leader raises its own copy at once and replicates it once a second. It also holds the tombstones, which makes a deletion and its record one entry |
+
+## Fencing
+
+Checking for a newer generation after each write would double the requests and the wait of every webhook, and an object
+that arrives late would make two restores of one archive differ. So a restore creates the stream's next object itself,
+and the writer's conditional write fails on it. A stream that starts later is caught by the order of two steps on each
+side: the writer registers and then reads the generations; the restore claims and then reads the registrations.
+
+A prune keeps every fence. Without it, a node that was paused across a restore and a prune would write its segment and
+send the webhook. `a_replaced_cluster_archives_nothing_on_a_new_stream_or_after_a_prune` covers it.
+
+A restored shard writes a manifest before it serves. So a replay never spans generations, and a restore that is
+interrupted leaves nothing that a later one must understand.
+
+## The first backup
+
+Reporting position 0 during a first backup would stall every device for its whole duration. The archive therefore starts
+after the upload, from the uploaded heads, and the manifest is written only once it has caught up with everything that
+was confirmed without it.
+
+## Wrong guesses
+
+- A second spelling of the location (a trailing slash, a symbolic link) would have made a plain backup the newest
+  manifest, and so hidden the archive from every restore. Locations are now compared by a probe object.
+- "The longer log wins" for a surviving replica. Its end may never have been committed, so it is kept only if it contains
+  the archive's cursor.
+- The directory store recreates missing parents. A lost mount would have been filled silently and reported as archived.
+- Fleet-wide settings were only in backups at first, so a restore resumed escrow that an incident had revoked.
+
+## Left open
+
+- A shard's replay reads whole segments, other shards' parts included, and a backup lists one stream for each process
+  that has ever led the shard in this archive. Ranged reads and retiring dead streams would bound both.
+- An external id whose directory shard is stalled cannot be registered until that shard is restored. A fallback directory
+  could give one id two households.

@@ -57,6 +57,12 @@ pub struct RunArguments {
     /// Keeps the servers' data in DIR/cluster after the run.
     #[arg(long)]
     pub keep_data: bool,
+    /// Starts the cluster's archive before setup.
+    #[arg(long, value_name = "KIND")]
+    pub archive: Option<super::archive::ArchiveKind>,
+    /// The servers' `store_idle_timeout_s` [default: 7 days].
+    #[arg(long, value_name = "SECONDS", requires = "archive")]
+    pub store_idle_timeout_s: Option<std::num::NonZeroU32>,
 }
 
 #[derive(Args, Debug)]

@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::{
+    archive::Archive,
     arguments::RunArguments,
     os,
     plan::{DAY_S, count_workers, plan_households},
@@ -75,23 +76,25 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
     let cluster_options = ClusterOptions {
         enable_test_controls: true,
+        store_idle_timeout_s: arguments.store_idle_timeout_s,
         public_addresses: workload.load_balancer.iter().flat_map(|balancer| balancer.list_public_addresses()).collect(),
         replication_factor: Some(workload.servers.replication_factor.try_into().context("replication_factor")?),
         ..ClusterOptions::for_loopback(workload.servers.count, None)?
     };
+    let cluster = ClusterDirectory::create(&cluster_path, cluster_options)?;
+    let (admin, archive) = (
+        cluster.build_admin_client()?,
+        arguments.archive.map(|kind| Archive::create(kind, &cluster_path)).transpose()?,
+    );
     let server_options = ServerOptions {
         program: &program,
         output_directory,
         placements: cores.servers.clone(),
         cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
+        environment: archive.as_ref().map(|archive| archive.environment.clone()).unwrap_or_default(),
     };
     let history_start_s = get_history_clock_s(&workload, -workload.run.history_days * DAY_S);
-    let servers = Servers::start(
-        &workload,
-        ClusterDirectory::create(&cluster_path, cluster_options)?,
-        server_options,
-        history_start_s,
-    )?;
+    let servers = Servers::start(&workload, cluster, server_options, history_start_s)?;
     if cores.is_shared {
         let note =
             format!("servers and devices shared {} cores, so latency results are not comparable", cores.devices.len());
@@ -103,8 +106,12 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let phases = async {
         let setup_start = Instant::now();
         servers.wait_until_healthy().await?;
+        if let Some(archive) = &archive {
+            archive.start(&admin).await?;
+        }
         workers = start_workers(arguments, &workload, &cluster_path, device_directory.path(), &cores)?;
-        run_phases(arguments, &workload, &servers, &mut workers, setup_start, cores.devices.len()).await
+        run_phases(arguments, &workload, &servers, archive.as_ref(), &mut workers, setup_start, cores.devices.len())
+            .await
     };
     let mut terminate = signal(SignalKind::terminate())?;
     let outcome = tokio::select! {
@@ -180,6 +187,7 @@ async fn run_phases(
     arguments: &RunArguments,
     workload: &Workload,
     servers: &Servers<'_>,
+    archive: Option<&Archive>,
     workers: &mut [Worker],
     setup_start: Instant,
     device_core_count: usize,
@@ -227,8 +235,10 @@ async fn run_phases(
     release_barrier(workers, start_unix_s).await?;
     let drained = async {
         timeline.sleep_until(0.0).await;
+        archive.inspect(|archive| archive.begin_measurement());
         let initial_steal_s = os::read_steal_time_s().unwrap_or(0.0);
         timeline.sleep_until(run.measured_duration_s).await;
+        servers.result.lock().notes.extend(archive.map(Archive::end_measurement));
         let stolen_cores = (os::read_steal_time_s().unwrap_or(0.0) - initial_steal_s) / run.measured_duration_s;
         if stolen_cores > MAX_UNREPORTED_STOLEN_CORES {
             let note = format!("steal time averaged {stolen_cores:.1} cores, which inflates latencies and CPU times");

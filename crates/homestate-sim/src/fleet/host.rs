@@ -45,6 +45,7 @@ pub async fn run_host(arguments: &HostArguments) -> Result<()> {
             os::list_allowed_cores()?.into_iter().take(workload.servers.cores_each).collect(),
         )],
         cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
+        environment: Vec::new(),
     };
     let servers =
         Servers::start(&workload, ClusterDirectory::open(&arguments.cluster)?, options, timeline.get_time_s())?;

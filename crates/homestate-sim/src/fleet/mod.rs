@@ -1,6 +1,7 @@
 //! The fleet runner: runs a workload against real server processes with the production device
 //! library, measures it, and has the history checked. See `docs/fleet-runner.md`.
 
+mod archive;
 mod arguments;
 mod coordinator;
 mod host;

@@ -42,6 +42,7 @@ pub struct ServerOptions<'a> {
     /// The index and the cores of each server that runs on this machine.
     pub placements: Vec<(usize, Vec<usize>)>,
     pub cgroup_parent: Option<&'a Path>,
+    pub environment: Vec<(&'static str, String)>,
 }
 
 struct Server {
@@ -108,6 +109,7 @@ impl<'a> Servers<'a> {
                 cores,
                 cgroup: options.cgroup_parent.map(create_cgroup).transpose()?,
                 preload_library: preload_library.clone(),
+                environment: options.environment.clone(),
             });
             let skew_ms = workload.clocks.server_offset_ms;
             let clock_skew_ms =

@@ -20,6 +20,8 @@ pub struct ProcessOptions {
     pub cgroup: Option<MemoryCgroup>,
     /// The `LD_PRELOAD` library that lets a power loss discard unsynced writes.
     pub preload_library: Option<PathBuf>,
+    /// Replaces the runner's own `AWS_*` variables.
+    pub environment: Vec<(&'static str, String)>,
 }
 
 pub struct ServerProcess {
@@ -70,6 +72,11 @@ impl ServerProcess {
         let mut command = Command::new(&options.arguments[0]);
         command.args(&options.arguments[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         command.envs(options.preload_library.iter().map(|path| ("LD_PRELOAD", build_preload_list(path))));
+        let inherited_names = std::env::vars_os().map(|(name, _)| name);
+        inherited_names
+            .filter(|name| name.as_encoded_bytes().starts_with(b"AWS_"))
+            .for_each(|name| _ = command.env_remove(name));
+        command.envs(options.environment.iter().cloned());
         os::confine_child(&mut command, &options.cores, options.cgroup.as_ref())?;
         state.child = Some(command.spawn().with_context(|| format!("cannot start {}", options.arguments[0]))?);
         Ok(())

@@ -1,0 +1,51 @@
+# Damage to a device's store
+
+## Problem
+
+At 0f8d324 a store had no checksums. Of 400 random flips in `store.sqlite`, 67 gave a wrong export with exit 0, 45 left the
+cloud wrong and 107 stopped the upload. One flip in the WAL dropped ten saved writes in silence, because SQLite takes a bad
+frame for the end of the log.
+
+## Where the checksum goes
+
+| Option | Result |
+|---|---|
+| A checksum in each row | Not built. A flip in a cell count, a row id or an index page makes a row vanish, and an absent key is a wrong answer that no row can vouch against. Every new table would also need code |
+| SQLite's `cksumvfs` | Not in the bundled source, and it gives an error with no way to reach the other rows of the page |
+| A VFS of our own, with a checksum in each page | Built. It covers every table and the B-trees' structure |
+| Both: rows with no other copy also have their own | Built, and used only by the salvage. A damaged page then loses the row that was hit, not the 20 beside it |
+
+The checksum is a CRC-32 and half of an XXH3. The first plan was XXH3 alone, correcting a bit by trying all 32,704: about
+7 ms for each read of the page, by arithmetic. A CRC's difference names the bit in one pass over a shift register, and the
+second hash keeps the chance of a wrong correction at about 2^-49 for random damage, where the CRC alone gives 2^-17.
+
+Pages in the WAL have no checksum of ours, because SQLite computes the frame's checksum before the VFS sees the page.
+Changing the page there would make the WAL invalid to every other SQLite, and 0.1.0 would discard it when it refuses the
+store. So the VFS keeps those checksums in memory. Without them a checkpoint would seal a damaged frame as good.
+
+## Lost commits
+
+| Option | Result |
+|---|---|
+| Scan the WAL past its first bad frame | Built. It cannot tell damage to the last commit from a torn write, and sees no truncation or missing file |
+| A synced commit counter in a second file | Not built: a second sync for each write |
+| An unsynced counter, written after the commit | Built, in the lock file, which costs no descriptor. It can lag after a power loss, which causes no false report |
+
+## Repair
+
+The index cannot be rebuilt from the log: compaction may drop the middle of a chain of writes and keep its start, which a
+replay would bring back. Fetching only the damaged records would need a new message and a second path for the index. So
+there is one path: salvage the documents and pending writes, sync as a new replica, and put the writes back. It needs no
+change to the protocol, and costs a download of the household for an event that bit correction makes rare.
+
+A lost write leaves a gap in its actor's sequences. Uploading across it would make every replica drop a peer's intact copy as
+a duplicate, and filling it with an empty write would give one version two contents. The writes after it get new versions.
+
+## Found on the way
+
+- `secure_delete` does not promise to clear the gap of a rebalanced leaf, so the VFS zeroes that gap when it seals a page.
+- A test expected `verify` to report every flip in the database. A page that the WAL or the open has replaced is no longer
+  damage, and the test now counts those.
+- A store that awaited its repair could not sync with a peer, because the dialer read the device list first.
+- Remembering a listing made a later put look concurrent with an action: a prefix token gave an absent key the position of the
+  read even above the purge horizon. That case had become redundant, and was removed.

@@ -2,10 +2,10 @@
 
 use std::{
     hash::{DefaultHasher, Hasher},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use homestate_core::{DeviceId, HouseholdId, Role};
 use homestate_server::admin::{
     AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdReport, InviteCreated, Method,
@@ -13,7 +13,7 @@ use homestate_server::admin::{
 use serde::de::DeserializeOwned;
 
 use super::cluster::{ClusterArgs, run_async};
-use crate::output::Output;
+use crate::{input::read_json, output::Output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -99,8 +99,8 @@ pub fn run_command(command: Command) -> Result<Output> {
     run_async(async {
         match command {
             Command::Create { cluster, name, external_id, time_zone, policy, budgets } => {
-                let policy = policy.as_deref().map(read_json).transpose()?;
-                let budgets = budgets.as_deref().map(read_json).transpose()?.unwrap_or_default();
+                let policy = policy.map(|path| read_json(&path, "policy")).transpose()?;
+                let budgets = budgets.map(|path| read_json(&path, "list of budgets")).transpose()?.unwrap_or_default();
                 let request = CreateHousehold { name, external_id, time_zone, policy, budgets };
                 let household = create_household(&cluster, &request).await?;
                 Ok(Output::new(&HouseholdCreated { household }, household.to_string()))
@@ -142,11 +142,6 @@ async fn create_household(cluster: &ClusterArgs, request: &CreateHousehold) -> R
         operation.finish()?;
     }
     Ok(result?)
-}
-
-fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_str(&text).with_context(|| format!("{} is invalid", path.display()))
 }
 
 fn format_report(report: &HouseholdReport) -> String {

@@ -21,7 +21,7 @@ fn build_creation(external_id: &str) -> CreateHousehold {
         name: "Gisela".to_owned(),
         external_id: Some(external_id.to_owned()),
         time_zone: Some("Europe/Berlin".to_owned()),
-        policy: Some(json!({ "kinds": { "buy": { "consistency": "escrow", "budget": "weekly" } } })),
+        policy: Some(json!({ "kinds": { "buy": { "consistency": "escrow", "budget": "weekly" } } }).into()),
         budgets: vec![InitialBudget { name, limit: 1000, currency, period, escrow: 300 }],
     }
 }
@@ -76,7 +76,7 @@ async fn invalid_requests_name_their_cause_and_create_nothing() {
             CreateHousehold { time_zone: Some("Mars/Olympus".to_owned()), ..build_creation("customer-1") },
             "Mars/Olympus",
         ),
-        (CreateHousehold { policy: Some(json!({ "sorts": {} })), ..build_creation("customer-1") }, "sorts"),
+        (CreateHousehold { policy: Some(json!({ "sorts": {} }).into()), ..build_creation("customer-1") }, "sorts"),
         (CreateHousehold { name: String::new(), ..build_creation("customer-1") }, "household name"),
         (excess_escrow, "escrow"),
     ];

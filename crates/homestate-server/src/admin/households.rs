@@ -77,7 +77,8 @@ async fn submit_creation(
         setup.push(contract::Request::SetBudget { name, definition });
     }
     if let Some(policy) = policy {
-        let policy = serde_json::from_value(policy).map_err(|error| format!("invalid policy: {error}"));
+        let policy =
+            homestate_api::parse_json(policy.as_str().as_bytes()).map_err(|error| format!("invalid policy: {error}"));
         setup.push(contract::Request::SetPolicy(policy.map_err(NodeError::from_invalid_input)?));
     }
 

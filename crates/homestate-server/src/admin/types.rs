@@ -109,7 +109,7 @@ pub struct CreateHousehold {
     pub time_zone: Option<String>,
     /// The document that `homestate policy set` takes.
     #[schemars(with = "Option<homestate_core::contract::Policy>")]
-    pub policy: Option<serde_json::Value>,
+    pub policy: Option<homestate_core::contract::JsonText>,
     #[serde(default)]
     pub budgets: Vec<InitialBudget>,
 }

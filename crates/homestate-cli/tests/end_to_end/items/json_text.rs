@@ -136,3 +136,12 @@ fn values_payloads_and_results_keep_their_text() {
     expected_lines.sort();
     assert_eq!(run_process(export, b"").stdout.lines().collect::<Vec<_>>(), expected_lines);
 }
+
+#[test]
+fn household_create_reads_a_policy_as_policy_set_does() {
+    let fixture = Fixture::start();
+    let arguments = ["household", "create", "--cluster=cluster", "--name=test", "--policy=-"];
+    let create_household = |policy| fixture.get_device("operator").run_with_input(&arguments, policy);
+    create_household(r#"{"kinds": {"pay": {"grant": "grant/pay"}, "pay": {}}}"#).expect_error("listed twice");
+    create_household("\u{feff}{\"kinds\": {}}\r\n").expect_json(0);
+}

@@ -267,7 +267,7 @@ async fn share_is_spent_while_the_cloud_awaits_a_restore_but_not_while_the_house
     let (name, currency, period) = ("weekly".to_owned(), "EUR".to_owned(), "week".to_owned());
     let creation = CreateHousehold {
         name: "home".to_owned(),
-        policy: Some(json!({"kinds": {"buy": {"consistency": "escrow", "budget": "weekly"}}})),
+        policy: Some(json!({"kinds": {"buy": {"consistency": "escrow", "budget": "weekly"}}}).into()),
         budgets: vec![InitialBudget { name, limit: 1000, currency, period, escrow: 500 }],
         ..Default::default()
     };

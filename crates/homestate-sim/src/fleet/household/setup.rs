@@ -53,7 +53,7 @@ fn build_request(workload: &Workload, index: usize) -> CreateHousehold {
         name: format_household_name(index),
         external_id: Some(format!("{}-{index}", workload.seed)),
         time_zone: None,
-        policy: Some(json!({ "kinds": kinds })),
+        policy: Some(json!({ "kinds": kinds }).into()),
         budgets: workload.budget.iter().flat_map(list_budgets).collect(),
     }
 }

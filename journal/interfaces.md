@@ -25,11 +25,26 @@ Medians in us on one hot key of a 200,000-item store, three alternating runs, lo
 | | get | list of 20 |
 |---|---|---|
 | UniFFI's generated Python | 57, 85, 57 | 197, 331, 201 |
-| One C call that returns a pickle (`packed.rs`) | 51, 39, 40 | 101, 69, 72 |
+| One C call that returns a pickle | 51, 39, 40 | 101, 69, 72 |
 
 `put` was 821 to 1,523 before and 773 to 3,988 after: the disk sync hides any difference. The generated buffer also copies one byte per Python statement; it is replaced with `memmove`, and that change was not measured by itself.
 
 Timing the wrapper and the bare foreign call in separate loops gave a negative overhead on the loaded machine. Alternating them call by call gave 1 to 2 us for `get` and 10 to 11 us for the list.
+
+The pickle needed a hand-written encoder, an `unsafe` entry point and a raw device address. It was replaced by ordinary UniFFI methods that return MessagePack (`rmp-serde` and `msgpack`). Medians in us on one hot key of a 1,000-item store, dev profile, three runs that alternate call by call, load average about 230:
+
+| | get | list of 20 |
+|---|---|---|
+| UniFFI's generated Python | 42, 35, 35 | 310, 289, 282 |
+| MessagePack (`packed.rs`) | 40, 37, 34 | 141, 138, 131 |
+
+The guess that `get` would gain too was wrong. The pickle was not measured again in this run; relative to the generated code it was faster still. PyO3 would be a second binding layer beside UniFFI, and was not built.
+
+## JSON through MCP
+
+The SDK parses a tool's arguments into `serde_json::Value`, which rounds numbers and fails on a lone surrogate before the request's id is known. `arbitrary_precision` would change every crate in the workspace and still reorder keys, so it was not tried. The transport removes the arguments as text before the SDK parses the message, and adds `structuredContent` as text afterwards.
+
+A page's position stays in the server, because a model could edit a cursor that holds the last key, skip pages and still get the token of the whole prefix.
 
 ## Open
 

@@ -12,4 +12,4 @@ def _write_bytes(builder: Any, value: bytes) -> None:
 
 
 def install_buffer_writer() -> None:
-    ffi._UniffiRustBufferBuilder.write = _write_bytes  # type: ignore[assignment]
+    ffi._UniffiRustBufferBuilder.write = _write_bytes  # type: ignore[method-assign]

@@ -138,3 +138,38 @@ Each ran once, in the release profile, on 25 machines of 8 cores, in about 4 min
 | 21,000,000 | fb4c4fd | 64,190,196 | 11,895,382 | 476,852 | 0 |
 
 Seed 20,862,079 violated P2, from a bug in the store: a peer sync completed and delivered nothing. One device held the log that a restore had lost. The other received the restored log from the cloud after its `Hello`, and then ignored the peer's chunks because it had their positions. A repeated chunk must now end at a cursor that the replica contains. The cause was inferred from the history; `peer_sync_fails_if_the_logs_diverge_after_hello` reproduces it and fails without the fix. The seed passes with it. The rest of its million did not run again.
+
+## Finding what the restore audit found
+
+Six million seeds had passed over the restore faults that an audit then reproduced by hand. The scenario could not express them: it enrolled every device before the faults, allowed one kind of loss per seed, had no cloud service, and ran its own copies of the household driver and of storage.
+
+Each seed now draws a subset of 15 kinds, a restore builds a second Raft cluster, and the checker knows copies, the cloud service, `fresh_from`, a replaced cluster that still runs, and that a removed device must not synchronize.
+
+Commit 20fec4b (tag `simulator-before-generations`) is this scenario on the old restore logic.
+
+| `--kinds` | Seeds | Failed | Examples |
+|---|---|---|---|
+| `cloud-restore` | 0 to 1,999 | 0 | |
+| `cloud-restore,enrollment` | 0 to 19,999 | 149 | 2675 and 3946: two commits with one idempotency key. 8158: 1,179 spent of 1,000. Most others are P1 and P2 findings, which were not traced |
+| `cloud-restore,removal` | 0 to 599 | 52 | 8: the hold waits forever for a removed device. From a later range, 1160 and 1174: a removed device synchronizes |
+| `cloud-restore,service` | 0 to 599 | 78 | 4: a repeated put exists twice |
+
+Wrong guess: enrollment at any time would be enough. With independent faults, 600 seeds found nothing. The late device must commit while the others are away, and be away when they return. Two correlated events do that: an outage of the archive disconnects most devices and enrolls one, and a restore inverts every device's link. Idempotency keys also had to change during a run, because both were taken in its first second. Even so the repeated key is only 8 seeds in 20,000.
+
+On the new restore logic the scenario found one fault, in half of its seeds with the cloud service: a put that was repeated during the hold ended in conflict with its own first copy. One copy is now retired when the other is reported. A history cannot express the time for which both exist, so the simulated service waits for the hold's end, and a unit test covers the rest.
+
+## The server's own host, WAL and storage
+
+The household's policy takes its I/O as a trait of calls that never block. Returning every message as an output would have been purer, but the host must know a socket's queued bytes after each message, and a buffer of outputs costs memory for each active household. The split had one regression, which a server test showed only by taking 60 s: the host looked for waiting households before its own request had queued, and sent no keepalive.
+
+Storage and the WAL take a path that carries its file system, which changed few signatures. File names come from that file system too, or a seed would not repeat. With storage, a seed takes about 100 ms of CPU in the dev profile, up from 50, on a loaded machine. The profile is flat: the devices' stores are about 40% of the samples, and the cloud 35%.
+
+| Found by | Finding | Cause | Fix and test |
+|---|---|---|---|
+| Seed 46 of the Raft simulation | Two nodes lost their replicas, and only one was allowed to | **Store.** After a failed sync and a kill, the WAL's last frame was only in the page cache. Replay synced it again, which stores nothing, and the next power loss left a gap. | Replay writes the frame again. `frame_whose_sync_failed_is_durable_…` |
+| Seed 11,601 | A shard stalled | **Store.** A node whose sync had failed accepted a snapshot, could not commit it, and gave up its replica. Another node then lost its disk. | It takes a checkpoint before it replaces the shard. A first failure in the final checkpoint still costs the replica. `node_whose_sync_has_failed_refuses_a_snapshot_…` |
+| Reading | The Raft log could be truncated to a catalog that was not durable | **Store.** A kill between the catalog's rename and the directory's sync. | Opening syncs the directory. `durable_index_after_a_process_crash_…` |
+| Reading | Two WAL segments could start with one frame number | **Store.** An erasure abandoned an empty segment whose first write had failed. | It keeps that segment. No test of its own |
+| 10 of 2,000 seeds | Files shorter than the catalog said | **Simulator.** Every disk generated the same file names, which collided after a snapshot. | Each start seeds its disk |
+
+Two checks had been loosened. The outbox's tombstones are no longer subtracted from the retention: a needless flag is accepted only if the log shows a purge, or if a restore may have lost one. A `duplicate` refusal against a lost commit is still possible, because the refusal overtakes the log, but it is no longer accepted once the refused device has synchronized before the restore.

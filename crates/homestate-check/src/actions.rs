@@ -147,7 +147,7 @@ fn is_refusal_justified(
 }
 
 /// Returns true if the gate can have committed `other`, then decided `record`, and lost that commit in a restore
-/// before any device learned of it.
+/// before any device learned of it. A device that has downloaded the commit reports it.
 fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &ActionRecord) -> bool {
     let [refusal, commit] = [record, other].map(|record| &household.transactions[record.transaction]);
     let [refused_ns, redecided_ns] = [record, other].map(|record| record.find_decision().map(|(time_ns, _)| time_ns));
@@ -156,6 +156,8 @@ fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &
             refusal.start_ns.max(commit.start_ns) <= household.find_cluster_end(restore_ns)
                 && Some(backup_ns) <= refused_ns
                 && Some(restore_ns) <= redecided_ns
+                && (household.is_retired(refusal.client)
+                    || !household.has_downloaded_between(refusal.client, refusal.end_ns, restore_ns))
         })
 }
 

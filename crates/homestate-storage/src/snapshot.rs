@@ -171,8 +171,10 @@ impl ShardImport {
     }
 
     /// Checks that the stream is whole, verifies every checksum, and syncs the directories. It changes no shard.
+    /// It also fails if a checkpoint does, because a failure of the one in [`Self::finish`] costs the replica.
     pub fn verify_files(&mut self) -> Result<()> {
-        self.verify_contents().map(drop)
+        self.verify_contents()?;
+        self.node.checkpoint()
     }
 
     pub(crate) fn verify_contents(&mut self) -> Result<&mut Contents> {

@@ -375,6 +375,8 @@ fn lock_directory(directory: &Location) -> Result<File> {
 
 fn read_or_create_catalog(directory: &Location, households_directory: &Location) -> Result<Catalog> {
     if let Some(catalog) = Catalog::read(directory)? {
+        // A process crash may have come between its rename and this sync, and the Raft log is truncated to it.
+        directory.sync_directory().with_path(directory)?;
         return Ok(catalog);
     }
     if !households_directory.list_directory().with_path(households_directory)?.is_empty() {

@@ -2,10 +2,11 @@
 
 mod support;
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
 use homestate_core::{log::LogSource, memory_log::MemoryLog, view::ItemView};
-use homestate_storage::{Storage, StorageError};
+use homestate_fs::MemoryFileSystem;
+use homestate_storage::{Storage, StorageError, StorageOptions};
 use support::*;
 use tempfile::TempDir;
 
@@ -213,4 +214,45 @@ fn a_damaged_snapshot_leaves_the_shard_unchanged() {
     assert_eq!(import_stream(SHARD, &stream).unwrap(), 2);
     assert!(matches!(old_handle.lock(), Err(StorageError::HouseholdRemoved(_))));
     assert_eq!(storage.get_stored_bytes(), get_household_file_bytes(directory.path()));
+}
+
+fn open_in_memory(file_system: &MemoryFileSystem) -> Storage {
+    let options = StorageOptions { file_system: Arc::new(file_system.clone()), ..build_manual_options() };
+    Storage::open("/storage", options).unwrap()
+}
+
+#[test]
+fn node_whose_sync_has_failed_refuses_a_snapshot_before_it_changes_the_shard() {
+    let (directory, file_system) = (TempDir::new().unwrap(), MemoryFileSystem::default());
+    let ((source, _), target) = (create_household(directory.path()), open_in_memory(&file_system));
+    let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("a", "b")]]);
+    assert!(target.apply(SHARD, 1, HOUSEHOLD, append).unwrap());
+    file_system.fail_sync_after(0);
+    assert!(matches!(target.checkpoint(), Err(StorageError::SyncFailed(_))));
+    let mut import = target.import_shard(SHARD);
+    copy_stream(&source.export_shard(SHARD).unwrap(), &mut import);
+    assert!(matches!(import.verify_files(), Err(StorageError::SyncFailed(_))));
+    assert_eq!(target.get_applied_index(SHARD), 1);
+}
+
+#[test]
+fn durable_index_after_a_process_crash_survives_a_power_loss() {
+    let mut durable_indexes = Vec::new();
+    for change_count in 0..8 {
+        let file_system = MemoryFileSystem::default();
+        let storage = open_in_memory(&file_system);
+        storage.advance(SHARD, 1);
+        file_system.stop_after(change_count);
+        _ = storage.checkpoint();
+        let file_system = file_system.copy_after_kill(0);
+        let durable_index = open_in_memory(&file_system).get_durable_index(SHARD);
+        for seed in 0..10 {
+            assert_eq!(
+                open_in_memory(&file_system.copy_after_power_loss(seed)).get_durable_index(SHARD),
+                durable_index
+            );
+        }
+        durable_indexes.push(durable_index);
+    }
+    assert_eq!((durable_indexes[0], durable_indexes[7]), (0, 1));
 }

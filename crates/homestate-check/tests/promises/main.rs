@@ -3,6 +3,7 @@
 mod actions;
 mod budgets;
 mod files;
+mod membership;
 mod model_store;
 mod restores;
 mod scenario;

@@ -179,7 +179,7 @@ fn overwritten_value_does_not_return_before_the_removal() {
 #[test]
 fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
     // The restore precedes the step with the index `restore_index`.
-    let run = |restore_index: usize| {
+    let run = |restore_index: usize, has_synchronized: bool| {
         let mut scenario = Scenario::new();
         let backup_ns = scenario.advance_time();
         let build_keyed =
@@ -187,6 +187,7 @@ fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
         let lost = scenario.run_action(build_keyed(PHONE), Held);
         for index in 0..3 {
             if index == restore_index {
+                scenario.sync(&[LAPTOP][..usize::from(has_synchronized)]);
                 restore_cloud(&mut scenario, backup_ns);
             }
             match index {
@@ -197,7 +198,8 @@ fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
         }
         scenario.check()
     };
-    assert_eq!(run(0), [P6]);
-    assert_eq!(run(1), []);
-    assert_eq!(run(2), [P6]);
+    assert_eq!(run(0, false), [P6]);
+    assert_eq!(run(1, false), []);
+    assert_eq!(run(1, true), [P6]);
+    assert_eq!(run(2, false), [P6]);
 }

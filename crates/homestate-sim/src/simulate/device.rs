@@ -9,6 +9,7 @@ use homestate::{
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
 use parking_lot::Mutex;
+use rand::{Rng as _, rngs::SmallRng};
 
 use super::history::History;
 use crate::fleet::household::{convert_state, convert_version};
@@ -75,7 +76,7 @@ pub struct SimulatedDevice {
     pub submitted: Vec<(Action, history::Action)>,
     /// The request ids of the actions with no recorded decision.
     pub held: BTreeMap<ActionId, String>,
-    /// The actions that followed a backup that was restored.
+    /// The actions that the store may have forgotten, by a restore or by damage.
     pub forgotten_actions: Vec<ActionId>,
 }
 
@@ -161,6 +162,20 @@ impl SimulatedDevice {
     pub fn restart(&mut self, seed: u64) -> Result<()> {
         self.store =
             register_handler(self.store.copy_to_memory(&build_options(&self.clock, self.guard.clone(), seed))?);
+        Ok(())
+    }
+
+    /// Overwrites a part of the database or cuts it, and opens it in a new process. Its connections must be closed.
+    pub fn damage_store(&mut self, random: &mut SmallRng) -> Result<()> {
+        let options = build_options(&self.clock, self.guard.clone(), random.random());
+        let damage = |bytes: &mut Vec<u8>| {
+            let start = random.random_range(0..bytes.len());
+            let end = bytes.len().min(start + random.random_range(1..10_000));
+            if random.random_bool(0.2) { bytes.truncate(start) } else { random.fill(&mut bytes[start..end]) }
+        };
+        self.store = register_handler(self.store.salvage_to_memory(&options, damage)?);
+        self.forgotten_actions.extend(self.submitted.drain(..).map(|(_, description)| description.id));
+        self.reads.clear();
         Ok(())
     }
 

@@ -20,7 +20,7 @@ impl Household {
     /// Runs at most one operation of a client, and injects at most one fault.
     pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
         let index = self.random.random_range(0..self.devices.len());
-        if self.random.random_bool(0.25) {
+        if self.random.random_bool(0.25) && !self.devices[index].store.is_repairing() {
             let fresh_device = self.choose_fresh_device(index)?;
             let (workload, device) = (&mut self.workload, &mut self.devices[index]);
             let (random, history) = (&mut self.random, &mut self.history);
@@ -49,14 +49,22 @@ impl Household {
 
     fn inject_fault(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let other = (index + self.random.random_range(1..self.devices.len())) % self.devices.len();
-        let is_other_device = self.devices[index].get_id() != self.devices[other].get_id();
+        let is_other_device =
+            self.devices[index].get_id() != self.devices[other].get_id() && !self.devices[other].store.is_repairing();
         self.devices[index].revision += 1;
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..27) {
             0..4 => {
                 let (cloud, peers) = (self.random.random_bool(0.55), self.random.random_bool(0.6));
                 self.change_links(index, cloud, peers);
             }
             4 | 5 => self.close_connections(|connection| connection.involves_device(index)),
+            11 => {
+                if self.random.random() {
+                    self.devices[index].clock.reboot();
+                }
+                self.restart_device(index, "device.restart")?;
+            }
+            _ if self.devices[index].store.is_repairing() => {}
             6..9 if is_other_device && self.devices[index].has_peer_link && self.devices[other].has_peer_link => {
                 self.close_connections(|connection| {
                     connection.involves_device(index) && connection.involves_device(other)
@@ -66,12 +74,6 @@ impl Household {
                 self.connections.push(connection);
             }
             9 | 10 => self.connections.iter_mut().for_each(|connection| connection.request_sync(&mut self.history)),
-            11 => {
-                if self.random.random() {
-                    self.devices[index].clock.reboot();
-                }
-                self.restart_device(index, "device.restart")?;
-            }
             12 => {
                 self.history.count_event("device.compaction");
                 self.devices[index].store.compact()?;
@@ -93,9 +95,27 @@ impl Household {
             20 if self.kinds.contains(Kind::Enrollment) && self.has_room() => self.request_enrollment(cloud)?,
             21 if self.kinds.contains(Kind::Removal) && is_other_device => self.request_removal(cloud, index, other)?,
             22 | 23 if self.kinds.contains(Kind::Refund) => self.request_refund(cloud, index)?,
+            24..27 if self.kinds.contains(Kind::DeviceDamage) => self.damage_store(cloud, index)?,
             _ => {}
         }
         Ok(())
+    }
+
+    /// The store has nothing that only it holds, so it must come back whole, as the same replica.
+    fn damage_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        let device = &self.devices[index];
+        let is_removed = self.history.outcomes.removed_devices.contains(&device.get_id());
+        if is_removed
+            || !device.held.is_empty()
+            || device.store.get_status()?.unsynced_writes > 0
+            || self.may_hold_only_copy(cloud)?
+        {
+            return Ok(());
+        }
+        self.history.count_event("device.damage");
+        self.device_restore_ms = Some(cloud.now_ms);
+        self.close_connections(|connection| connection.involves_device(index));
+        self.devices[index].damage_store(&mut self.random)
     }
 
     /// Takes a backup, or restores the one that exists.

@@ -54,7 +54,7 @@ pub struct Household {
     pub rollover_ns: Option<u64>,
     /// When a restore first left a cluster running that is still running.
     pub old_cluster_start_ns: Option<u64>,
-    /// When a store was last replaced by its backup.
+    /// When a store was last replaced by its backup, or damaged.
     pub device_restore_ms: Option<u64>,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,

@@ -16,6 +16,8 @@ pub enum Kind {
     DeviceRestore,
     /// A store is copied without its guard, and both keep working.
     DeviceCopy,
+    /// Pages of a store that has nothing unsent are overwritten or cut off.
+    DeviceDamage,
     /// The cloud is restored from an archive that lags or is unavailable.
     CloudRestore,
     /// After a cloud restore the previous cluster keeps serving devices.
@@ -47,6 +49,7 @@ impl Kinds {
             (Removal, 0.35),
             (DeviceRestore, 0.3),
             (DeviceCopy, 0.2),
+            (DeviceDamage, 0.2),
             (CloudRestore, 0.3),
             (OldCluster, 0.5),
             (Service, 0.4),

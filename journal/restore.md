@@ -38,7 +38,7 @@ These were argued, not measured against each other.
 | Knowing that an activation is archived | Logged, in the round that serves the store | Comparing positions each time. A new leader that cannot reach the object store would stop every device |
 | Activations without an archive | None are written | They would cost each reconnect of a cluster that can never use them |
 | Writes of a commit that no store downloaded | The submitter reports them, and the authority applies them when the hold ends | The old second phase made the submitter synchronize twice, and needed the clock comparison |
-| A put that the cloud service repeats during the hold | Stored, and the original is retired when a report brings it | Refusing such puts would stop the service's writes for as long as a phone stays offline |
+| A put that the cloud service repeats during the hold | Stored, and one copy is retired when a report brings the original | Refusing such puts would stop the service's writes for as long as a phone stays offline |
 | Confirmations during the hold | The authority acknowledges as for a staged upload, and the device discounts positions after the hold's start | Withholding positions would stop relaying |
 | Disks rolled back without a restore | A counter within the generation, raised when a store that has seen the current value diverges | Treating every divergence as a new loss restarts the hold for each late store |
 | An owner during the hold | No invite, removal or policy change | The model holds only removals. A thief's invite would outlive the thief's own removal |
@@ -53,3 +53,13 @@ These were argued, not measured against each other.
   restore committed on a cluster whose clock was behind. The restore's own time is now that floor, and identifies nothing.
 - An unarchived grant could be dropped when ledgers merge. Its holder may already have released it, which leaves a debt.
   It is kept instead, and becomes spendable only while the shares fit the cap and the limit.
+- Retiring the original of a repeated put was not enough. If the lost log had overwritten the original, the repetition
+  brought the old value back, flagged. It is now retired in that case, unless it replaced something newer too.
+- Replies were assumed to keep their order. A removal's reply waits for the archive and the ping behind it does not, so
+  the first real cluster failed `device remove` with "the cloud did not answer the request".
+
+## Checking the tests
+
+One build removed eight rules at once: the fence on replies, tracking copies, the waits of removals, of webhooks and of
+grants, the holds on owners and on confirmations, and the restriction of the override to the operator. The 12 tests of
+those rules failed, and the other 19 passed. The remaining rules were not removed.

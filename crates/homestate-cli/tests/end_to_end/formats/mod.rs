@@ -141,6 +141,8 @@ fn device_store_opens_and_uploads_its_unsynced_write() {
 fn restore_hold_and_rewind_continue_after_the_upgrade() {
     let stored = get_fixture_directory("0.1.0-restore");
     let fixture = start_node(&get_fixture_directory(RELEASE), Some(&stored.join("node-data")));
+    let report = fixture.run_admin_command(&["household", "inspect", "--household", "1-0a20a7c28a0572c8"]);
+    assert_eq!(report["restore_hold"], json!(["cbdd728ca927b96a"]));
     let reader = join_new_device(&fixture);
     let repeated = json!({ "request_id": "repeated", "kind": "book", "idempotency_key": "invoice" });
     assert_eq!(reader.submit_action(&repeated, &[]).expect_json(3)["reason"], "cloud_restored");

@@ -103,23 +103,26 @@ pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Res
     }
 }
 
-/// Fails if `request` would change a held household's membership or policy on behalf of a device. A missing report may
-/// contain that device's removal.
+/// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
+/// the requesting owner, or the commit that the request names.
 pub(crate) fn check_owner_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
-    let is_owner_request = matches!(
-        request,
-        request::Request::Membership(_) | request::Request::Contract(contract::Request::SetPolicy(_))
-    );
-    if is_owner_request
-        && context.principal.device != DeviceId::CLOUD
-        && let Some(cause) = get_hold_cause(context.transaction)?
-    {
-        return Err(Error::PermissionDenied(format!(
-            "until the hold after a cloud restore ends, only the operator may change membership or policy; {}",
-            cause.detail
-        )));
-    }
-    Ok(())
+    use contract::Request::{Refund, Report, SetPolicy};
+    let Some(cause) = get_hold_cause(context.transaction)? else { return Ok(()) };
+    let device = context.principal.device;
+    let restriction = match request {
+        request::Request::Membership(_) | request::Request::Contract(SetPolicy(_)) if device != DeviceId::CLOUD => {
+            "only the operator may change membership or policy"
+        }
+        request::Request::Contract(Refund { request_id, .. } | Report { request_id, .. }) => {
+            match contract::resolve_action(context.transaction, request_id, device) {
+                Ok((_, record)) if !record.is_held() => return Ok(()),
+                Ok(_) | Err(Error::NotFound(_)) => "the action's decision may be missing",
+                Err(error) => return Err(error),
+            }
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::PermissionDenied(format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail)))
 }
 
 /// Stores the state that follows `input`, and raises the contract events of the transition.

@@ -218,7 +218,7 @@ impl Household {
                     self.history.record_since(request.start_ns, Operation::DeviceRemoved { device });
                 }
             }
-            (Purpose::Removal(_), Err(Error::PermissionDenied(text)))
+            (Purpose::Removal(_) | Purpose::Refund { .. }, Err(Error::PermissionDenied(text)))
                 if cloud.was_restored() && text.contains("hold") =>
             {
                 self.requests.push(request);

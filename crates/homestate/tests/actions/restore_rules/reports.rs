@@ -3,6 +3,21 @@
 use super::*;
 
 #[test]
+fn refund_of_an_unreported_commit_names_the_hold_and_succeeds_after_the_report() {
+    let mut world = ArchivedWorld::create();
+    world.set_budget(1000, 0);
+    world.advance_archive();
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("first", 900)));
+    world.restore();
+    let refund = contract::Request::Refund { request_id: "first".into(), refund_id: "refund".into(), amount: 400 };
+    let error = world.send_request(refund.clone()).unwrap_err();
+    assert!(error.to_string().contains("until the hold after a cloud restore ends"), "{error}");
+    world.sync_all();
+    world.send_request(refund).unwrap();
+    assert_eq!(world.get_budget().spent, 500);
+}
+
+#[test]
 fn commits_are_held_until_every_active_store_has_reported() {
     let mut world = ArchivedWorld::create();
     pay(&mut world, PHONE);

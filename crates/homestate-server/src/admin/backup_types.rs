@@ -92,6 +92,8 @@ pub struct VerifyShard {
     /// By default, the newest.
     pub backup: Option<u64>,
     pub shard: u32,
+    /// Random for each verification, and the same in its polls, so that it never gets an abandoned one's result.
+    pub verification_id: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -15,6 +15,8 @@ pub use crate::outbox::WebhookConfig;
 use crate::{NodeId, files};
 
 pub const CONFIG_FORMAT_VERSION: u32 = 1;
+/// In a public address it stands for a node's id. A load balancer routes such an address to that node.
+pub const NODE_PLACEHOLDER: &str = "{node}";
 pub const PORTS_PER_NODE: u16 = 10;
 
 /// Relative paths are resolved against the directory of the file.
@@ -30,6 +32,7 @@ pub struct Config {
     /// Serves HTTPS with the node's certificate. Without it, API tokens cross the network in the clear.
     pub http_tls: bool,
     /// The addresses that devices are given, such as a load balancer's. Empty: the nodes' own.
+    /// One with [`NODE_PLACEHOLDER`] leads to a single node.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_addresses: Vec<String>,
     /// How long the node keeps serving after SIGTERM while `/healthz` fails. By default 7 s if

@@ -68,14 +68,13 @@ async fn issue_certificate(
         }
         (Request::Renew, _) => return Err(Error::PermissionDenied("renewal needs a device certificate".into()).into()),
     };
-    // Behind a load balancer a node's own address may be unreachable, which would delay the first session.
-    let leader = node.consensus.get_leader(household.shard).filter(|_| !node.has_public_addresses());
+    let leader = node.consensus.get_leader(household.shard);
     Ok(Issued {
         certificate: certificate.map_err(NodeError::from_invalid_input)?,
         trust_root: trust.issuer.trust_root().clone(),
         revoked_nodes: node.consensus.get_cluster_map().list_revoked_nodes(),
         addresses: node.get_address_list(household).addresses,
-        leader_address: leader.and_then(|leader| node.get_device_address(leader.node)),
+        leader_address: leader.and_then(|leader| node.get_public_address(leader.node)),
         policy,
     })
 }

@@ -6,7 +6,7 @@ use homestate_consensus::{ClusterMap, NodeState};
 use homestate_core::{HouseholdId, wire::AddressList};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
-use crate::{Node, household::Command};
+use crate::{Node, NodeId, config::NODE_PLACEHOLDER, household::Command};
 
 /// Keeps an invite short, and the start of every session.
 const MAX_ADDRESS_COUNT: usize = 6;
@@ -14,30 +14,41 @@ const MAX_ADDRESS_COUNT: usize = 6;
 impl Node {
     /// Returns the addresses at which the devices of `household` connect. They change only with the cluster.
     pub(crate) fn get_address_list(&self, household: HouseholdId) -> AddressList {
-        let addresses = if self.has_public_addresses() {
-            self.config.public_addresses.clone()
-        } else {
-            choose_addresses(iter_active_nodes(&self.consensus.get_cluster_map()), household.suffix)
-        };
+        let mut addresses = self.list_shared_addresses();
+        if addresses.is_empty() {
+            let map = self.consensus.get_cluster_map();
+            let nodes = choose_nodes(iter_active_nodes(&map), household.suffix);
+            addresses.extend(nodes.into_iter().filter_map(|(node, _)| self.get_public_address(node)));
+        }
         AddressList { issued_at_ms: self.consensus.get_cluster_time_ms().unwrap_or(0) as i64, addresses }
     }
 
-    /// If so, devices may be unable to reach the nodes' own addresses, and get no leader hints.
-    pub(crate) fn has_public_addresses(&self) -> bool {
-        !self.config.public_addresses.is_empty()
+    /// Returns the address at which a device reaches exactly `node`. Behind a load balancer there may be none.
+    pub(crate) fn get_public_address(&self, node: NodeId) -> Option<String> {
+        let addresses = &self.config.public_addresses;
+        match addresses.iter().find(|address| address.contains(NODE_PLACEHOLDER)) {
+            Some(template) => Some(template.replace(NODE_PLACEHOLDER, &node.to_string())),
+            None if addresses.is_empty() => self.get_device_address(node),
+            None => None,
+        }
+    }
+
+    /// Returns the public addresses that lead to any node.
+    fn list_shared_addresses(&self) -> Vec<String> {
+        self.config.public_addresses.iter().filter(|address| !address.contains(NODE_PLACEHOLDER)).cloned().collect()
     }
 }
 
-/// Iterates over the zone and the address of each node that is not draining.
-fn iter_active_nodes(map: &ClusterMap) -> impl Iterator<Item = (&str, &str)> {
+/// Iterates over the zone, the id and the address of each node that is not draining.
+fn iter_active_nodes(map: &ClusterMap) -> impl Iterator<Item = (&str, (NodeId, &str))> {
     let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
-    nodes.map(|record| (record.info.zone.as_str(), record.info.address.as_str()))
+    nodes.map(|record| (record.info.zone.as_str(), (record.info.id, record.info.address.as_str())))
 }
 
 /// Tells connected devices when the nodes change. A session could otherwise outlive every address that its device knows.
 pub(crate) async fn push_address_lists(node: Arc<Node>) {
     let (mut maps, mut previous) = (node.consensus.watch_cluster_map(), node.consensus.get_cluster_map());
-    while !node.has_public_addresses() && maps.changed().await.is_ok() {
+    while node.list_shared_addresses().is_empty() && maps.changed().await.is_ok() {
         let map = node.consensus.get_cluster_map();
         if !iter_active_nodes(&map).eq(iter_active_nodes(&previous)) {
             node.notify_households(|| Command::SendAddresses).await;
@@ -46,12 +57,12 @@ pub(crate) async fn push_address_lists(node: Arc<Node>) {
     }
 }
 
-/// Returns the addresses of the `nodes` that `seed` selects, which are pairs of a zone and an address. The zones take
+/// Returns the `nodes` that `seed` selects. Each comes with its zone. The zones take
 /// turns, so a device that tries the addresses in order passes a lost zone at its next attempt.
-fn choose_addresses<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>, seed: u64) -> Vec<String> {
+fn choose_nodes<'a, T: Copy>(nodes: impl Iterator<Item = (&'a str, T)>, seed: u64) -> Vec<T> {
     let mut nodes: Vec<_> = nodes.collect();
     nodes.shuffle(&mut SmallRng::seed_from_u64(seed));
-    let mut zones: Vec<(&str, Vec<&str>)> = Vec::new();
+    let mut zones: Vec<(&str, Vec<T>)> = Vec::new();
     for (zone, address) in nodes {
         match zones.iter_mut().find(|(name, _)| *name == zone) {
             Some((_, addresses)) => addresses.push(address),
@@ -59,7 +70,7 @@ fn choose_addresses<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>, seed: u
         }
     }
     let list_turn = |index: usize| zones.iter().filter_map(move |(_, addresses)| addresses.get(index).copied());
-    (0..MAX_ADDRESS_COUNT).flat_map(list_turn).take(MAX_ADDRESS_COUNT).map(str::to_owned).collect()
+    (0..MAX_ADDRESS_COUNT).flat_map(list_turn).take(MAX_ADDRESS_COUNT).collect()
 }
 
 #[cfg(test)]
@@ -73,7 +84,7 @@ mod tests {
         let nodes: Vec<String> = (0..48).map(|index| format!("{}{index}", ["a", "b", "c"][index % 3])).collect();
         let mut used = BTreeSet::new();
         for seed in 0..1000 {
-            let addresses = choose_addresses(nodes.iter().map(|address| (&address[..1], address.as_str())), seed);
+            let addresses = choose_nodes(nodes.iter().map(|address| (&address[..1], address.as_str())), seed);
             assert_eq!(addresses.iter().collect::<BTreeSet<_>>().len(), MAX_ADDRESS_COUNT);
             let mut pairs = addresses.iter().zip(addresses.iter().cycle().skip(1));
             assert!(pairs.all(|(address, next)| address[..1] != next[..1]), "{addresses:?}");

@@ -45,7 +45,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 () = wait_for_leader_change(&node, shard, leader) => None,
             };
             if let Some(upstream) = upstream {
-                if !node.has_public_addresses() {
+                if let Some(address) = node.get_public_address(leader.node) {
                     let _ = connection.framed.queue(&Message::LeaderHint { address });
                 }
                 let upstream = Connection::from_node(&node, upstream);

@@ -149,7 +149,9 @@ impl ClusterDirectory {
     ) -> Result<Self> {
         ensure!(!Self::exists(path), "{} already holds a cluster", path.display());
         ensure!(!options.nodes.is_empty(), "a cluster needs at least one node");
-        options.public_addresses.iter().try_for_each(|address| parse_address(address).map(drop))?;
+        for address in &options.public_addresses {
+            parse_address(&address.replace(crate::config::NODE_PLACEHOLDER, "1"))?;
+        }
         let bootstrap = BootstrapConfig {
             replication_factor: options.replication_factor.unwrap_or(options.nodes.len().min(3) as u8),
             initial_shard_count: options.shard_count.unwrap_or(SHARDS_PER_NODE * options.nodes.len() as u32),

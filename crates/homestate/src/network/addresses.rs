@@ -86,6 +86,10 @@ impl AddressBook {
         }
     }
 
+    fn is_listed(&self, address: &str) -> bool {
+        self.supplied.iter().chain(&self.issued.addresses).any(|listed| listed == address)
+    }
+
     /// Reports whether a session may move to `hint`. A user's addresses may be the only permitted route.
     pub fn allows_hint(&self, hint: &str) -> bool {
         self.supplied.is_empty() || self.supplied.iter().any(|address| address == hint)
@@ -94,7 +98,9 @@ impl AddressBook {
     /// Records a session at `address`. `hint` is the leader, if `address` is not.
     pub fn record_session(&mut self, address: &str, hint: Option<&str>) {
         self.unreachable_hint.take_if(|unreachable| unreachable == address);
-        if hint.is_some_and(|hint| hint != address && self.preferred.as_deref() == Some(hint)) {
+        // An address that is in no list came from a hint too.
+        let is_hinted = |preferred: &str| hint == Some(preferred) || !self.is_listed(preferred);
+        if self.preferred.as_deref().is_some_and(|preferred| preferred != address && is_hinted(preferred)) {
             self.unreachable_hint = self.preferred.take();
         }
         let hint = hint.filter(|hint| self.allows_hint(hint) && self.unreachable_hint.as_deref() != Some(hint));

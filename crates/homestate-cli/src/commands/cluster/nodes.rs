@@ -33,6 +33,9 @@ pub struct InitArgs {
     #[arg(long)]
     listen_ip: Option<IpAddr>,
     /// The HOST:PORT to put in invites, such as a load balancer's [default: the nodes' own]
+    ///
+    /// Repeat it with {node} in the address, as in node-{node}.sync.example.com:443, if the load balancer routes that
+    /// to one node. Sessions then go to their leader and are not relayed.
     #[arg(long = "public-address")]
     public_addresses: Vec<String>,
     /// The directory of a lost cluster. The new one gets its authority, tokens and settings, for `cluster restore`
@@ -167,7 +170,11 @@ pub async fn remove_node(RemoveArgs { target: NodeArgs { cluster, node }, wait }
         };
     }
     let configuration = directory.refresh_nodes(&client).await?;
-    let may_strand_devices = configuration.public_addresses.is_empty() && !directory.has_initial_address();
+    let may_strand_devices = configuration
+        .public_addresses
+        .iter()
+        .all(|address| address.contains(homestate_server::config::NODE_PLACEHOLDER))
+        && !directory.has_initial_address();
     if may_strand_devices {
         eprintln!("warning: {STRANDING_WARNING}");
     }

@@ -152,3 +152,26 @@ fn stopping_node_fails_its_health_check_and_keeps_serving_until_a_second_signal(
     fixture.cluster.signal_node(1, libc::SIGTERM).unwrap();
     wait_until("the node has stopped", || !fixture.cluster.reap_exited().unwrap().is_empty());
 }
+
+#[test]
+fn device_is_given_the_public_address_of_its_leader_and_drops_it_if_it_is_unreachable() {
+    let balancer = Proxy::start(Behavior::default());
+    // The balancer does not listen on these loopback addresses.
+    let template = balancer.address.replace("127.0.0.1", "127.0.1.{node}");
+    let public_addresses = vec![balancer.address.clone(), template.clone()];
+    let mut fixture = Fixture::start_with(
+        ClusterOptions { public_addresses, ..ClusterOptions::for_loopback(3, None).unwrap() },
+        |_| {},
+    );
+    fixture.household = fixture.create_household();
+    balancer.set_behavior(Behavior { targets: list_node_addresses(&fixture), ..Behavior::default() });
+    let phone = fixture.join_household(&fixture.household, "phone", "owner");
+    let first_address = phone.call(&["cloud", "show"])["addresses"][0].take();
+    assert!((1..=3).any(|node| first_address == template.replace("{node}", &node.to_string())), "{first_address}");
+
+    // The sessions go to each node in turn, and those that do not lead repeat the hint.
+    for _ in 0..6 {
+        phone.call(&["sync"]);
+        assert!(!list_cloud_addresses(&phone).iter().any(|address| first_address == **address));
+    }
+}

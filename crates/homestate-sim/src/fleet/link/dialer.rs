@@ -6,6 +6,7 @@ use std::{io, sync::Arc};
 
 use futures::future::BoxFuture;
 use homestate::{BoxedStream, Dialer};
+use homestate_server::config::NODE_PLACEHOLDER;
 use rand::seq::SliceRandom;
 
 use super::Link;
@@ -19,7 +20,8 @@ const UNRESPONSIVE_HOST: &str = "unresponsive.balancer.test";
 impl LoadBalancer {
     pub fn list_public_addresses(&self) -> Vec<String> {
         let unresponsive = (1..=self.unresponsive_address_count).map(|port| format!("{UNRESPONSIVE_HOST}:{port}"));
-        unresponsive.chain([format!("{INITIAL_HOST}:443")]).collect()
+        let template = self.routes_by_name.then(|| format!("{NODE_PLACEHOLDER}.{INITIAL_HOST}:443"));
+        unresponsive.chain([format!("{INITIAL_HOST}:443")]).chain(template).collect()
     }
 }
 
@@ -35,7 +37,9 @@ impl LinkDialer {
         };
         let time_s = self.context.timeline.get().map(|timeline| timeline.convert_instant(std::time::Instant::now()));
         let has_moved = balancer.moved_at_s.is_some_and(|moved_at_s| time_s >= Some(moved_at_s));
-        match homestate_net::parse_host(address)? {
+        let host = homestate_net::parse_host(address)?;
+        let node = host.split_once('.').and_then(|(label, rest)| Some((label.parse::<u64>().ok()?, rest)));
+        match node.map_or(host, |(_, rest)| rest) {
             INITIAL_HOST if !has_moved => {}
             MOVED_HOST => {}
             // The servers' own addresses are silent too.
@@ -43,6 +47,9 @@ impl LinkDialer {
         }
         let mut servers = self.context.server_addresses.clone();
         servers.shuffle(&mut self.link.channel.lock().rng);
+        if let Some(index) = node.and_then(|(node, _)| self.context.node_ids.iter().position(|id| *id == node)) {
+            servers = vec![self.context.server_addresses[index].clone()];
+        }
         Ok(Box::new(self.link.connect_any(&servers).await?))
     }
 }

@@ -122,6 +122,8 @@ pub struct Links {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LoadBalancer {
+    /// Each server also has a public name of its own.
+    pub routes_by_name: bool,
     /// Further public addresses, which never answer.
     pub unresponsive_address_count: u8,
     /// From then on the initial address never answers. A server that restarts in the measured phase publishes the new one.

@@ -32,12 +32,10 @@ struct WriterCheck<'a> {
     policy: &'a Policy,
     /// Loaded by the first restricted key. `None` for the cloud, and for a device that a restored cloud does not list yet.
     principals: FxHashMap<DeviceId, Option<Principal>>,
-    /// The allowed puts of restricted keys, which a later write of the batch may supersede.
-    allowed_values: FxHashMap<Version, Bytes>,
 }
 
 impl WriterCheck<'_> {
-    fn is_forbidden(&mut self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>, value: &[u8]) -> Result<bool> {
+    fn is_forbidden(&mut self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>) -> Result<bool> {
         if !self.policy.is_restricted(header.key) {
             return Ok(false);
         }
@@ -48,15 +46,13 @@ impl WriterCheck<'_> {
         let principal = self.principals[&header.device].as_ref();
         let violation =
             principal.and_then(|principal| self.policy.find_write_violation(principal, header.key, is_delete));
-        if violation.is_none() && header.operation == Operation::Put {
-            self.allowed_values.insert(header.version, Bytes::copy_from_slice(value));
-        }
         Ok(violation.is_some())
     }
 }
 
 /// A write that may need a marker.
 struct Candidate {
+    version: Version,
     key: String,
     supersedes: Vec<Version>,
     operation: Operation,
@@ -79,7 +75,7 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
         Some(policy) => policy,
         None => contract::get_policy(overlay).map(|policy| rules.policy.get_or_init(|| policy))?,
     };
-    let mut writers = WriterCheck { policy, principals: FxHashMap::default(), allowed_values: FxHashMap::default() };
+    let mut writers = WriterCheck { policy, principals: FxHashMap::default() };
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
     batch.visit_writes(|entry, value| {
         let header = entry.header;
@@ -89,14 +85,16 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
             return Ok(());
         }
         let is_unauthorized =
-            rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header, value)?;
+            rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
         if is_unauthorized || (header.operation != Operation::Delete && header.read_position < rules.purge_horizon) {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
-            candidates.push(Candidate { key, supersedes, operation: header.operation, is_unauthorized });
+            let (version, operation) = (header.version, header.operation);
+            candidates.push(Candidate { version, key, supersedes, operation, is_unauthorized });
         }
         Ok::<_, Error>(())
     })?;
-    overlay.run_transaction(DeviceId::CLOUD, |overlay| add_markers(overlay, &candidates, &writers.allowed_values))?;
+    let batch_values = find_overwritten_values(&batch, &candidates)?;
+    overlay.run_transaction(DeviceId::CLOUD, |overlay| add_markers(overlay, &candidates, &batch_values))?;
     overlay.append_batch(batch);
     overlay.system_values.extend(system_values);
     system_keys.sort_unstable();
@@ -104,30 +102,49 @@ pub(super) fn ingest_batch(overlay: &mut Overlay<'_>, rules: &MarkerRules, batch
     Ok(system_keys)
 }
 
+/// Returns the authorized puts of `batch` that one of its unauthorized writes supersedes.
+fn find_overwritten_values(batch: &Batch, candidates: &[Candidate]) -> Result<FxHashMap<Version, Bytes>> {
+    let unauthorized = || candidates.iter().filter(|candidate| candidate.is_unauthorized);
+    let mut versions: FxHashSet<_> = unauthorized().flat_map(|candidate| &candidate.supersedes).collect();
+    unauthorized().for_each(|candidate| _ = versions.remove(&candidate.version));
+    let mut values = FxHashMap::default();
+    if !versions.is_empty() {
+        batch.visit_writes(|entry, value| {
+            if entry.header.operation == Operation::Put && versions.contains(&entry.header.version) {
+                values.insert(entry.header.version, Bytes::copy_from_slice(value));
+            }
+            Ok::<_, Error>(())
+        })?;
+    }
+    Ok(values)
+}
+
 fn add_markers(
     overlay: &mut Overlay<'_>,
     candidates: &[Candidate],
     batch_values: &FxHashMap<Version, Bytes>,
 ) -> Result<()> {
-    let mut settled_keys = FxHashSet::default();
-    let mut markers = Vec::new();
-    for candidate in candidates {
-        if settled_keys.contains(&(&candidate.key, candidate.is_unauthorized)) {
+    let (mut settled_keys, mut kept_versions, mut markers) = (FxHashSet::default(), FxHashSet::default(), Vec::new());
+    for Candidate { key, supersedes, operation, is_unauthorized, .. } in candidates {
+        let is_settled = settled_keys.contains(&(key, is_unauthorized));
+        if is_settled && !is_unauthorized {
             continue;
         }
-        let mut superseded_value = overlay.find_superseded_value(&candidate.key, &candidate.supersedes)?;
-        if candidate.is_unauthorized && superseded_value.is_none() {
-            superseded_value = candidate.supersedes.iter().find_map(|version| batch_values.get(version)).cloned();
+        let mut superseded = overlay.find_superseded_values(key, supersedes)?;
+        if *is_unauthorized {
+            superseded.extend(supersedes.iter().filter_map(|id| Some((*id, batch_values.get(id)?.clone()))));
+            // Every value that an unauthorized write supersedes stays beside it.
+            let unkept = superseded.iter().filter(|(version, _)| kept_versions.insert(*version));
+            markers.extend(unkept.map(|(_, value)| (key.clone(), Some(value.clone()))));
         }
-        let marker_value = match superseded_value {
-            // The value that an unauthorized write supersedes stays beside it.
-            Some(value) => candidate.is_unauthorized.then_some(Some(value)),
+        if superseded.is_empty() {
+            if is_settled || *operation != Operation::Put {
+                continue;
+            }
             // The put may bring back an item whose tombstone was purged.
-            None if candidate.operation == Operation::Put => Some(None),
-            None => continue,
-        };
-        settled_keys.insert((&candidate.key, candidate.is_unauthorized));
-        markers.extend(marker_value.map(|value| (candidate.key.clone(), value)));
+            markers.push((key.clone(), None));
+        }
+        settled_keys.insert((key, is_unauthorized));
     }
     markers.into_iter().try_for_each(|(key, value)| overlay.add_marker(key, value))
 }

@@ -128,10 +128,10 @@ impl<'a> Overlay<'a> {
         self.push_write(Operation::Retire, key.to_owned(), Bytes::new(), basis).map(drop)
     }
 
-    /// Returns the value of a live put of `key` that is among `supersedes`.
-    pub fn find_superseded_value(&mut self, key: &str, supersedes: &[Version]) -> Result<Option<Bytes>> {
-        let versions = self.get_item(key)?.versions.into_iter();
-        Ok(versions.filter(|live| supersedes.contains(&live.version)).find_map(|live| live.value))
+    /// Returns the live puts of `key` that are among `supersedes`.
+    pub fn find_superseded_values(&mut self, key: &str, supersedes: &[Version]) -> Result<Vec<(Version, Bytes)>> {
+        let superseded = self.get_item(key)?.versions.into_iter().filter(|live| supersedes.contains(&live.version));
+        Ok(superseded.filter_map(|live| Some((live.version, live.value?))).collect())
     }
 
     /// Adds a write of the cloud that supersedes nothing, so that `key` is in conflict after its next write.
@@ -300,7 +300,7 @@ impl Transaction for Overlay<'_> {
         if operation == Operation::Put
             && write.basis.read_position < self.purge_horizon
             && !is_system_key(&write.key)
-            && self.find_superseded_value(&write.key, &write.basis.supersedes)?.is_none()
+            && self.find_superseded_values(&write.key, &write.basis.supersedes)?.is_empty()
         {
             self.add_marker(write.key.clone(), None)?;
         }

@@ -14,6 +14,7 @@ use crate::{
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
+    token::SelectorSet,
     view::ItemView,
     wire::{CloseReason, Hello, Message, Welcome, Writes},
 };
@@ -77,9 +78,22 @@ impl<'a> Evaluator<'a> {
         if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
             return Ok(());
         }
+        let mut overflow = contract::ServiceWatches::default();
+        if watches.has_overflow(now_ms) {
+            let (user_keys, mut oldest_read) = (SelectorSet { prefixes: vec![""], ..Default::default() }, u64::MAX);
+            overlay.visit_headers(&user_keys, |header| {
+                if header.device != DeviceId::CLOUD {
+                    oldest_read = oldest_read.min(header.read_position);
+                }
+            });
+            overflow = watches.load_overflow(overlay, oldest_read, now_ms)?;
+        }
         let mut request_ids = std::collections::BTreeSet::new();
-        overlay.visit_headers(&watches.build_selectors(), |header| request_ids.extend(watches.find_contested(header)));
-        let request_ids: Vec<String> = request_ids.into_iter().map(str::to_owned).collect();
+        for watches in [&*watches, &overflow] {
+            overlay.visit_headers(&watches.build_selectors(), |header| {
+                request_ids.extend(watches.find_contested(header).map(str::to_owned));
+            });
+        }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             request_ids.iter().try_for_each(|request_id| watches.mark_contested(overlay, request_id))
         })

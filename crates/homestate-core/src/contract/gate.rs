@@ -168,7 +168,7 @@ fn check_action(
     is_expired: bool,
 ) -> Result<CheckResult> {
     if let Some(cause) = find_suspension(context, id.device)? {
-        return Ok(CheckResult::Hold(cause, Condition::Suspension));
+        return Condition::for_suspension(&cause).map(|condition| CheckResult::Hold(cause, condition));
     }
     // Whatever the action's class is now: the policy may have changed since the lost commit.
     if get_lost_commit(context.transaction, id)?.is_some() {

@@ -3,11 +3,14 @@
 //! A held action has three parts: its record, an item with its content, and an entry in one small index that says
 //! when to evaluate it again. A commit whose permit nobody has claimed keeps only the entry, until it expires.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Submission, outbox, suspension::find_suspension, sync_wait::SyncWaits};
+use super::{
+    ActionId, Cause, ContentHash, Submission, action::compute_hash, outbox, suspension::find_suspension,
+    sync_wait::SyncWaits,
+};
 use crate::{Principal, Result, request::Context, system, view::ItemView};
 
 const INDEX_KEY: &str = "\0holds";
@@ -18,8 +21,10 @@ pub const MAX_HELD_ACTIONS: usize = 256;
 /// What a held action waits for. Stored by index: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Condition {
-    /// The end of [`find_suspension`].
-    Suspension,
+    /// A change in the result of [`find_suspension`], so that the record always names the current cause.
+    Suspension {
+        cause_hash: ContentHash,
+    },
     /// A change in the number of `fresh_from` devices that have not synchronized.
     Devices {
         awaited_count: usize,
@@ -33,6 +38,12 @@ pub(super) enum Condition {
     Submitter,
 }
 
+impl Condition {
+    pub fn for_suspension(cause: &Cause) -> Result<Self> {
+        Ok(Self::Suspension { cause_hash: compute_hash(cause)? })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct IndexEntry {
     pub condition: Condition,
@@ -42,7 +53,7 @@ pub(super) struct IndexEntry {
 impl IndexEntry {
     fn get_deadline_ms(&self) -> Option<i64> {
         match self.condition {
-            Condition::Suspension => None,
+            Condition::Suspension { .. } => None,
             Condition::Recall { deadline_ms } => Some(deadline_ms.min(self.expires_at_ms)),
             Condition::Devices { .. } | Condition::OutboxRoom | Condition::Submitter => Some(self.expires_at_ms),
         }
@@ -103,10 +114,13 @@ impl HoldIndex {
         for (id, entry) in &self.0 {
             let is_overdue = entry.get_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= context.now_ms);
             let has_ended = match entry.condition {
-                Condition::Suspension => match suspensions.get(&id.device) {
-                    Some(&has_ended) => has_ended,
-                    None => *suspensions.entry(id.device).or_insert(find_suspension(context, id.device)?.is_none()),
-                },
+                Condition::Suspension { .. } => {
+                    if let Entry::Vacant(slot) = suspensions.entry(id.device) {
+                        let cause = find_suspension(context, id.device)?;
+                        slot.insert(cause.as_ref().map(Condition::for_suspension).transpose()?);
+                    }
+                    suspensions[&id.device] != Some(entry.condition)
+                }
                 Condition::Devices { awaited_count } => waits.count_awaited_devices(id) != awaited_count,
                 Condition::Recall { .. } => true,
                 Condition::OutboxRoom => !is_outbox_full,

@@ -36,7 +36,7 @@ impl JsonText {
     }
 }
 
-fn parse_json<T: de::DeserializeOwned>(text: &str) -> Result<T> {
+pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T> {
     serde_json::from_str(text).map_err(|error| Error::InvalidInput(format!("invalid JSON: {error}")))
 }
 

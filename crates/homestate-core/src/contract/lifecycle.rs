@@ -64,6 +64,8 @@ pub struct Commit {
     pub is_contested: bool,
     /// The webhook has waited unusually long for the archive.
     pub is_awaiting_archive: bool,
+    /// A cancellation arrived after the commit.
+    pub is_cancel_requested: bool,
 }
 
 /// The money side of a committed action.
@@ -121,7 +123,10 @@ impl Decision {
             (Self::Committed(_), Transition::Hold(_) | Transition::Refuse(_) | Transition::Commit(_)) => {
                 return Err(build_state_error("has committed"));
             }
-            (Self::Committed(commit), Transition::Cancel) => commit.stop_effect(Cause::new(Reason::Cancelled, "")),
+            (Self::Committed(commit), Transition::Cancel) => {
+                commit.is_cancel_requested = true;
+                commit.stop_effect(Cause::new(Reason::Cancelled, ""));
+            }
             (Self::Committed(commit), Transition::IssuePermit(process)) if commit.is_unclaimed() => {
                 commit.process = Some(process);
             }
@@ -204,6 +209,22 @@ impl Commit {
         Some(charge.refunds.values().fold(cost, |cost, refund| cost.saturating_sub(*refund)))
     }
 
+    /// Returns why the effect was not run or waits, or that a cancellation has not undone the commit.
+    pub(super) fn get_visible_cause(&self) -> Option<Cause> {
+        let (reason, detail) = match self.outcome {
+            Some(Outcome::NotRun) => return self.stop_cause.clone(),
+            None if self.is_cancel_requested && self.is_pending() => {
+                (Reason::NotCancelled, "the action had already committed; its effect is stopped unless it has started")
+            }
+            _ if self.is_cancel_requested => (Reason::NotCancelled, "the action had already committed"),
+            None if self.is_awaiting_archive => {
+                (Reason::AwaitingArchive, "the webhook is sent once the cloud has archived the commit")
+            }
+            _ => return None,
+        };
+        Some(Cause::new(reason, detail))
+    }
+
     /// Combines concurrent versions, field by field.
     pub(super) fn merge(&mut self, other: Self) {
         self.process = self.process.or(other.process);
@@ -213,6 +234,7 @@ impl Commit {
         self.report_hash = self.report_hash.or(other.report_hash);
         self.is_contested |= other.is_contested;
         self.is_awaiting_archive |= other.is_awaiting_archive;
+        self.is_cancel_requested |= other.is_cancel_requested;
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);

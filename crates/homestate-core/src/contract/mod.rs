@@ -9,7 +9,7 @@
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`] |
-//! | `\0watch`, `\0watch/<slot>` | authority | the reads of the cloud service's last commits |
+//! | `\0watch...` | authority | the reads of the cloud service's recent commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
 //! | `\0outbox`, `\0effect/...` | authority | the cloud's pending effects |
 //!
@@ -18,6 +18,7 @@
 
 mod action;
 mod checks;
+mod content_hash;
 mod dispatcher;
 mod gate;
 mod hold;
@@ -52,6 +53,7 @@ pub(crate) use self::{
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
+    content_hash::is_same_content,
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionRecord, ActionWrite, Cause, JsonText, Outcome, Transition,
     action::{prepare_writes, validate_name},
-    apply_transition, check_write_permission, get_record,
+    apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
     record::apply_writes,
     version_1::hash_report,
@@ -87,7 +87,8 @@ pub fn report_outcome(
 ) -> Result<ActionRecord> {
     check_settlement_permission(principal, id)?;
     let report_hash = hash_report(&report)?;
-    if record.get_commit().is_some_and(|commit| commit.report_hash == Some(report_hash)) {
+    let known_hash = record.get_commit().and_then(|commit| commit.report_hash);
+    if known_hash.is_some_and(|known| is_same_content(&known, &report_hash)) {
         return Ok(record);
     }
     let writes = prepare_writes(transaction, principal.device, &report.writes, &[])?;

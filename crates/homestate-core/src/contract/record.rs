@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionRecordV1, ActionState, ActionStatus, Cause, Commit, ContentHash, Decision, Hold, Outcome, Reason, Spend,
-    Transition,
+    Transition, is_same_content,
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
@@ -46,14 +46,15 @@ impl ActionId {
     }
 
     /// Fails unless a retry has the content of the action that has this id.
-    pub fn check_content<T: PartialEq>(&self, known: &T, submitted: &T) -> Result<()> {
-        if known != submitted {
-            return Err(Error::InvalidInput(format!(
-                "request_id {:?} already names a request with other content; use a new request_id",
-                self.request_id
-            )));
-        }
-        Ok(())
+    pub fn check_content(&self, known: &ContentHash, submitted: &ContentHash) -> Result<()> {
+        if is_same_content(known, submitted) { Ok(()) } else { Err(self.build_content_error()) }
+    }
+
+    pub fn build_content_error(&self) -> Error {
+        Error::InvalidInput(format!(
+            "request_id {:?} already names a request with other content; use a new request_id",
+            self.request_id
+        ))
     }
 }
 
@@ -125,6 +126,10 @@ impl ActionRecord {
     /// A commit wins over a refusal, which only a restore can make concurrent with it, and both win over a hold.
     pub fn merge(mut self, other: Self) -> Self {
         match (&mut self.decision, other.decision) {
+            (Decision::Committed(commit), Decision::Held(hold)) => {
+                commit.is_cancel_requested |= hold.is_cancel_requested
+            }
+            (Decision::Held(_), decision @ Decision::Committed(_)) => return Self { decision, ..other }.merge(self),
             (Decision::Committed(commit), Decision::Committed(other)) => commit.merge(*other),
             (Decision::Held(hold), Decision::Held(other)) => hold.is_cancel_requested |= other.is_cancel_requested,
             (Decision::Held(_), decision) | (_, decision @ Decision::Committed(_)) => {
@@ -161,14 +166,7 @@ impl ActionRecord {
             write_versions: commit.get_write_versions(),
             ..build_status(ActionState::Committed)
         };
-        match &commit.stop_cause {
-            Some(cause) if commit.outcome == Some(Outcome::NotRun) => status.with_cause(cause.clone()),
-            _ if commit.is_awaiting_archive && commit.outcome.is_none() => status.with_cause(super::Cause::new(
-                super::Reason::AwaitingArchive,
-                "the webhook is sent once the cloud has archived the commit",
-            )),
-            _ => status,
-        }
+        commit.get_visible_cause().into_iter().fold(status, ActionStatus::with_cause)
     }
 }
 

@@ -93,12 +93,12 @@ pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<
         return hold::set_index_entry(context, id, None);
     };
     let wait_for = |condition| IndexEntry { condition, ..entry };
-    match (find_suspension(context, id.device)?, record.is_held()) {
-        (Some(cause), true) => {
-            return hold_action(context, id, record, cause, wait_for(Condition::Suspension)).map(drop);
-        }
-        (Some(_), false) => return hold::set_index_entry(context, id, Some(wait_for(Condition::Suspension))),
-        (None, _) => {}
+    if let Some(cause) = find_suspension(context, id.device)? {
+        let entry = wait_for(Condition::for_suspension(&cause)?);
+        return match record.is_held() {
+            true => hold_action(context, id, record, cause, entry).map(drop),
+            false => hold::set_index_entry(context, id, Some(entry)),
+        };
     }
     let is_removed = membership::get_device(context.transaction, id.device)?.is_some_and(|device| device.is_removed());
     let end_cause = match &record.decision {
@@ -165,7 +165,7 @@ pub(super) fn cancel_action(
         return Ok(GateReply::Decided { record: skip_stopped_effect(context, &id, record)?, permit: Permit::None });
     };
     if let Some(cause) = find_suspension(context, id.device)? {
-        let entry = IndexEntry { condition: Condition::Suspension, expires_at_ms: hold.expires_at_ms };
+        let entry = IndexEntry { condition: Condition::for_suspension(&cause)?, expires_at_ms: hold.expires_at_ms };
         record.decision.apply(Transition::Cancel)?;
         return hold_action(context, &id, record, cause, entry);
     }

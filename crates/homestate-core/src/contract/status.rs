@@ -62,6 +62,8 @@ pub enum Reason {
     MissingSpend,
     /// Committed: the webhook waits until the cloud's archive has the commit.
     AwaitingArchive,
+    /// Committed: a cancellation came after the commit, which stands.
+    NotCancelled,
 }
 
 /// What became of a committed action's effect. A later variant wins a merge.

@@ -6,7 +6,7 @@ use serde::Deserialize;
 
 use super::{
     Action, ActionRecord, Cause, Charge, Commit, Consistency, ContentHash, Decision, Executor, JsonText, KindPolicy,
-    Outcome, Policy, Process, Report, Spend, Writers, action::compute_hash,
+    Outcome, Policy, Process, Report, Spend, Writers, action::compute_hash, content_hash::refine_hash,
 };
 use crate::{Position, Result, Role, Version, escrow::Funding};
 
@@ -28,16 +28,18 @@ pub(super) fn hash_action(action: &Action) -> Result<ContentHash> {
         executor,
         payload,
     } = action;
-    let payload = payload.as_ref().map(JsonText::normalize).transpose()?;
-    compute_hash(&(
+    let rounded_payload = payload.as_ref().map(JsonText::normalize).transpose()?;
+    let rounded_hash = compute_hash(&(
         (request_id, kind, consistency, reads, accept_conflicts, spend, writes),
-        (idempotency_key, fresh_from, expires_in_s, on_unavailable, executor.resolve(None), payload),
-    ))
+        (idempotency_key, fresh_from, expires_in_s, on_unavailable, executor.resolve(None), rounded_payload),
+    ))?;
+    refine_hash(rounded_hash, payload.as_ref())
 }
 
 /// As [`hash_action`].
 pub(super) fn hash_report(Report { outcome, charged, result, writes }: &Report) -> Result<ContentHash> {
-    compute_hash(&(outcome, charged, result.as_ref().map(JsonText::normalize).transpose()?, writes))
+    let rounded_result = result.as_ref().map(JsonText::normalize).transpose()?;
+    refine_hash(compute_hash(&(outcome, charged, rounded_result, writes))?, result.as_ref())
 }
 
 #[derive(Deserialize)]
@@ -84,6 +86,7 @@ impl From<ActionRecordV1> for ActionRecord {
             DecisionV1::Refused(cause) => Decision::Refused(cause),
             DecisionV1::Committed(commit) => Decision::Committed(Box::new(Commit {
                 is_awaiting_archive: false,
+                is_cancel_requested: false,
                 class: commit.class,
                 executor: commit.executor,
                 process: commit.process,

@@ -2,6 +2,7 @@
 //!
 //! The reads of the service's last commits are a ring of system items, so that a commit rewrites one
 //! slot and a new leader finds them. The authority compares them with the headers of the devices' writes.
+//! A watch that loses its slot before it expires moves to a queue, which only a write with an older read loads.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +16,15 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-/// Of each submitter.
+/// Of each device, and in the ring of the cloud service.
 pub const MAX_WATCHED_ACTIONS: usize = 1024;
 pub const WATCH_DURATION_MS: i64 = 7 * 24 * 3600 * 1000;
 /// Version 1 had this many slots, so they may be out of order.
 const VERSION_1_SLOT_COUNT: usize = 128;
 /// Holds the number of watches ever added. A slot's key appends its index.
 const WATCH_COUNT_KEY: &str = "\0watch";
+/// Holds [`Overflow`]. The key of a queued watch appends its index.
+const OVERFLOW_KEY: &str = "\0watch-overflow";
 /// Longer reads are watched as their common prefix, which may mark an action that was not contested.
 const MAX_WATCHED_NAME_BYTES: usize = 16 << 10;
 
@@ -35,6 +38,57 @@ struct Watch {
 }
 
 impl system::SystemValue for Watch {}
+
+impl Watch {
+    fn is_expired(&self, now_ms: i64) -> bool {
+        now_ms.saturating_sub(self.committed_at_ms) > WATCH_DURATION_MS
+    }
+}
+
+/// The queue of the watches that have left the ring, oldest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Overflow {
+    end_index: u64,
+    first_index: u64,
+    /// Of the newest watch.
+    committed_at_ms: i64,
+}
+
+impl system::SystemValue for Overflow {}
+
+impl Overflow {
+    fn load(view: &mut dyn ItemView) -> Result<Self> {
+        Ok(system::read_value(view, OVERFLOW_KEY, Self::max)?.unwrap_or_default())
+    }
+
+    fn build_key(index: u64) -> String {
+        format!("{OVERFLOW_KEY}/{index}")
+    }
+
+    /// Appends the unexpired watches of the slot `slot_key`, and deletes up to two expired ones.
+    fn take_slot(transaction: &mut dyn Transaction, slot_key: &str, now_ms: i64) -> Result<()> {
+        let previous = Self::load(transaction)?;
+        let mut overflow = previous;
+        for index in (overflow.first_index..overflow.end_index).take(2) {
+            if read_watches(transaction, &Self::build_key(index))?.iter().any(|watch| !watch.is_expired(now_ms)) {
+                break;
+            }
+            system::delete_value(transaction, &Self::build_key(index))?;
+            overflow.first_index += 1;
+        }
+        for watch in read_watches(transaction, slot_key)?.iter().filter(|watch| !watch.is_expired(now_ms)) {
+            system::write_value(transaction, &Self::build_key(overflow.end_index), watch)?;
+            overflow.end_index += 1;
+            overflow.committed_at_ms = overflow.committed_at_ms.max(watch.committed_at_ms);
+        }
+        if overflow == previous { Ok(()) } else { system::write_value(transaction, OVERFLOW_KEY, &overflow) }
+    }
+}
+
+/// A cloud restore can leave several watches in one item.
+fn read_watches(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
+    view.get_item(key)?.iter_values().map(|value| system::decode_value(value)).collect()
+}
 
 impl Read {
     /// Reports whether a write that leaves `key` absent or present changes what this read saw.
@@ -83,6 +137,9 @@ pub(super) fn add_watch(
     };
     let watch = Watch { request_id: request_id.to_owned(), reads, position, committed_at_ms: context.now_ms };
     let sequence = get_watch_count(context.transaction)?;
+    if sequence >= MAX_WATCHED_ACTIONS as u64 {
+        Overflow::take_slot(context.transaction, &build_slot_key(sequence), context.now_ms)?;
+    }
     system::write_value(context.transaction, &build_slot_key(sequence), &watch)?;
     system::write_value(context.transaction, WATCH_COUNT_KEY, &(sequence + 1))
 }
@@ -98,6 +155,7 @@ pub(crate) struct ServiceWatches {
     /// With their sequences.
     watches: Vec<(u64, Watch)>,
     loaded_count: u64,
+    overflow: Overflow,
     /// False once the service may have added a watch.
     pub is_current: bool,
 }
@@ -109,11 +167,13 @@ impl ServiceWatches {
             let count = get_watch_count(view)?;
             let first_sequence = count.saturating_sub(MAX_WATCHED_ACTIONS as u64);
             self.watches.retain(|(sequence, _)| *sequence >= first_sequence);
+            if first_sequence > 0 {
+                self.overflow = Overflow::load(view)?;
+            }
             let mut expired_count = 0;
             for sequence in (first_sequence.max(std::mem::replace(&mut self.loaded_count, count))..count).rev() {
-                for value in view.get_item(&build_slot_key(sequence))?.iter_values() {
-                    let watch: Watch = system::decode_value(value)?;
-                    expired_count += usize::from(now_ms.saturating_sub(watch.committed_at_ms) > WATCH_DURATION_MS);
+                for watch in read_watches(view, &build_slot_key(sequence))? {
+                    expired_count += usize::from(watch.is_expired(now_ms));
                     self.watches.push((sequence, watch));
                 }
                 if expired_count >= VERSION_1_SLOT_COUNT {
@@ -121,8 +181,27 @@ impl ServiceWatches {
                 }
             }
         }
-        self.watches.retain(|(_, watch)| now_ms.saturating_sub(watch.committed_at_ms) <= WATCH_DURATION_MS);
-        Ok(!self.watches.is_empty())
+        self.watches.retain(|(_, watch)| !watch.is_expired(now_ms));
+        Ok(!self.watches.is_empty() || self.has_overflow(now_ms))
+    }
+
+    /// Reports whether an unexpired watch has left the ring.
+    pub fn has_overflow(&self, now_ms: i64) -> bool {
+        self.overflow.end_index > 0 && now_ms.saturating_sub(self.overflow.committed_at_ms) <= WATCH_DURATION_MS
+    }
+
+    /// Returns the watches outside the ring whose commits a reader at `read_position` had not seen.
+    pub fn load_overflow(&self, view: &mut dyn ItemView, read_position: Position, now_ms: i64) -> Result<Self> {
+        let mut watches = Vec::new();
+        for index in (self.overflow.first_index..self.overflow.end_index).rev() {
+            let mut unseen = read_watches(view, &Overflow::build_key(index))?;
+            unseen.retain(|watch| watch.position >= read_position && !watch.is_expired(now_ms));
+            if unseen.is_empty() {
+                break;
+            }
+            watches.extend(unseen.into_iter().map(|watch| (index, watch)));
+        }
+        Ok(Self { watches, ..Self::default() })
     }
 
     pub fn build_selectors(&self) -> SelectorSet<'_> {

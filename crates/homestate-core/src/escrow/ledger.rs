@@ -155,7 +155,7 @@ impl Ledger {
             let balance = holders.get_balance(account, &self.name);
             account.share = clamp_amount(balance);
             // A write-off guessed that the share was spent. What its holder reports afterwards replaces
-            // the guess, except that a closed period keeps its charge and so has paid for a spend.
+            // the guess. A closed period keeps its charge, which pays only for a spend that provably fell there.
             let debt = clamp_amount(-balance);
             let explained = debt.min(account.written_off);
             let prepaid = explained.min(account.written_off_before_period);
@@ -174,18 +174,12 @@ impl Ledger {
 
             if let Some(counters) = holders.get(account.holder, &self.name) {
                 let reported = counters.spent.saturating_sub(account.spent);
-                let prepaid = prepaid.min(reported);
-                if account.spent > account.spent_before_period {
-                    adjustment -= i128::from(prepaid);
-                    charge += i128::from(reported);
-                } else {
-                    let proofs = counters.spent_before.range(..=self.period.start_ms);
-                    let proven = proofs.map(|(_, spent)| spent.saturating_sub(account.spent)).max().unwrap_or(0);
-                    let earlier = proven.clamp(prepaid, reported);
-                    account.spent_before_period += earlier;
-                    past_charge += i128::from(earlier - prepaid);
-                    charge += i128::from(reported - earlier);
-                }
+                let proofs = counters.spent_before.range(..=self.period.start_ms);
+                let proven = proofs.map(|(_, spent)| spent.saturating_sub(account.spent)).max().unwrap_or(0);
+                let earlier = if account.spent > account.spent_before_period { 0 } else { proven.min(reported) };
+                account.spent_before_period += earlier;
+                past_charge += i128::from(earlier.saturating_sub(prepaid));
+                charge += i128::from(reported - earlier);
                 account.spent += reported;
             }
             self.adjustment += adjustment;

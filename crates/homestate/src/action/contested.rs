@@ -40,7 +40,8 @@ pub(super) struct Watches {
     watches: BTreeMap<u64, Watch>,
     /// Every write through this position has been compared with every watch.
     checked_position: Position,
-    saved_position: Position,
+    /// No write under a watched read lies between it and `received_position`. `None` in a store of version 1.
+    saved_position: Option<Position>,
     /// So has every write without a position that this covers.
     checked_unpositioned: VersionVector,
     /// The cursor at the last check. A gap in the log before it may come from this store's own compaction.
@@ -101,10 +102,12 @@ impl Watches {
         let documents = transaction.list_documents::<Watch>(WATCH_PREFIX)?.into_iter();
         let watches: BTreeMap<_, _> =
             documents.filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect();
-        let received_position = transaction.get_knowledge()?.cursor.position;
-        let saved_position = transaction.read_document(CHECKED_POSITION_DOCUMENT)?.unwrap_or(0);
+        let head = transaction.get_knowledge()?.cursor.position;
+        let saved_position: Option<Position> = transaction.read_document(CHECKED_POSITION_DOCUMENT)?;
         let oldest_position = watches.values().map(|watch| watch.position).min().unwrap_or(Position::MAX);
-        let checked_position = oldest_position.max(saved_position).min(received_position);
+        let checked_position = oldest_position.max(saved_position.unwrap_or(0)).min(head);
+        // The last process may have ended between storing a download and checking it.
+        let received_position = if saved_position.is_some() { checked_position } else { head };
         let mut selectors = WatchedSelectors::default();
         watches.values().for_each(|watch| selectors.add_reads(&watch.reads));
         let checked_unpositioned = VersionVector::default();
@@ -142,7 +145,7 @@ impl Watches {
         if record.decided_at_ms.is_some() {
             self.checked_unpositioned = VersionVector::default();
         }
-        self.save_position(transaction)
+        self.save_position(transaction, false)
     }
 
     /// Returns an expired watch, or at the limit the oldest of the most frequent kind, so that timers displace no booking.
@@ -159,9 +162,10 @@ impl Watches {
     /// Returns the request ids of the newly contested actions, and stops watching them.
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
         let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
-        let mut contested = Vec::new();
+        let (mut contested, mut has_changes) = (Vec::new(), false);
         if self.watches.values().any(|watch| !watch.is_expired(now)) {
             let changes = self.collect_changes(transaction, cursor.position)?;
+            has_changes = changes.iter().any(|change| change.position.is_some());
             let mut contested_ids = Vec::new();
             for (&id, watch) in self.watches.iter().filter(|(_, watch)| !changes.is_empty() && !watch.is_expired(now)) {
                 if watch.is_contested(transaction, &changes)? {
@@ -173,7 +177,7 @@ impl Watches {
         }
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
         self.checked_unpositioned = unpositioned;
-        self.save_position(transaction)?;
+        self.save_position(transaction, has_changes)?;
         Ok(contested)
     }
 
@@ -217,12 +221,12 @@ impl Watches {
         Ok(changes)
     }
 
-    fn save_position(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
-        let is_outdated =
-            !(self.saved_position..self.saved_position + MAX_UNSAVED_WRITES).contains(&self.checked_position);
-        if is_outdated && !self.watches.is_empty() {
+    /// With `has_changes`, the next process would take what this store has compacted since for omitted writes.
+    fn save_position(&mut self, transaction: &StoreTransaction<'_>, has_changes: bool) -> Result<()> {
+        let is_recent = |saved: Position| (saved..saved + MAX_UNSAVED_WRITES).contains(&self.checked_position);
+        if !self.watches.is_empty() && (has_changes || !self.saved_position.is_some_and(is_recent)) {
             transaction.write_document(CHECKED_POSITION_DOCUMENT, &self.checked_position)?;
-            self.saved_position = self.checked_position;
+            self.saved_position = Some(self.checked_position);
         }
         Ok(())
     }

@@ -118,14 +118,15 @@ impl Entry {
         self.save(transaction, Progress { phase: self.progress.phase.clone().apply(event), ..self.progress.clone() })
     }
 
-    /// Records that the process `nonce` sends a request for the action.
-    pub fn record_send(&mut self, transaction: &StoreTransaction<'_>, nonce: u64) -> Result<()> {
+    /// Records that the process `nonce` sends a request for the action. Returns whether it is the first.
+    pub fn record_send(&mut self, transaction: &StoreTransaction<'_>, nonce: u64) -> Result<bool> {
         let mut progress = Progress { phase: self.progress.phase.clone().apply(Event::Send), ..self.progress.clone() };
         if let Some(senders) = progress.senders.as_mut().filter(|senders| !senders.contains(&nonce)) {
             senders.insert(0, nonce);
             senders.truncate(MAX_SENDERS);
         }
-        self.save(transaction, progress)
+        let is_first = progress != self.progress;
+        self.save(transaction, progress).map(|()| is_first)
     }
 
     /// Records that another instance of the store may have sent the action and started its effect.

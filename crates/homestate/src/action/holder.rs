@@ -68,8 +68,6 @@ pub(super) struct Holder {
     pub is_restored: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
-    /// The guard is ahead of every backup from before this open.
-    has_advanced_guard: bool,
 }
 
 impl Holder {
@@ -100,16 +98,7 @@ impl Holder {
             guarded = GuardState { commits: guarded.commits, ..stored };
             guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
         }
-        let mut holder = Self {
-            document,
-            saved,
-            location,
-            guarded,
-            replaced,
-            is_restored,
-            is_guard_due,
-            has_advanced_guard: is_restored,
-        };
+        let mut holder = Self { document, saved, location, guarded, replaced, is_restored, is_guard_due };
         holder.save(transaction)?;
         Ok(holder)
     }
@@ -138,7 +127,7 @@ impl Holder {
 
     /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
     pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        (self.is_guard_due, self.has_advanced_guard) = (true, true);
+        self.is_guard_due = true;
         self.guarded.advance(GuardState::read(transaction, self.document.id, self.document.sequence)?);
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
@@ -147,10 +136,9 @@ impl Holder {
         self.save(transaction)
     }
 
-    /// Call it before an action is sent, so that a restored backup does not take that action for unsent. It costs one
-    /// guard write per open, which suffices because a store is copied only while it is closed.
+    /// Call it before a process first sends an action, so that no restored snapshot takes that action for unsent.
     pub fn record_send(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        if self.has_advanced_guard { Ok(()) } else { self.record_guarded_change(transaction) }
+        if self.is_restored { Ok(()) } else { self.record_guarded_change(transaction) }
     }
 
     /// Makes room in the guard, before a submission is evaluated.

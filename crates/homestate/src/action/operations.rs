@@ -13,7 +13,7 @@ use super::{
     EffectHandler, StartedEffect,
     coordinator::Step,
     entry::Entry,
-    progress::{advance_actions, advance_entries, cancel_entry},
+    progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
     submission::track_submission,
 };
 use crate::{Error, Result, Store};
@@ -60,6 +60,7 @@ impl Store {
 
     /// Refuses a held action that was never sent. One that was sent stays held until the gate has
     /// cancelled it, unless the gate committed it first; its effect then does not start.
+    /// A commit that stands has the reason `not_cancelled`. Only the submitter can cancel an action.
     pub fn cancel_action(&self, request_id: &str) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
             let id = ActionId::new(request_id, step.principal.device);
@@ -71,9 +72,19 @@ impl Store {
             if let Some(index) = find_entry(entries, request_id) {
                 cancel_entry(step, entries, index)?;
             }
-            Ok(())
+            let record = match find_entry(entries, request_id) {
+                Some(index) => entries[index].get_record(step.transaction)?,
+                None => contract::get_record(step.transaction, &id)?,
+            };
+            record.map(|record| record_late_cancellation(step, &id, record)).transpose().map(drop)
         })?;
-        self.get_action_status(request_id)
+        let status = self.get_action_status(request_id)?;
+        if status.device != self.get_principal().device {
+            let message =
+                format!("only device {}, which submitted action {request_id:?}, can cancel it", status.device);
+            return Err(homestate_core::Error::PermissionDenied(message).into());
+        }
+        Ok(status)
     }
 
     /// Records the outcome of a committed action, and applies the report's writes with it. The

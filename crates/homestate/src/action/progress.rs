@@ -72,11 +72,16 @@ fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -
     {
         return Ok(false);
     }
-    let Some(record) = entry.get_record(step.transaction)? else { return advance_held_entry(step, entry, is_removed) };
+    let Some(mut record) = entry.get_record(step.transaction)? else {
+        return advance_held_entry(step, entry, is_removed);
+    };
     adopt_decision(step, entry, &record)?;
     // Another instance of this store used the request id for another action.
-    if record.content_hash != entry.submission.content_hash {
+    if !contract::is_same_content(&record.content_hash, &entry.submission.content_hash) {
         return Ok(true);
+    }
+    if entry.progress.phase.is_cancelling() {
+        record = record_late_cancellation(step, &entry.get_action_id(step.principal.device), record)?;
     }
     let is_replicated = replicate_decision(step, entry, &record)?;
     let Some(commit) = record.get_commit() else { return Ok(is_replicated) };
@@ -98,6 +103,7 @@ fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bo
             return refuse_unsent_entry(step, entry, contract::build_removal_cause());
         }
         _ if is_removed => Cause::new(Reason::Cancelling, "the device was removed after it sent the action"),
+        (Phase::Cancelling(_), Some(Decision::Held(hold))) if hold.is_cancel_requested => hold.get_visible_cause(),
         (Phase::Cancelling(_), _) | (Phase::Decided { .. }, _) => return Ok(false),
         // A copy of this store may have sent it.
         (_, Some(Decision::Held(hold))) => {
@@ -134,6 +140,20 @@ pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, in
         return entries.remove(index).delete(step.transaction);
     }
     step.publish_status(entry).map(drop)
+}
+
+/// Notes a cancellation in the record of a commit, from which every replica and interface reports it.
+pub(super) fn record_late_cancellation(
+    step: &mut Step<'_, '_>,
+    id: &ActionId,
+    record: ActionRecord,
+) -> Result<ActionRecord> {
+    if record.get_commit().is_none_or(|commit| commit.is_cancel_requested || commit.outcome == Some(Outcome::NotRun)) {
+        return Ok(record);
+    }
+    let record = contract::apply_transition(step.transaction, id, record, Transition::Cancel)?;
+    step.output.statuses.push(record.get_status(id));
+    Ok(record)
 }
 
 pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: Cause) -> Result<()> {

@@ -135,7 +135,9 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         });
     }
     if let Some(lost) = step.holder.find_lost_commit(step.transaction, &id)? {
-        id.check_content(&lost, &Fingerprint::new(&submission))?;
+        if lost != Fingerprint::new(&submission) {
+            return Err(id.build_content_error().into());
+        }
         return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
     }
     let decision = if step.is_removed()? {
@@ -198,6 +200,9 @@ fn insert_entry<'a>(
         )));
     }
     let is_live = is_held && step.is_connected && step.can_execute(&submission);
+    if is_live {
+        step.holder.record_send(step.transaction)?;
+    }
     let progress = Progress {
         // The session sends a live action next, and so needs no write of its own.
         phase: if is_live { phase.apply(Event::Send) } else { phase },

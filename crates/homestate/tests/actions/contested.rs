@@ -2,7 +2,10 @@
 
 use homestate::{
     action::Action,
-    core::contract::{MAX_WATCHED_ACTIONS, Request},
+    core::{
+        contract::{MAX_WATCHED_ACTIONS, Request},
+        view::ItemView,
+    },
 };
 
 use crate::world::*;
@@ -51,4 +54,59 @@ fn frequent_kind_displaces_no_watch_of_another() {
     world.get_store(PHONE).put("rule/flights", "no red-eye").unwrap();
     [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert!(world.get_status(LAPTOP, "trip").contested);
+}
+
+#[test]
+fn omitted_edit_contests_although_the_process_ended_before_it_checked_the_download() {
+    for (is_concurrent, is_checked) in [(true, false), (false, false), (false, true)] {
+        let mut world = World::create();
+        world.get_store(PHONE).put("rule/flights", "any").unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_committed(&world.submit_and_sync(LAPTOP, build_reading_action(&world, "trip", "book", "rule/")));
+        if is_concurrent {
+            world.get_store(PHONE).put("rule/flights", "no red-eye").unwrap();
+        }
+        world.sync(PHONE);
+        world.get_store(PHONE).put("rule/flights", "no red-eye, please").unwrap();
+        world.sync(PHONE);
+        world.log.compact().unwrap();
+        if !is_checked {
+            // Without access to its guard, a process stores the download and runs no step of its actions.
+            world.devices[LAPTOP].store = world.take_backup(LAPTOP);
+        }
+        world.sync(LAPTOP);
+        if is_checked {
+            world.get_store(LAPTOP).compact().unwrap();
+        }
+        world.restart_device(LAPTOP);
+        world.sync(LAPTOP);
+        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent, "{is_checked}");
+    }
+}
+
+#[test]
+fn service_action_is_watched_for_a_week_however_many_follow_it() {
+    let mut world = World::create();
+    let submit = |world: &mut World, request_id: &str, prefix: &str| {
+        world.send_request(Request::SubmitAction(build_reading_action(world, request_id, "book", prefix))).unwrap();
+    };
+    submit(&mut world, "expired", "rule/");
+    world.advance_time(4 * DAY_MS);
+    submit(&mut world, "seen", "rule/");
+    world.sync(PHONE);
+    submit(&mut world, "trip", "rule/");
+    (0..MAX_WATCHED_ACTIONS + 2).for_each(|index| submit(&mut world, &index.to_string(), "timer/"));
+    let get_flags = |world: &mut World, index| {
+        world.get_store(index).put("rule/flights", "no red-eye").unwrap();
+        [index, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        ["expired", "seen", "trip", "0"].map(|request_id| world.get_status(LAPTOP, request_id).contested)
+    };
+    assert_eq!(get_flags(&mut world, PHONE), [false, false, true, false]);
+
+    world.advance_time(4 * DAY_MS);
+    let count_items = |world: &mut World| world.log.list_items("\0watch", None, usize::MAX).unwrap().len();
+    let item_count = count_items(&mut world);
+    submit(&mut world, "last", "timer/");
+    assert_eq!(count_items(&mut world), item_count, "the expired watch makes room");
+    assert_eq!(get_flags(&mut world, WATCH), [false, true, true, false]);
 }

@@ -374,7 +374,7 @@ fn only_a_concurrent_write_contests_a_commit_of_the_cloud_service() {
     let statuses = world.get_store(WATCH).list_actions().unwrap();
     let contested: Vec<_> =
         statuses.iter().filter(|status| status.contested).map(|status| &status.request_id).collect();
-    assert_eq!(contested, ["concurrent", "large"]);
+    assert_eq!(contested, ["concurrent", "filler0", "large"]);
 }
 
 #[test]

@@ -1,6 +1,11 @@
 //! A guard file that is damaged, truncated or missing, with a current or a restored store.
 
-use std::{fs, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use homestate::{
     Options, Store,
@@ -16,16 +21,41 @@ const RECORD_STRIDE: usize = 256 << 10;
 /// Covers each record of this test.
 const RECORD_BYTES: usize = 128;
 
-#[test]
-fn damaged_guard_never_lets_a_share_be_spent_twice() {
+/// Returns a store with a share of 400 and a guard file in `directory`, its options, and the path of that file.
+fn create_store_with_guard_file(directory: &Path) -> (Store, Options, PathBuf) {
     let mut world = World::create_with_shares([0, 0, 400]);
     let holder =
         escrow::list_ledgers(&mut world.log).unwrap()[0].get_active_account(get_device_id(WATCH)).unwrap().holder;
-    let directory = tempfile::tempdir().unwrap();
-    let (guard, path) = (FileGuard::new(directory.path()), directory.path().join(holder.to_string()));
+    let guard = FileGuard::new(directory);
     guard.store_state(holder, None, &world.devices[WATCH].guard.load_state(holder, None).unwrap().unwrap()).unwrap();
     let options = Options { guard: Arc::new(guard), ..Options::default() };
-    let store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    (world.take_backup(WATCH).copy_to_memory(&options).unwrap(), options, directory.join(holder.to_string()))
+}
+
+#[test]
+fn write_that_is_torn_in_both_copies_keeps_the_share() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, options, path) = create_store_with_guard_file(directory.path());
+    for (request_id, expected_share) in [("milk", 300), ("bread", 200), ("tea", 100)] {
+        let previous = fs::read(&path).unwrap();
+        assert_committed(&store.submit_action(build_purchase(request_id, 100)).unwrap());
+        let (file, written) = (fs::File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
+        let get_header = |bytes: &[u8], offset: usize| bytes.get(offset..offset + 8).map(<[u8]>::to_vec);
+        let mut offsets: Vec<_> = (0..4).map(|index| index * RECORD_STRIDE).collect();
+        offsets.retain(|&offset| get_header(&previous, offset) != get_header(&written, offset));
+        assert_eq!(offsets.len(), 2);
+        offsets.into_iter().for_each(|offset| file.write_all_at(&[0xff; 2], offset as u64 + 9).unwrap());
+        store = store.copy_to_memory(&options).unwrap();
+        let (share, problem) =
+            (store.get_budget(BUDGET).unwrap().local_share, store.get_guard_status().unwrap().problem);
+        assert_eq!((share, problem), (expected_share, None));
+    }
+}
+
+#[test]
+fn damaged_guard_never_lets_a_share_be_spent_twice() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, options, path) = create_store_with_guard_file(directory.path());
     let take_backup = |store: &Store| {
         store.copy_to_memory(&Options { guard: Arc::new(UnavailableGuard), ..Options::default() }).unwrap()
     };

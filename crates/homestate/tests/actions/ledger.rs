@@ -62,6 +62,20 @@ fn share_that_was_written_off_in_an_earlier_period_cannot_overspend_through_a_tr
 }
 
 #[test]
+fn spend_of_a_written_off_share_is_charged_to_the_period_in_which_it_fell() {
+    let mut world = World::create_with_shares([0, 0, 600]);
+    assert_committed(&world.submit(WATCH, build_purchase("before", 100)));
+    write_off_share(&mut world, WATCH);
+    world.split_budget([0; 3]);
+    world.advance_time(7 * DAY_MS);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("trip", 700)));
+    assert_committed(&world.submit(WATCH, build_purchase("after", 450)));
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!((world.get_budget().spent, world.get_budget().exposure), (1150, 150));
+    assert_refused(&world.submit_and_sync(LAPTOP, build_booking("more", 1)), Reason::OverBudget);
+}
+
+#[test]
 fn removed_devices_leave_the_ledger() {
     let mut world = World::create_with_shares([0; 3]);
     for _ in 0..260 {

@@ -1,5 +1,6 @@
 //! Contracts, effects and escrow, between real stores and a real authority.
 
+mod cancellation;
 mod cloud_restore;
 mod contested;
 mod contracts;

@@ -1,6 +1,9 @@
 //! The policy has no way around it.
 
-use homestate::action::{Action, Executor, Outcome, Policy, Reason};
+use homestate::{
+    action::{Action, Executor, Outcome, Policy, Reason},
+    core::{contract::Request, membership},
+};
 
 use crate::world::*;
 
@@ -57,7 +60,7 @@ fn write_under_an_outdated_policy_is_kept_and_flagged_and_is_no_grant() {
             world.sync_all()
         }
         let policy = r#"{"kinds": {"book": {"grant": "rule/new"}}, "writers": {"rule/": {"roles": ["owner"]}}}"#;
-        let request = homestate::core::contract::Request::SetPolicy(serde_json::from_str(policy).unwrap());
+        let request = Request::SetPolicy(serde_json::from_str(policy).unwrap());
         world.send_request(request).unwrap();
         let store = world.get_store(WATCH);
         ["rule/replaced", "rule/new", "note"].into_iter().for_each(|key| _ = store.put(key, "member").unwrap());
@@ -75,5 +78,44 @@ fn write_under_an_outdated_policy_is_kept_and_flagged_and_is_no_grant() {
             assert_eq!((&values[..], item.is_conflict()), (expected_values, is_flagged), "{key}");
         }
         assert_refused(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::NoGrant);
+    }
+}
+
+fn get_sorted_values(world: &World, index: usize, key: &str) -> Vec<String> {
+    let item = world.get_store(index).get(key).unwrap().item;
+    let mut values: Vec<_> = item.iter_values().map(|value| String::from_utf8(value.to_vec()).unwrap()).collect();
+    values.sort_unstable();
+    values
+}
+
+#[test]
+fn unauthorized_write_keeps_every_version_that_it_supersedes() {
+    for case in 0..8 {
+        let [is_relayed, is_removed, has_earlier_write] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut world = World::create();
+        for (index, value) in [(LAPTOP, "aisle"), (PHONE, "window")] {
+            world.get_store(index).put("rule/seat", value).unwrap();
+        }
+        if is_relayed {
+            [LAPTOP, PHONE].into_iter().for_each(|index| world.sync_peers(index, WATCH));
+        } else {
+            world.sync_all();
+        }
+        let store = world.get_store(WATCH);
+        if has_earlier_write {
+            store.put("rule/seat", "first").unwrap();
+        }
+        let token = store.get("rule/seat").unwrap().token;
+        store.save_write(homestate::Write::put("rule/seat", "member").with_replaces(token)).unwrap();
+        if is_removed {
+            world.sync_peers(WATCH, PHONE);
+            world.change_membership(membership::Request::RemoveDevice { device: get_device_id(WATCH) });
+        } else {
+            let policy = serde_json::from_str(r#"{"writers": {"rule/": {"roles": ["owner"]}}}"#).unwrap();
+            world.send_request(Request::SetPolicy(policy)).unwrap();
+            world.sync(WATCH);
+        }
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(get_sorted_values(&world, LAPTOP, "rule/seat"), ["aisle", "member", "window"], "case {case}");
     }
 }

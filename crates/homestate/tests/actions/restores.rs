@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use homestate::{
     action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, OnUnavailable, Outcome, Reason},
-    core::{escrow::MAX_GUARDED_COMMITS, wire::Message},
+    core::{contract::Request, escrow::MAX_GUARDED_COMMITS, wire::Message},
 };
 
 use crate::world::*;
@@ -167,6 +167,25 @@ fn guard_detects_a_restore_that_lost_only_the_sending_of_an_action() {
 }
 
 #[test]
+fn snapshot_of_an_open_store_does_not_refuse_an_action_that_the_gate_has_committed() {
+    for is_held in [false, true] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.submit_and_sync(LAPTOP, build_booking("earlier", 10));
+        if is_held {
+            world.submit(LAPTOP, build_booking("trip", 10));
+        }
+        let snapshot = world.take_backup(LAPTOP);
+        world.connect(LAPTOP);
+        assert_committed(&world.submit(LAPTOP, build_booking("trip", 10)));
+        world.reopen_device(LAPTOP, Some(&snapshot));
+        world.submit(LAPTOP, build_booking("trip", 10));
+        assert_held(&world.get_store(LAPTOP).cancel_action("trip").unwrap(), Reason::Cancelling);
+        world.sync(LAPTOP);
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+    }
+}
+
+#[test]
 fn full_guard_holds_local_actions_and_cancellations_until_a_sync() {
     let mut world = World::create();
     for index in 0..MAX_GUARDED_COMMITS {
@@ -319,6 +338,24 @@ fn restored_cloud_holds_the_gate_until_every_device_has_uploaded() {
         assert_refused(&world.get_status(LAPTOP, "large"), Reason::OverBudget);
         assert_eq!((world.effects.len(), world.get_budget().spent), (1, 600));
         assert_refused(&world.submit_and_sync(LAPTOP, build_booking("share", 201)), Reason::OverBudget);
+    }
+}
+
+#[test]
+fn held_action_names_only_the_devices_that_the_restore_still_awaits() {
+    let mut world = World::create();
+    world.restore_snapshot(world.log.clone());
+    world.send_request(Request::SubmitAction(Action::new("service", "book"))).unwrap();
+    for request_id in ["kept", "cancelled"] {
+        world.submit_and_sync(LAPTOP, Action::new(request_id, "book"));
+    }
+    world.connect(LAPTOP);
+    world.get_store(LAPTOP).cancel_action("cancelled").unwrap();
+    world.sync(PHONE);
+    for request_id in ["service", "kept", "cancelled"] {
+        let detail = world.get_status(LAPTOP, request_id).detail.unwrap();
+        let is_named = [LAPTOP, PHONE, WATCH].map(|index| detail.contains(&get_device_id(index).to_string()));
+        assert_eq!(is_named, [false, false, true], "{request_id}: {detail}");
     }
 }
 

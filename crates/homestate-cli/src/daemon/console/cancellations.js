@@ -1,19 +1,17 @@
-// The actions that this browser has asked to cancel. The gate may commit one first, even days later, and the page
-// must then show it although it needs no other attention.
+// A cancellation that came after the commit needs attention until this browser has dismissed it.
 
-const STORAGE_KEY = "homestate-cancellations";
+const STORAGE_KEY = "homestate-dismissed-cancellations";
 
 const readIds = () => JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[]");
 const getId = ({ device, request_id }) => `${device}/${request_id}`;
 
-export function setCancellationRequested(action, isRequested) {
-  const others = readIds().filter((id) => id !== getId(action));
-  localStorage.setItem(STORAGE_KEY, JSON.stringify(isRequested ? [...others, getId(action)] : others));
+export function dismissLostCancellation(action) {
+  localStorage.setItem(STORAGE_KEY, JSON.stringify([...readIds(), getId(action)]));
 }
 
-/** Adds `is_cancellation_lost` to each action that committed, and was not stopped, after a request to cancel it. */
+/** Adds `is_cancellation_lost` to each action with the reason `not_cancelled` that has not been dismissed. */
 export function markLostCancellations(actions) {
-  const ids = new Set(readIds());
-  const isLost = (action) => ids.has(getId(action)) && action.state === "committed" && action.outcome !== "not_run";
+  const dismissedIds = new Set(readIds());
+  const isLost = (action) => action.reason === "not_cancelled" && !dismissedIds.has(getId(action));
   return actions.map((action) => (isLost(action) ? { ...action, is_cancellation_lost: true } : action));
 }

@@ -1,7 +1,7 @@
 // One function per section. Each maps the fetched state to elements; text is only ever a text node.
 
 import { callOperation } from "./api.js";
-import { setCancellationRequested } from "./cancellations.js";
+import { dismissLostCancellation } from "./cancellations.js";
 import { isDeliberateClick } from "./click-guard.js";
 import { describeAction, formatAge, formatAmount, formatValue } from "./format.js";
 import { Fragment, h } from "./preact.js";
@@ -60,11 +60,9 @@ function renderActionButtons(state, action) {
   const { request_id, device, outcome } = action;
   const createActionButton = (label, operation) => createButton(state, label, request_id, operation);
   const reportOutcome = (outcome) => () => callOperation("action/report", { request_id, report: { outcome } });
-  const cancelAction = () => {
-    setCancellationRequested(action, true);
-    return callOperation("action/cancel", { request_id });
-  };
-  if (device !== state.status.device) return [];
+  const cancelAction = () => callOperation("action/cancel", { request_id });
+  const dismissal = action.is_cancellation_lost ? [createActionButton("Dismiss", async () => dismissLostCancellation(action))] : [];
+  if (device !== state.status.device) return dismissal;
   if (action.state === "held") return action.reason === "cancelling" ? [] : [createActionButton("Cancel", cancelAction)];
   if (outcome === "unknown") {
     return [
@@ -72,7 +70,7 @@ function renderActionButtons(state, action) {
       createActionButton("It did not happen", reportOutcome("failed")),
     ];
   }
-  return action.is_cancellation_lost ? [createActionButton("Dismiss", async () => setCancellationRequested(action, false))] : [];
+  return dismissal;
 }
 
 function renderActions(state) {

@@ -30,3 +30,27 @@ fn action_that_is_retried_across_the_upgrade_is_its_own_duplicate() {
     }
     assert_eq!((laptop.call(&["status"])["held_actions"].take(), fixture.read_effects().len()), (json!(3), 0));
 }
+
+#[test]
+fn gate_decides_the_held_action_of_a_version_1_store_by_its_reads() {
+    for is_rule_changed in [false, true] {
+        let fixture = start_stored_node();
+        let (laptop, reader) = (copy_stored_device(&fixture), join_new_device(&fixture));
+        if is_rule_changed {
+            reader.call(&["put", "rule/red-eye", "never"]);
+            reader.call(&["sync"]);
+        }
+        let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+        fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+        reader.call(&["sync"]);
+        let (exit_code, expected) = match is_rule_changed {
+            true => (4, json!(["stale_read", ["rule/red-eye"], null])),
+            false => (0, json!([null, [], 10_000])),
+        };
+        for device in [&laptop, &reader] {
+            let status = device.run(&["action", "status", "held"]).expect_json(exit_code);
+            assert_eq!(json!(["reason", "changed_keys", "charged"].map(|field| &status[field])), expected);
+        }
+        assert_eq!(reader.get_values("trip/held").len(), usize::from(!is_rule_changed));
+    }
+}

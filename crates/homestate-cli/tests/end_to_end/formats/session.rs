@@ -4,7 +4,7 @@ use std::{fs, io, path::Path, sync::Arc, time::SystemTime};
 
 use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
-use homestate::{BoxedStream, Dialer, Options, TcpDialer, action::MemoryGuard};
+use homestate::{BootTime, BoxedStream, Clock, Dialer, Options, TcpDialer, action::MemoryGuard};
 use homestate_core::limits::MAX_MESSAGE_BYTES;
 use homestate_net::{Acceptor, Connector, Credentials, DeviceIdentity, Framed, Protocol, TlsStream, connect_tcp};
 use homestate_server::credentials::ClusterSecrets;
@@ -27,8 +27,22 @@ fn build_options() -> Options {
     Options { guard: Arc::new(MemoryGuard::default()), request_timeout: TIMEOUT, ..Options::default() }
 }
 
+/// Precedes every fixture, so that no stored action expires as the fixtures age.
+#[derive(Debug)]
+struct StoppedClock;
+
+impl Clock for StoppedClock {
+    fn get_wall_time_ms(&self) -> i64 {
+        0
+    }
+
+    fn get_boot_time(&self) -> BootTime {
+        BootTime { boot_id: 1, uptime_ms: 0 }
+    }
+}
+
 pub async fn sync_device(directory: &Path, address: String) {
-    let options = Options { dialer: Arc::new(FixedDialer(address)), ..build_options() };
+    let options = Options { dialer: Arc::new(FixedDialer(address)), clock: Arc::new(StoppedClock), ..build_options() };
     let device = homestate::Device::open(directory, options).unwrap();
     device.sync().await.unwrap();
     device.close().await;

@@ -64,8 +64,9 @@ impl ActionSession {
                     self.first_sent.insert(request_id.to_owned());
                 }
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
-                entry.record_send(step.transaction, step.process.nonce)?;
-                step.holder.record_send(step.transaction)?;
+                if entry.record_send(step.transaction, step.process.nonce)? {
+                    step.holder.record_send(step.transaction)?;
+                }
                 let sent = SentRequest { request_id, is_cancellation, is_live, revision: entry.revision, sent_at };
                 requests.push((request::Request::Contract(build_request(step, entry)), sent));
                 free_count -= 1;

@@ -21,7 +21,7 @@ These were argued, not measured against each other.
 | The permit of an action that was held | None is issued. The first process that asks gets it after a recheck, and without one the effect is `not_run` at expiry | Naming the process that submitted, which has usually ended, so that no held action would ever run |
 | `get_record` | Returns only decided records | Returning holds too. Callers take a record for a decision, and the code that reports a lost commit would have skipped one that the restored log shows as held |
 | An omitted `executor` | A fourth variant, `Default`, hashed as `none` | `Option<Executor>` breaks each `Action { executor: .. }` that the docs show. Taking `none` for omitted would run an effect that the caller declined |
-| The content hash | Version 1's fields in its encoding, with the payload in its sorted and rounded form | Hashing the text makes a retry across the upgrade other content. The cost: two payloads that differ only beyond 17 digits are duplicates |
+| The content hash | Version 1's fields in its encoding, with the payload in its sorted and rounded form | Hashing the text makes a retry across the upgrade other content. Content with numbers that this rounds has a tagged hash that also covers their digits |
 | A report during a pending effect | Only `succeeded` | Allowing `unknown` too, which a second report then turns into `failed` |
 | An `--exec` that exits 127 | `not_run` only if it is a single command whose program is missing | Every 127: a script that has booked and then mistypes a command exits so too |
 | Who waits for an effect | Only the sync that started it, outside the connection's state machine | Waiting in the exchange, which all callers share, so that each waited for every effect |
@@ -32,8 +32,7 @@ The device compared the live versions, and the authority the headers of all writ
 from the device. Both now call one function on headers. A sender may omit a superseded write, and its successor does not
 say what its author had seen. The authority could decide exactly for every submitter, but that adds two writes to each
 commit and a comparison to each upload, on the main job. So the device takes a superseded version that it never received
-for concurrent. That can mark an action whose rule was edited twice after the commit. It misses such a write
-only if the process ends between storing the download and checking it.
+for concurrent. That can mark an action whose rule was edited twice after the commit.
 
 ## Cost of past actions
 

@@ -41,6 +41,20 @@ change to the protocol, and costs a download of the household for an event that 
 A lost write leaves a gap in its actor's sequences. Uploading across it would make every replica drop a peer's intact copy as
 a duplicate, and filling it with an empty write would give one version two contents. The writes after it get new versions.
 
+## Cost
+
+One release build, with an environment variable that opens the plain VFS and skips the witness, alternating. CPU ms of
+`device_benchmark catch-up`, at a load average of 120 to 150:
+
+| Catch-up | With | Without |
+|---|---|---|
+| Bootstrap | 680, 603, 631 | 621, 701, 567 |
+| 60,000 writes | 362, 344, 336 | 326, 309, 373 |
+| 4,000 writes | 35, 94, 35 | 93, 41, 89 |
+
+The medians of the two long runs differ by 2% and 6%, which this noise cannot resolve. The checksums of pending rows, and the
+query for the previous row that each insert now makes, were in both builds and were not measured.
+
 ## Found on the way
 
 - `secure_delete` does not promise to clear the gap of a rebalanced leaf, so the VFS zeroes that gap when it seals a page.

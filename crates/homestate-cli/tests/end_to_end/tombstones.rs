@@ -1,4 +1,4 @@
-//! Tombstones are kept long enough for a device that was away.
+//! What a delete leaves behind: a tombstone for a device that was away, and no value for a new one.
 
 use crate::support::*;
 
@@ -28,4 +28,21 @@ fn a_bulk_delete_flags_nothing_on_a_device_that_was_away() {
     phone.call(&["sync", "--exec", RECORDING_HANDLER]);
     assert_eq!(phone.get_values("seat"), ["aisle"]);
     assert_eq!(phone.call(&["action", "status", "trip"])["outcome"], "succeeded");
+}
+
+#[test]
+fn a_device_that_joins_after_a_delete_does_not_receive_the_value() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    for command in [&["put", "diary", "Zq7#kW2@xV9!"][..], &["sync"], &["delete", "diary"], &["sync"]] {
+        laptop.call(command);
+    }
+    let tablet = fixture.join_household(&fixture.household, "tablet", "member");
+    tablet.call(&["sync"]);
+    let has_value = |device: &Device| {
+        let files = std::fs::read_dir(&device.directory).unwrap().map(|entry| std::fs::read(entry.unwrap().path()));
+        files.map(Result::unwrap).any(|bytes| bytes.windows(12).any(|window| window == b"Zq7#kW2@xV9!"))
+    };
+    assert_eq!([&laptop, &tablet].map(has_value), [true, false]);
 }

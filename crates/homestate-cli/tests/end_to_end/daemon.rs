@@ -73,9 +73,12 @@ fn http_client_handles_effects_and_a_disconnect_is_unknown() {
     client.post("effect/finish", json!({ "effect_id": effect["effect_id"], "outcome": "succeeded", "charged": 900 }));
     wait_until("the outcome is recorded", || get_status("first")["charged"] == 900);
 
-    client.post("action/submit", json!({ "action": hub.plan_booking("second"), "timeout_s": 0 }));
-    effects.read_event("effect");
-    drop(effects);
+    // A submission waits for its effect, so the handler's side runs beside it.
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.post("action/submit", json!({ "action": hub.plan_booking("second") })));
+        effects.read_event("effect");
+        drop(effects);
+    });
     wait_until("the outcome is unknown", || get_status("second")["outcome"] == "unknown");
 }
 

@@ -59,6 +59,24 @@ was confirmed without it.
   the archive's cursor.
 - The directory store recreates missing parents. A lost mount would have been filled silently and reported as archived.
 - Fleet-wide settings were only in backups at first, so a restore resumed escrow that an incident had revoked.
+- A step's task was named by its request alone. An interrupted `verify-backup` left its result on a node, and a run after
+  objects had been deleted reported that success. Requests now carry a run id.
+
+## Cost
+
+`storm.toml` at scale 0.005 (60 reconnects, 6 nodes, 100 s), one run each, in a development build on a machine with a load
+average of 130 to 190. The tails are noise, so only medians are given. The full-scale storm has not been measured here.
+
+| Archive | Idle time | Median reconnect excess | Server CPU | Requests | Checker |
+|---|---|---|---|---|---|
+| None | | 24 ms | 5.9 s | | passes |
+| 100 ms | 7 days | 14 ms | 7.6 s | 508 | passes |
+| Down | 7 days | 21 ms | 7.5 s | 1,620 | passes |
+| 100 ms | 10 minutes | 91 ms | 7.8 s | 539 | passes |
+| Down | 10 minutes | Until the store returns | 10.3 s | 1,656 | passes |
+
+With 10 minutes, each returning device waits for one archive write, and an outage stops the whole storm. That is why the
+default is 7 days.
 
 ## Left open
 

@@ -30,7 +30,8 @@ fn parse_time_ms(text: &str) -> Result<u64> {
 }
 
 pub async fn export_household(ExportArgs { target, at, with_deletions, location }: ExportArgs) -> Result<Output> {
-    let (request, mut export) = (ExportHousehold { time_ms: at, location, with_deletions }, HouseholdExport::default());
+    let (request, mut export) =
+        (ExportHousehold { run_id: rand::random(), time_ms: at, location, with_deletions }, HouseholdExport::default());
     while !export.done {
         export = target.call(Method::POST, "/export", &request).await?;
     }

@@ -109,3 +109,28 @@ async fn idle_households_damaged_on_two_replicas_are_repaired_beside_an_empty_th
     }
     cluster.processes.wait_until_healthy().await.unwrap();
 }
+
+#[tokio::test]
+async fn household_that_is_damaged_on_every_replica_is_deleted_and_restored_from_the_archive() {
+    let cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let (household, backups) = (cluster.create_household().await, tempfile::tempdir().unwrap());
+    cluster.connect(1, household, 1).await.put("a", VALUE).await.unwrap();
+    assert_eq!(cluster.run_command(&format!("cluster backup --location {}", backups.path().display())).await.0, 0);
+    let leader = cluster.inspect_household(household).await.leader;
+    let expected_items = cluster.admin.get_replica_digest(leader, household).await.unwrap().unwrap().items;
+    for node in 1..=3 {
+        let directory = cluster.processes.get_directory().get_data_directory(node).join("storage/households");
+        wait_until("a checkpoint has stored the value", async || damage_values(&directory) > 0).await;
+    }
+    for command in ["household delete --yes", "cluster restore"] {
+        let (exit_code, document) = cluster.run_command(&format!("{command} --household {household}")).await;
+        assert_eq!(exit_code, 0, "{command}: {document}");
+    }
+    for node in 1..=3 {
+        wait_until("the replica has the intact value", async || {
+            let digest = cluster.admin.get_replica_digest(node, household).await.ok().flatten();
+            digest.is_some_and(|digest| digest.items == expected_items)
+        })
+        .await;
+    }
+}

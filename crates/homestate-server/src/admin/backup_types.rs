@@ -42,6 +42,9 @@ pub struct BackupPlan {
     /// A restore starts from `backup`, even where a shard has a newer one.
     #[serde(default)]
     pub is_backup_chosen: bool,
+    /// Tells the restores of one backup apart.
+    #[serde(default)]
+    pub run_id: u32,
     #[serde(default)]
     pub allow_gaps: bool,
 }
@@ -71,6 +74,8 @@ pub struct StartRestore {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoverShard {
+    /// Random, and the same in each repetition of the request. It keeps an abandoned run's result from a later run.
+    pub run_id: u64,
     /// By default, that of the archive. Without either, only the surviving replica is used.
     pub location: Option<String>,
     pub backup: Option<u64>,
@@ -88,6 +93,8 @@ pub struct RecreateGroup {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VerifyShard {
+    /// As in [`RecoverShard`].
+    pub run_id: u64,
     pub location: String,
     /// By default, the newest.
     pub backup: Option<u64>,
@@ -141,6 +148,8 @@ pub struct ArchiveStopped {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ExportHousehold {
+    /// As in [`RecoverShard`].
+    pub run_id: u64,
     /// Unix time in milliseconds.
     pub time_ms: u64,
     /// By default, that of the archive.

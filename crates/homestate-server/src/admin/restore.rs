@@ -91,6 +91,7 @@ pub async fn start_restore(
         archive,
         full: false,
         is_backup_chosen,
+        run_id: rand::random(),
         allow_gaps,
     }))
 }

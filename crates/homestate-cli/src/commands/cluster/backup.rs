@@ -113,8 +113,13 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
     let backup = args.backup.or(list.backups.last().copied()).context("the location has no complete backup")?;
     ensure!(list.backups.contains(&backup), "the location has no complete backup with id {backup}");
     let verify_shard = async |shard| {
-        let request =
-            VerifyShard { location: location.clone(), backup: args.backup, shard, verification_id: rand::random() };
+        let request = VerifyShard {
+            run_id: rand::random(),
+            location: location.clone(),
+            backup: args.backup,
+            shard,
+            verification_id: rand::random(),
+        };
         run_step(&client, "/v1/admin/backups/verify", &request).await
     };
     let BackupProgress { household_count, snapshot_count, .. } =

@@ -112,7 +112,12 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
     }
     // A shard whose restore was interrupted has a leader again, and its step continues the restore.
     let shards = (0..shard_count).filter(|shard| args.shard.is_empty() || args.shard.contains(shard));
-    let request = RecoverShard { location: args.location.clone(), backup: args.backup, allow_gaps: args.allow_gaps };
+    let request = RecoverShard {
+        run_id: rand::random(),
+        location: args.location.clone(),
+        backup: args.backup,
+        allow_gaps: args.allow_gaps,
+    };
     let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/recover"), &request).await;
     Ok(build_output(run_shard_steps(shards, "restore", args.concurrency, run).await?, "shards", json!(stalled_shards)))
 }

@@ -52,6 +52,9 @@ struct Arguments {
     /// Multiplies the household count of the reconnect benchmark.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
+    /// homestate archives its log to a local S3 server during the reconnect benchmark.
+    #[arg(long)]
+    archive: bool,
     /// The households that Loro and Automerge run. Their documents share nothing.
     #[arg(long, default_value_t = 10)]
     crdt_household_count: usize,

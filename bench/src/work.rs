@@ -46,7 +46,10 @@ impl Work {
         else {
             bail!("{}: expected exactly one item class, action class, cohort and offline group", path.display());
         };
-        let item_count = cohort.item_counts.values().sum();
+        // The peers skip the history before the outage, and start with the items that it would have inserted.
+        let history_days = (workload.run.history_days - offline.offline_days[1]).max(0.0);
+        let inserted_count = history_days * cohort.history_writes_per_day * class.insert_share;
+        let item_count = cohort.item_counts.values().sum::<usize>() + inserted_count as usize;
         ensure!(
             class.delete_share == 0.0
                 && offline.household_share == 1.0

@@ -27,6 +27,7 @@ pub async fn run_reconnects(environment: &Environment) -> Result<Measurements> {
     let mut command = Command::new(find_program(environment, "homestate-sim")?);
     command.arg("run").arg(&environment.arguments.workload).arg("--out").arg(directory.path());
     command.arg(format!("--scale={}", environment.arguments.scale)).stdin(Stdio::null());
+    command.args(environment.arguments.archive.then_some("--archive=s3"));
     os::confine_child(&mut command, &environment.cores.all, None)?;
     let output = command.output().await?;
     let messages = [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes)).concat();

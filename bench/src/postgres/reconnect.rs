@@ -21,6 +21,8 @@ use crate::report::Measurements;
 use crate::work::{Backlog, Model, VersionId, Work};
 
 const POOL_SIZE: usize = 8;
+/// The default of both `autovacuum_vacuum_scale_factor` and `autovacuum_vacuum_insert_scale_factor`.
+const AUTOVACUUM_SCALE_FACTOR: f64 = 0.2;
 
 struct Pool {
     permits: Semaphore,
@@ -120,11 +122,20 @@ pub async fn run_reconnects(environment: &Environment) -> Result<Measurements> {
     let replayed_cpu_s = cluster.read_replayed_cpu_s().await? - start_cpu_s;
     let cpu_s = cluster.read_settled_cpu_s().await? - start_cpu_s;
 
+    cluster.connect(0).await?.batch_execute("VACUUM").await?;
+    let vacuum_cpu_s = cluster.read_settled_cpu_s().await? - start_cpu_s - cpu_s;
+    // Autovacuum would run only once the inserts or the updates reach a share of the rows.
+    let puts = || households.iter().flatten().flat_map(|device| &device.backlog.puts);
+    let update_count = puts().filter(|put| put.replaces.is_some()).count();
+    let threshold = AUTOVACUUM_SCALE_FACTOR * (work.household_count * work.item_count) as f64;
+    let vacuum_share = (update_count.max(puts().count() - update_count) as f64 / threshold).min(1.0);
+
     for devices in &mut households {
         verify_household(work, devices, cluster.get_monitors()).await?;
     }
     Ok(vec![
-        ("server_cpu_ms_per_reconnect", cpu_s * 1e3 / reconnect_count),
+        ("server_cpu_ms_per_reconnect", (cpu_s + vacuum_share * vacuum_cpu_s) * 1e3 / reconnect_count),
+        ("server_cpu_ms_per_reconnect_without_vacuum", cpu_s * 1e3 / reconnect_count),
         ("server_cpu_ms_per_reconnect_without_checkpoint", replayed_cpu_s * 1e3 / reconnect_count),
     ])
 }

@@ -213,6 +213,9 @@ async fn run_phases(
                 );
                 last_progress = Instant::now();
             }
+            if run.settles_history {
+                servers.wait_until_idle().await;
+            }
             servers.set_clocks(get_history_clock_s(workload, time_s)).await?;
             release_barrier(workers, 0.0).await?;
         }

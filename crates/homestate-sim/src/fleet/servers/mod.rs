@@ -271,7 +271,7 @@ impl<'a> Servers<'a> {
     }
 
     /// Records an error if the servers are still busy after `drain_timeout_s`.
-    async fn wait_until_idle(&self) {
+    pub async fn wait_until_idle(&self) {
         let read_cpu_s = || self.servers.iter().map(|server| server.process.read_cpu_time_s()).sum::<f64>();
         let poll = async {
             loop {

@@ -70,6 +70,9 @@ pub struct Run {
     pub history_sync_interval_hours: f64,
     #[serde(default)]
     pub cold_start: bool,
+    /// The servers finish their deferred work after each interval of the history, as they would in real time.
+    #[serde(default)]
+    pub settles_history: bool,
     pub setup_timeout_s: f64,
     pub measured_duration_s: f64,
     pub drain_timeout_s: f64,

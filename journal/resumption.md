@@ -56,7 +56,9 @@ amplification rose from 1.09 to 1.10, which is the overhead of a device's 4 KiB 
 With one shared address, two of three sessions are relayed. On the same workload that raised server CPU per reconnect from
 6.53 to 8.42 ms, and from 6.11 to 7.51 ms in a second pair. A profile showed no hot spot in the relay: half of all time is in
 the kernel, and copies and AES-GCM take about 4% each. So the relay was left alone, and `{node}` in a public address lets
-a device reach its leader through the balancer.
+a device reach its leader through the balancer. In two pairs of concurrent runs on a later build, that lowered the cost from
+9.71 to 7.62 ms and from 10.76 to 9.47 ms. A run without a balancer between them took 7.57 ms. The balancer is the fleet
+runner's; the HAProxy line in the operations guide has not been run.
 
 Splicing the TCP stream at the first node was considered. It saves the cryptography, but needs a connection between nodes
 for each device, and a new TLS handshake at each leader change.

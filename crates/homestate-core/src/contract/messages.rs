@@ -89,6 +89,10 @@ pub enum Request {
         id: ActionId,
         dispatcher: u64,
     },
+    /// Changes the time in the start record, to show a new leader that the attempt still runs.
+    RenewAttempt {
+        id: ActionId,
+    },
     /// Also writes the start record. `dispatcher` is a random id of one attempt, other than 0.
     StartAttempt {
         id: ActionId,

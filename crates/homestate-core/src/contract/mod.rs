@@ -150,6 +150,7 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             return outbox::advance_effect(context, &id, None, retry_window_ms).map(Response::Effect);
         }
         Request::ReleaseEffect { id, dispatcher } => outbox::release_effect(context, &id, dispatcher),
+        Request::RenewAttempt { id } => outbox::renew_attempt(context, &id),
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
         Request::SetPolicy(policy) => policy::set_policy(context, policy),
@@ -191,6 +192,7 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         Request::ApplyDirective(_)
         | Request::CheckEffect { .. }
         | Request::ReleaseEffect { .. }
+        | Request::RenewAttempt { .. }
         | Request::StartAttempt { .. }
         | Request::FinishEffect { .. }
         | Request::SkipEffect { .. }

@@ -217,6 +217,14 @@ pub(super) fn release_effect(context: &mut Context<'_>, id: &ActionId, attempt: 
     }
 }
 
+/// Only for a target that is not idempotent, because a retry window counts from the time in the start record.
+pub(super) fn renew_attempt(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    let mut outbox = get_outbox(context.transaction)?;
+    let Some((_, started_at_ms)) = outbox.get_mut(id).and_then(|entry| entry.start.as_mut()) else { return Ok(()) };
+    *started_at_ms = context.now_ms.max(*started_at_ms + 1);
+    system::write_value(context.transaction, OUTBOX_KEY, &outbox)
+}
+
 /// Ends an effect that may have been sent.
 fn abandon_effect(context: &mut Context<'_>, id: &ActionId) -> Result<EffectState> {
     finish_effect(context, id, Outcome::Unknown.into()).map(|()| EffectState::Ended(Some(Outcome::Unknown)))

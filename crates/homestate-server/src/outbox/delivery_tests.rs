@@ -2,10 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
+use axum::{Router, routing::post};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use homestate_core::contract::{self, Reason};
 use prometheus_client::registry::Registry;
-use tokio::net::TcpSocket;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::Notify,
+};
 
 use super::{capacity::MAX_CONNECTIONS_PER_HOUSEHOLD, fixture::*, *};
 
@@ -202,4 +206,30 @@ async fn idempotent_target_is_not_retried_after_the_action_expired() {
     household.now_ms.store(8 * DAY_MS, Ordering::Relaxed);
     run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
     assert_eq!((receiver.get_request_count(), household.get_status().outcome), (1, Some(Outcome::Unknown)));
+}
+
+#[tokio::test]
+async fn effect_stays_pending_while_a_former_leader_waits_for_its_response() {
+    let (mut receiver, household) = (Receiver::start(&[], None).await, Household::create());
+    let (arrived, released) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
+    let notifications = (arrived.clone(), released.clone());
+    let handle_request = async move || {
+        notifications.0.notify_one();
+        notifications.1.notified().await;
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    (receiver.config.url, receiver.config.timeout_s) = (format!("http://{}/", listener.local_addr().unwrap()), 600);
+    tokio::spawn(axum::serve(listener, Router::new().route("/", post(handle_request))).into_future());
+    let [former, successor] = [(); 2].map(|()| Link::new(&household, None, None));
+    receiver.build_outbox().dispatch_effects(former.clone(), HOUSEHOLD);
+    arrived.notified().await;
+
+    former.is_leader.store(false, Ordering::Relaxed);
+    receiver.build_outbox().dispatch_effects(successor.clone(), HOUSEHOLD);
+    // Three requests are the listing and two looks at the start record.
+    wait_until(|| successor.step_count.load(Ordering::Relaxed) >= 6 || household.get_status().outcome.is_some()).await;
+    assert_eq!(household.get_status().outcome, None);
+    released.notify_one();
+    wait_until(|| household.get_status().outcome.is_some()).await;
+    assert_eq!(household.get_status().outcome, Some(Outcome::Succeeded));
 }

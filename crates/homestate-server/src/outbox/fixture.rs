@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicI64, AtomicUsize, Ordering},
+    sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering},
 };
 
 use axum::{
@@ -101,6 +101,7 @@ impl Household {
 pub struct Link {
     household: Arc<Household>,
     pub step_count: AtomicUsize,
+    pub is_leader: AtomicBool,
     /// The node crashes before this step.
     crash_step: Option<usize>,
     /// This step fails once.
@@ -113,6 +114,7 @@ impl Link {
         Arc::new(Self {
             household: household.clone(),
             step_count: 0.into(),
+            is_leader: true.into(),
             crash_step,
             failing_step,
             crashed: Notify::new(),
@@ -140,7 +142,7 @@ impl OutboxAuthority for Link {
     }
 
     fn is_leader(&self, _: HouseholdId) -> bool {
-        true
+        self.is_leader.load(Ordering::Relaxed)
     }
 
     fn wait_until_resumed(&self, _: HouseholdId) -> BoxFuture<'_, ()> {

@@ -7,6 +7,7 @@ mod capacity;
 mod delivery_tests;
 #[cfg(test)]
 mod fixture;
+mod handover;
 mod message;
 mod metrics;
 mod node;
@@ -26,7 +27,7 @@ use anyhow::{Context, Result};
 use futures::future::BoxFuture;
 use homestate_core::{
     HouseholdId,
-    contract::{ActionId, Command, Delivery, Dispatcher, Input, Outcome, Request, Response},
+    contract::{ActionId, Command, Delivery, Dispatcher, Input, OutboxEntry, Outcome, Request, Response},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -120,7 +121,7 @@ impl Outbox {
             loop {
                 match authority.submit_request(household, Request::GetOutbox).await {
                     Ok(Response::Outbox(entries)) => entries.into_iter().for_each(|(id, entry)| {
-                        outbox.spawn_effect(authority.clone(), (household, id), entry.kind, entry.committed_at_ms);
+                        outbox.spawn_effect(authority.clone(), (household, id), entry);
                     }),
                     _ if authority.is_leader(household) => {
                         sleep(LISTING_RETRY_DELAY).await;
@@ -139,14 +140,16 @@ impl Outbox {
         self: &Arc<Self>,
         authority: Arc<dyn OutboxAuthority>,
         key: (HouseholdId, ActionId),
-        kind: String,
-        committed_at_ms: Option<i64>,
+        OutboxEntry { kind, start, committed_at_ms }: OutboxEntry,
     ) {
         if !register_task(&self.effects, key.clone(), committed_at_ms) {
             return;
         }
         let outbox = self.clone();
         tokio::spawn(async move {
+            if outbox.find_target(&kind).is_some_and(|target| !target.is_idempotent()) {
+                handover::wait_for_predecessor(&*authority, &key, start).await;
+            }
             loop {
                 let outcome = outbox.run_effect(&*authority, key.0, key.1.clone(), &kind).await;
                 outcome.inspect(|&outcome| outbox.counters.add_outcomes(outcome, 1));
@@ -157,6 +160,10 @@ impl Outbox {
         });
     }
 
+    fn find_target(&self, kind: &str) -> Option<&Target> {
+        self.targets.get(kind).or_else(|| self.targets.get(DEFAULT_KIND))
+    }
+
     /// Runs one dispatcher until it stops, and returns the outcome that it recorded.
     async fn run_effect(
         &self,
@@ -165,8 +172,8 @@ impl Outbox {
         id: ActionId,
         kind: &str,
     ) -> Option<Outcome> {
-        let target = self.targets.get(kind).or_else(|| self.targets.get(DEFAULT_KIND));
-        let (mut dispatcher, started_at) = (Dispatcher::new(id, target.map(Target::get_terms)), Instant::now());
+        let target = self.find_target(kind);
+        let (mut dispatcher, started_at) = (Dispatcher::new(id.clone(), target.map(Target::get_terms)), Instant::now());
         let (mut input, mut connection, mut attempt) = (Input::Timer, None, None);
         loop {
             let command = dispatcher.handle_input(input, started_at.elapsed().as_millis() as u64, rand::random());
@@ -200,7 +207,10 @@ impl Outbox {
                 }
                 (Command::Send(dispatch), Some(target)) => {
                     let connection = connection.take().expect("a dispatcher sends only after it has connected");
-                    let delivery = target.send_effect(connection, household, &dispatch).await;
+                    let delivery = tokio::select! {
+                        delivery = target.send_effect(connection, household, &dispatch) => delivery,
+                        never = handover::renew_start(authority, household, &id), if !target.is_idempotent() => match never {},
+                    };
                     self.counters.requests.inc_by(u64::from(delivery != Delivery::NotSent));
                     Input::Delivery(delivery)
                 }

@@ -27,9 +27,9 @@ impl OutboxAuthority for NodeAuthority {
         request: contract::Request,
     ) -> BoxFuture<'_, Result<contract::Response>> {
         Box::pin(async move {
-            use contract::Request::{FinishEffect, GetOutbox, ReleaseEffect};
+            use contract::Request::{FinishEffect, GetOutbox, ReleaseEffect, RenewAttempt};
             // The end of an attempt is recorded through whichever node leads. Only the leader starts one.
-            let is_outcome = matches!(request, FinishEffect { .. } | ReleaseEffect { .. });
+            let is_outcome = matches!(request, FinishEffect { .. } | ReleaseEffect { .. } | RenewAttempt { .. });
             ensure!(is_outcome || request == GetOutbox || !self.0.is_outbox_paused(), "the outbox is paused");
             let (operator, request) = (Principal::for_cloud(Role::Owner), Request::Contract(request));
             let response = match is_outcome {

@@ -97,6 +97,10 @@ impl Target {
         })
     }
 
+    pub fn is_idempotent(&self) -> bool {
+        self.get_terms().retry_window_ms.is_some()
+    }
+
     pub fn get_terms(&self) -> TargetTerms {
         TargetTerms { retry_window_ms: self.retry_window_ms }
     }

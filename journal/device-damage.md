@@ -57,6 +57,9 @@ query for the previous row that each insert now makes, were in both builds and w
 
 ## Found on the way
 
+- A false report: SQLite reads the file's header without a lock when it opens a connection, and the read connection opens
+  exactly when the writer is busy, so a checkpoint could tear that page. A test that opens connections during checkpoints
+  failed in 2 of 4 runs. That one read is no longer judged.
 - `secure_delete` does not promise to clear the gap of a rebalanced leaf, so the VFS zeroes that gap when it seals a page.
 - A test expected `verify` to report every flip in the database. A page that the WAL or the open has replaced is no longer
   damage, and the test now counts those.

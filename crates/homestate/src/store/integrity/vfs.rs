@@ -189,7 +189,10 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
         unsafe { buffer.copy_from_nonoverlapping(bytes.as_ptr().cast(), length) };
         condition
     };
-    if let Some(monitor) = monitor.as_ref().filter(|_| condition != Condition::Intact) {
+    // An open reads the header without a lock, so a checkpoint may tear that read. SQLite takes only the page
+    // size from it, and reads the page again under a lock.
+    let Some(monitor) = monitor else { return SQLITE_OK };
+    if condition != Condition::Intact {
         monitor.set_damaged(true);
     }
     if condition == Condition::Damaged { SQLITE_IOERR_DATA } else { SQLITE_OK }
@@ -217,4 +220,38 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
 
 fn get_page_number(offset: u64) -> u32 {
     (offset / PAGE_BYTES as u64) as u32 + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard, store::database};
+
+    #[test]
+    fn a_connection_that_opens_during_a_checkpoint_finds_no_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let guard = std::sync::Arc::new(MemoryGuard::default());
+        let options = Options { guard, sync_to_disk: false, ..Options::default() };
+        let store = Store::create(directory.path(), principal, &options).unwrap();
+        let files = store.files.as_ref().unwrap();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                // Each put changes the size of the database, which is in the first page.
+                for index in 0..4000 {
+                    store.put(&format!("note/{index}"), vec![1; 5000]).unwrap();
+                    database::release_disk_space(store.writer.lock().get_idle_connection().unwrap()).unwrap();
+                }
+            });
+            for index in 0u32.. {
+                let connection = super::open_checked(&directory.path().join("store.sqlite"), &files.monitor).unwrap();
+                if index % 16 == 0 {
+                    database::query_count(&connection, "SELECT count(*) FROM pending").unwrap();
+                }
+                if writer.is_finished() {
+                    break;
+                }
+            }
+        });
+        assert!(!files.monitor.is_damaged());
+    }
 }

@@ -79,6 +79,8 @@ pub struct Charge {
     pub refunds: BTreeMap<String, u64>,
     /// What the authority has returned to the ledger, or if negative, charged beyond `spend.amount`.
     pub credited: i64,
+    /// How often `credited` has changed. It moves in both directions, and a device may upload an outdated copy.
+    pub credit_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,7 +149,9 @@ impl Decision {
                 commit.add_refund(refund_id, amount)?
             }
             (Self::Committed(commit), Transition::Credit(credited)) => {
-                commit.charge.iter_mut().for_each(|charge| charge.credited = credited);
+                if let Some(charge) = &mut commit.charge {
+                    (charge.credit_count, charge.credited) = (charge.credit_count.saturating_add(1), credited);
+                }
             }
             (Self::Committed(commit), Transition::Contest) => commit.is_contested = true,
             (Self::Committed(commit), Transition::AwaitArchive(is_waiting)) => commit.is_awaiting_archive = is_waiting,
@@ -173,7 +177,7 @@ impl Hold {
 
 impl Charge {
     pub(super) fn new(spend: Spend, funding: Funding) -> Self {
-        Self { spend, funding, reported: None, refunds: BTreeMap::new(), credited: 0 }
+        Self { spend, funding, reported: None, refunds: BTreeMap::new(), credited: 0, credit_count: 0 }
     }
 }
 
@@ -238,11 +242,8 @@ impl Commit {
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);
-            // Only the authority changes it, from 0: down for an overcharge, and otherwise up.
-            charge.credited = match (charge.credited, other.credited) {
-                (0, credited) | (credited, 0) => credited,
-                (left, right) => left.max(right),
-            };
+            (charge.credit_count, charge.credited) =
+                (charge.credit_count, charge.credited).max((other.credit_count, other.credited));
         }
     }
 

@@ -97,6 +97,7 @@ impl From<ActionRecordV1> for ActionRecord {
                     reported,
                     refunds,
                     credited: credited.try_into().unwrap_or(i64::MAX),
+                    credit_count: 0,
                 }),
                 outcome: commit.outcome,
                 stop_cause: commit.not_run_cause,

@@ -171,3 +171,32 @@ fn refund_credits_the_period_that_was_charged() {
         assert_eq!(world.get_budget().spent, expected_spent);
     }
 }
+
+#[test]
+fn outdated_copy_of_a_record_moves_no_money() {
+    // The first report is credited before the laptop goes offline, and the authority then moves the credit back.
+    for is_overcharged in [false, true] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.effect_outcome = Some(Outcome::Unknown);
+        world.submit_and_sync(LAPTOP, build_effect(build_booking("trip", 300)));
+        world.sync(PHONE);
+        let overcharge = Report { charged: Some(340), ..Outcome::Succeeded.into() };
+        let report = if is_overcharged { overcharge } else { Outcome::Failed.into() };
+        world.get_store(LAPTOP).report_outcome("trip", report).unwrap();
+        (0..2).for_each(|_| world.sync(LAPTOP));
+        if is_overcharged {
+            let (request_id, refund_id) = ("trip".into(), "fee".into());
+            world
+                .send_request(homestate::core::contract::Request::Refund { request_id, refund_id, amount: 40 })
+                .unwrap();
+        } else {
+            world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+            world.sync(PHONE);
+        }
+        assert_eq!(world.get_budget().spent, 300);
+        // Any change by the laptop rewrites its whole copy of the record.
+        world.get_store(LAPTOP).cancel_action("trip").unwrap();
+        world.sync(LAPTOP);
+        assert_eq!((world.get_budget().spent, world.get_status(LAPTOP, "trip").charged), (300, Some(300)));
+    }
+}

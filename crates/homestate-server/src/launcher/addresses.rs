@@ -13,8 +13,8 @@ use crate::{
 const DEFAULT_BASE_PORT: u16 = 7400;
 const LOOPBACK_HOST: &str = "127.0.0.1";
 /// Below the ports that the kernel assigns to outgoing connections, so that a stopped node's ports
-/// are still free when it starts again.
-const AUTOMATIC_PORTS: std::ops::Range<u16> = 10_000..32_000;
+/// are still free when it starts again. Those start at 32,768 by default, and at 16,384 on some systems.
+const AUTOMATIC_PORTS: std::ops::Range<u16> = 1_100..16_000;
 
 /// Returns the host in a form that is equal for equal hosts, as far as that needs no DNS.
 fn normalize_host(host: &str) -> Result<String> {

@@ -102,14 +102,14 @@ impl Cloud {
         self.archive.as_ref().is_none_or(|archive| archive.time_ms >= time_ms)
     }
 
-    fn iter_clusters(&mut self) -> impl Iterator<Item = &mut Cluster> {
+    pub fn iter_clusters(&mut self) -> impl Iterator<Item = &mut Cluster> {
         self.old_clusters.iter_mut().chain([&mut self.cluster])
     }
 
     pub fn run_step(&mut self, duration_ms: u64) -> Result<()> {
         self.now_ms += duration_ms;
         self.iter_clusters().for_each(|cluster| cluster.world.run_for(duration_ms));
-        self.cluster.update_reference()?;
+        self.iter_clusters().try_for_each(Cluster::update_reference)?;
         if let Some(archive) = &mut self.archive {
             archive.run_step(&mut self.cluster, self.now_ms)?;
         }
@@ -122,14 +122,21 @@ impl Cloud {
         old_cluster.unwrap_or(&mut self.cluster).open_session(&self.settings, household, principal)
     }
 
-    /// Submits to any node of the current cluster that serves the household.
+    /// Submits to any node that serves the household in the cluster of `generation`.
     pub fn submit_call(
         &mut self,
+        generation: u64,
         household: HouseholdId,
         principal: Principal,
         request: Request,
     ) -> Option<(NodeId, Caller)> {
-        self.cluster.submit_call(&self.settings, household, principal, request)
+        let mut clusters = self.old_clusters.iter_mut().chain([&mut self.cluster]);
+        clusters.find(|cluster| cluster.generation == generation)?.submit_call(
+            &self.settings,
+            household,
+            principal,
+            request,
+        )
     }
 
     /// Steps the true wall clock, and has the operator confirm that.

@@ -82,7 +82,7 @@ impl Household {
                 self.history.count_event("cloud.compaction");
                 cloud.cluster.compact_household(self.id)?;
             }
-            15 => self.request_split(cloud)?,
+            15 => self.request_split(cloud),
             16 if is_other_device => {
                 // An amount above the share is refused, which is as good a test.
                 let (recipient, amount) = (self.devices[other].get_id(), self.random.random_range(1..100));
@@ -92,8 +92,8 @@ impl Household {
             }
             17 | 18 if self.kinds.contains(Kind::DeviceRestore) => self.advance_device_restore(cloud, index)?,
             19 if self.kinds.contains(Kind::DeviceCopy) && self.has_room() => self.copy_store(index)?,
-            20 if self.kinds.contains(Kind::Enrollment) && self.has_room() => self.request_enrollment(cloud)?,
-            21 if self.kinds.contains(Kind::Removal) && is_other_device => self.request_removal(cloud, index, other)?,
+            20 if self.kinds.contains(Kind::Enrollment) && self.has_room() => self.request_enrollment(cloud),
+            21 if self.kinds.contains(Kind::Removal) && is_other_device => self.request_removal(cloud, index, other),
             22 | 23 if self.kinds.contains(Kind::Refund) => self.request_refund(cloud, index)?,
             24..27 if self.kinds.contains(Kind::DeviceDamage) => self.damage_store(cloud, index)?,
             _ => {}
@@ -171,16 +171,18 @@ impl Household {
     }
 
     /// Half of the time, hides what the archive will lack from most devices, and enrolls one that will see it.
-    pub fn handle_archive_outage(&mut self, cloud: &mut Cloud) -> Result<()> {
+    pub fn handle_archive_outage(&mut self, cloud: &mut Cloud) {
         if self.random.random() {
-            return Ok(());
+            return;
         }
         for index in 0..self.devices.len() {
             if self.random.random_bool(0.7) {
                 self.change_links(index, false, false);
             }
         }
-        if self.kinds.contains(Kind::Enrollment) && self.has_room() { self.request_enrollment(cloud) } else { Ok(()) }
+        if self.kinds.contains(Kind::Enrollment) && self.has_room() {
+            self.request_enrollment(cloud);
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -194,7 +196,6 @@ impl Household {
 
     /// The cloud has returned to its state at `archive_ms`.
     pub fn handle_restore(&mut self, archive_ms: u64, is_old_cluster_running: bool) {
-        self.dispatchers.stop_all();
         self.history.record_restore(archive_ms);
         if is_old_cluster_running {
             self.old_cluster_start_ns.get_or_insert(self.history.read_clock_ns());

@@ -283,3 +283,28 @@ impl HostDriver {
         Ok(HostState::Active)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::{Role, contract};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn failed_assertion_ends_the_sessions_and_calls_of_its_household_and_does_not_unwind() {
+        let (settings, household) = (HostSettings::draw(&mut SmallRng::seed_from_u64(0)), HouseholdId::default());
+        let archive_progress = ArchiveProgress::Disabled;
+        let io =
+            SimulatedIo { settings: &settings, household, storage: None, shard_time_ms: Some(0), archive_progress };
+        let (mut host, principal) = (Host::new(household, EpochId(1)), Principal::for_cloud(Role::Owner));
+        let (socket, caller) = (Socket::new(Waker::default(), 0, 1), Caller::default());
+        host.open_session(&io, 0, principal.clone(), socket.clone());
+        host.submit_call(&io, 0, principal, Request::Contract(contract::Request::GetOutbox), caller.clone());
+        let error = host.run_step(&io, Input { has_permit: true, ..Input::default() }).unwrap_err();
+        assert!(matches!(&error, HostError::AssertionFailed(text) if text.contains("requested no permit")), "{error}");
+        host.stop(&io, &error);
+        assert_eq!(socket.take_message(), Some(Message::Close(CloseReason::Unavailable)));
+        assert!(matches!(caller.take(), Some(Err(NodeError::Unavailable(_)))));
+    }
+}

@@ -23,27 +23,34 @@ pub struct OperatorRequest {
     household: HouseholdId,
     role: Role,
     request: Request,
+    /// Of the only cluster that may answer. `None` follows each restore.
+    generation: Option<u64>,
     attempt: Option<Attempt>,
 }
 
 impl OperatorRequest {
     /// Sends the first attempt, if a node serves the household.
-    pub fn send(household: HouseholdId, request: Request, cloud: &mut Cloud) -> Result<Self> {
-        Self::send_as(Role::Owner, household, request, cloud)
+    pub fn send(household: HouseholdId, request: Request, cloud: &mut Cloud) -> Self {
+        Self::send_to(None, Role::Owner, household, request, cloud)
     }
 
-    pub fn send_as(role: Role, household: HouseholdId, request: Request, cloud: &mut Cloud) -> Result<Self> {
-        let mut request = Self { household, role, request, attempt: None };
-        request.repeat(cloud)?;
-        Ok(request)
+    pub fn send_to(
+        generation: Option<u64>,
+        role: Role,
+        household: HouseholdId,
+        request: Request,
+        cloud: &mut Cloud,
+    ) -> Self {
+        let mut request = Self { household, role, request, generation, attempt: None };
+        request.repeat(cloud);
+        request
     }
 
     /// The previous attempt may still be evaluated, even after this one.
-    pub fn repeat(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let call = cloud.submit_call(self.household, Principal::for_cloud(self.role), self.request.clone());
-        let (generation, start_ms) = (cloud.cluster.generation, cloud.now_ms);
+    pub fn repeat(&mut self, cloud: &mut Cloud) {
+        let (generation, start_ms) = (self.generation.unwrap_or(cloud.cluster.generation), cloud.now_ms);
+        let call = cloud.submit_call(generation, self.household, Principal::for_cloud(self.role), self.request.clone());
         self.attempt = call.map(|(node, caller)| Attempt { node, generation, caller, start_ms });
-        Ok(())
     }
 
     /// Returns the node of the current attempt.
@@ -51,21 +58,23 @@ impl OperatorRequest {
         self.attempt.as_ref().map(|attempt| attempt.node)
     }
 
-    /// Returns the answer of the current cluster's authority, which may be an error.
-    pub fn poll_result(&mut self, cloud: &mut Cloud) -> Result<Option<homestate_core::Result<Response>>> {
-        if let Some(attempt) = self.attempt.as_ref().filter(|attempt| attempt.generation == cloud.cluster.generation) {
+    /// Returns the authority's answer, which may be an error.
+    pub fn poll_result(&mut self, cloud: &mut Cloud) -> Option<homestate_core::Result<Response>> {
+        let generation = self.generation.unwrap_or(cloud.cluster.generation);
+        if let Some(attempt) = self.attempt.as_ref().filter(|attempt| attempt.generation == generation) {
             match attempt.caller.take() {
-                Some(Ok(response)) => return Ok(Some(Ok(response))),
-                Some(Err(NodeError::Core(error))) => return Ok(Some(Err(error))),
-                None if cloud.now_ms - attempt.start_ms < RESPONSE_TIMEOUT_MS => return Ok(None),
+                Some(Ok(response)) => return Some(Ok(response)),
+                Some(Err(NodeError::Core(error))) => return Some(Err(error)),
+                None if cloud.now_ms - attempt.start_ms < RESPONSE_TIMEOUT_MS => return None,
                 _ => {}
             }
         }
-        self.repeat(cloud).map(|()| None)
+        self.repeat(cloud);
+        None
     }
 
     /// As [`Self::poll_result`], and an error fails the seed.
     pub fn poll_response(&mut self, cloud: &mut Cloud) -> Result<Option<Response>> {
-        Ok(self.poll_result(cloud)?.transpose()?)
+        Ok(self.poll_result(cloud).transpose()?)
     }
 }

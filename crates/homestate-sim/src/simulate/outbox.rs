@@ -1,12 +1,13 @@
 //! The webhook targets, and the I/O of the production [`Dispatcher`].
 //!
-//! A dispatcher can crash at any step, and a second one can start for the same effect, as after an election.
+//! A dispatcher can crash at any step, and a second one can start for the same effect, as after an election. Each
+//! belongs to one cluster, so those of a replaced cluster keep sending for as long as it runs.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use homestate_core::{
-    HouseholdId,
+    HouseholdId, Role,
     contract::{self, ActionId, Command, Delivery, Dispatch, Dispatcher, Input, Outcome, TargetTerms},
     request::{Request, Response},
 };
@@ -28,6 +29,7 @@ enum PendingInput {
 }
 
 struct Task {
+    generation: u64,
     action: ActionId,
     dispatcher: Dispatcher,
     pending: PendingInput,
@@ -45,10 +47,6 @@ impl Dispatchers {
         self.running.is_empty()
     }
 
-    pub fn stop_all(&mut self) {
-        self.running.clear();
-    }
-
     pub fn run_step(
         &mut self,
         household: HouseholdId,
@@ -57,8 +55,16 @@ impl Dispatchers {
         history: &mut History,
     ) -> Result<()> {
         let has_faults = cloud.settings.has_faults;
-        for (action, entry) in contract::get_outbox(cloud.cluster.reference.get_log(household))? {
-            let is_running = self.running.iter().any(|task| task.action == action);
+        let mut outboxes = BTreeMap::new();
+        for cluster in cloud.iter_clusters() {
+            outboxes.insert(cluster.generation, contract::get_outbox(cluster.reference.get_log(household))?);
+        }
+        self.running.retain(|task| outboxes.contains_key(&task.generation));
+        let entries = outboxes
+            .into_iter()
+            .flat_map(|(generation, outbox)| outbox.into_iter().map(move |entry| (generation, entry)));
+        for (generation, (action, entry)) in entries {
+            let is_running = self.running.iter().any(|task| task.action == action && task.generation == generation);
             let start_share = match (is_running, has_faults) {
                 (false, false) => 1.0,
                 (false, true) => 0.2,
@@ -69,7 +75,12 @@ impl Dispatchers {
                 let retry_window_ms = (entry.kind == IDEMPOTENT_KIND).then_some(RETRY_WINDOW_MS);
                 let target = (entry.kind != KIND_WITHOUT_TARGET).then_some(TargetTerms { retry_window_ms });
                 let pending = PendingInput::Scheduled { due_ms: 0, input: Input::Timer };
-                self.running.push(Task { dispatcher: Dispatcher::new(action.clone(), target), action, pending });
+                self.running.push(Task {
+                    generation,
+                    dispatcher: Dispatcher::new(action.clone(), target),
+                    action,
+                    pending,
+                });
             }
         }
         for mut task in std::mem::take(&mut self.running) {
@@ -91,9 +102,13 @@ impl Dispatchers {
             if let Some(input) = input {
                 let schedule_input = |delay_ms, input| PendingInput::Scheduled { due_ms: now_ms + delay_ms, input };
                 task.pending = match task.dispatcher.handle_input(input, now_ms, random.random()) {
-                    Command::Submit(request) => {
-                        PendingInput::Response(OperatorRequest::send(household, Request::Contract(request), cloud)?)
-                    }
+                    Command::Submit(request) => PendingInput::Response(OperatorRequest::send_to(
+                        Some(task.generation),
+                        Role::Owner,
+                        household,
+                        Request::Contract(request),
+                        cloud,
+                    )),
                     Command::Connect => {
                         schedule_input(0, Input::Connection { is_open: !has_faults || random.random_bool(0.8) })
                     }

@@ -61,20 +61,13 @@ impl fmt::Debug for PendingRequest {
 
 impl Household {
     /// The operator sends it unless `device` names the index of a store.
-    fn send_request(
-        &mut self,
-        cloud: &mut Cloud,
-        purpose: Purpose,
-        device: Option<usize>,
-        request: Request,
-    ) -> Result<()> {
+    fn send_request(&mut self, cloud: &mut Cloud, purpose: Purpose, device: Option<usize>, request: Request) {
         self.history.log(format_args!("{purpose:?} is requested by store {device:?}"));
         let sender = match device {
             Some(index) => Sender::Device(index, request),
-            None => Sender::Operator(OperatorRequest::send(self.id, request, cloud)?),
+            None => Sender::Operator(OperatorRequest::send(self.id, request, cloud)),
         };
         self.requests.push(PendingRequest { start_ns: self.history.read_clock_ns(), purpose, sender });
-        Ok(())
     }
 
     pub fn request_creation(&mut self, cloud: &mut Cloud) -> Result<()> {
@@ -95,21 +88,22 @@ impl Household {
             setup,
         };
         self.history.record(Operation::SetBudget { budget: 0, limit: BUDGET_LIMIT, escrow_cap: ESCROW_CAP });
-        self.send_request(cloud, Purpose::Creation, None, Request::Membership(request))
+        self.send_request(cloud, Purpose::Creation, None, Request::Membership(request));
+        Ok(())
     }
 
     /// Enrolls the first devices.
-    pub fn request_devices(&mut self, cloud: &mut Cloud) -> Result<()> {
+    pub fn request_devices(&mut self, cloud: &mut Cloud) {
         let is_small = self.kinds.contains(Kind::Households) || self.kinds.contains(Kind::Enrollment);
-        (0..self.random.random_range(2..=if is_small { 2 } else { 4 })).try_for_each(|_| self.request_enrollment(cloud))
+        (0..self.random.random_range(2..=if is_small { 2 } else { 4 })).for_each(|_| self.request_enrollment(cloud))
     }
 
-    pub fn request_enrollment(&mut self, cloud: &mut Cloud) -> Result<()> {
+    pub fn request_enrollment(&mut self, cloud: &mut Cloud) {
         self.last_device.0 += 1;
         self.request_invite(cloud, self.last_device)
     }
 
-    fn request_invite(&mut self, cloud: &mut Cloud, device: DeviceId) -> Result<()> {
+    fn request_invite(&mut self, cloud: &mut Cloud, device: DeviceId) {
         let (secret_hash, member) = ([device.0 as u8; 32], MEMBER.to_owned());
         let request = membership::Request::CreateInvite {
             secret_hash,
@@ -120,7 +114,7 @@ impl Household {
         self.send_request(cloud, Purpose::Invite(device), None, Request::Membership(request))
     }
 
-    pub fn request_split(&mut self, cloud: &mut Cloud) -> Result<()> {
+    pub fn request_split(&mut self, cloud: &mut Cloud) {
         let devices: std::collections::BTreeSet<_> = self.devices.iter().map(SimulatedDevice::get_id).collect();
         let max_share = ESCROW_CAP / devices.len() as u64;
         let remaining = devices.into_iter().filter(|device| !self.history.outcomes.removed_devices.contains(device));
@@ -135,7 +129,7 @@ impl Household {
 
     /// The device keeps working, and its peers relay its writes until they learn of the removal. An operator's removal
     /// would end a restore hold without the device's report, so in a seed that restores the device `owner` requests it.
-    pub fn request_removal(&mut self, cloud: &mut Cloud, index: usize, owner: usize) -> Result<()> {
+    pub fn request_removal(&mut self, cloud: &mut Cloud, index: usize, owner: usize) {
         let (device, removed_devices) = (self.devices[index].get_id(), &mut self.history.outcomes.removed_devices);
         let is_pending = self.requests.iter().any(|request| matches!(request.purpose, Purpose::Removal(_)));
         let is_known = self.devices[index].has_synchronized && self.devices[owner].has_synchronized;
@@ -144,7 +138,7 @@ impl Household {
             || removed_devices.contains(&self.devices[owner].get_id())
             || !removed_devices.insert(device)
         {
-            return Ok(());
+            return;
         }
         self.history.count_event("device.removal");
         let sender = (self.kinds.contains(Kind::CloudRestore) || self.random.random()).then_some(owner);
@@ -169,13 +163,14 @@ impl Household {
         self.history.record(Operation::Refund { action, amount });
         let request =
             contract::Request::Refund { request_id: status.request_id.clone(), refund_id: "refund".into(), amount };
-        self.send_request(cloud, Purpose::Refund { action, amount }, Some(index), Request::Contract(request))
+        self.send_request(cloud, Purpose::Refund { action, amount }, Some(index), Request::Contract(request));
+        Ok(())
     }
 
     pub fn advance_requests(&mut self, cloud: &mut Cloud) -> Result<()> {
         for mut request in std::mem::take(&mut self.requests) {
             let result = match &mut request.sender {
-                Sender::Operator(operator) => operator.poll_result(cloud)?,
+                Sender::Operator(operator) => operator.poll_result(cloud),
                 Sender::Device(index, message) => {
                     let is_removed = self.history.outcomes.removed_devices.contains(&self.devices[*index].get_id());
                     if is_removed {
@@ -209,7 +204,7 @@ impl Household {
                 let hash = [device.0 as u8; 32];
                 let request =
                     membership::Request::Enroll { secret_hash: hash, device, name: "device".into(), key_hash: hash };
-                self.send_request(cloud, Purpose::Enrollment(device), None, Request::Membership(request))?;
+                self.send_request(cloud, Purpose::Enrollment(device), None, Request::Membership(request));
             }
             (Purpose::Enrollment(device), Ok(_)) => self.add_device(cloud, device)?,
             (Purpose::Removal(removed), Ok(_)) => {
@@ -236,7 +231,7 @@ impl Household {
             // A restore holds budgets, and can lose an invite.
             (Purpose::Split, Err(Error::PermissionDenied(_))) if cloud.was_restored() => {}
             (Purpose::Enrollment(device), Err(Error::PermissionDenied(_))) if cloud.was_restored() => {
-                self.request_invite(cloud, device)?
+                self.request_invite(cloud, device)
             }
             // The split may name a device that was removed meanwhile, or whose enrollment a restore has lost.
             (Purpose::Split, Err(Error::InvalidInput(_) | Error::NotFound(_)))

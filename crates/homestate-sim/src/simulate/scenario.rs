@@ -83,9 +83,9 @@ impl Scenario {
     fn set_up(&mut self) -> Result<()> {
         self.households.iter_mut().try_for_each(|household| household.request_creation(&mut self.cloud))?;
         self.run_until("the households' creation", |household, _| Ok(!household.has_requests()))?;
-        self.households.iter_mut().try_for_each(|household| household.request_devices(&mut self.cloud))?;
+        self.households.iter_mut().for_each(|household| household.request_devices(&mut self.cloud));
         self.run_until("the devices' enrollment", |household, _| Ok(!household.has_requests()))?;
-        self.households.iter_mut().try_for_each(|household| household.request_split(&mut self.cloud))?;
+        self.households.iter_mut().for_each(|household| household.request_split(&mut self.cloud));
         self.run_until("the first sync", Household::poll_full_sync)?;
         // A restore returns to no earlier state than this.
         self.households.iter_mut().for_each(|household| household.setup_end_ms = self.cloud.now_ms);
@@ -133,7 +133,7 @@ impl Scenario {
                 self.count_event("cloud.directive");
                 self.cloud.set_escrow_revoked(self.random.random());
             }
-            4..7 => self.toggle_archive()?,
+            4..7 => self.toggle_archive(),
             7 | 8 if self.cloud.archive.is_some() => self.restore_cloud()?,
             9 if self.cloud.has_old_cluster() => self.stop_old_clusters()?,
             10 | 11 if self.kinds.contains(Kind::ServerDamage) => {
@@ -157,15 +157,15 @@ impl Scenario {
         self.households.iter_mut().for_each(|household| household.step_clocks(&self.cloud, step_ms));
     }
 
-    fn toggle_archive(&mut self) -> Result<()> {
-        let Some(archive) = &mut self.cloud.archive else { return Ok(()) };
+    fn toggle_archive(&mut self) {
+        let Some(archive) = &mut self.cloud.archive else { return };
         archive.is_available = !archive.is_available;
         if archive.is_available {
             self.count_event("archive.available");
-            return Ok(());
+            return;
         }
         self.count_event("archive.unavailable");
-        self.households.iter_mut().try_for_each(|household| household.handle_archive_outage(&mut self.cloud))
+        self.households.iter_mut().for_each(|household| household.handle_archive_outage(&mut self.cloud))
     }
 
     fn restore_cloud(&mut self) -> Result<()> {

@@ -83,7 +83,7 @@ impl Service {
         history: &mut History,
     ) -> Result<()> {
         if self.0.len() < MAX_OPERATION_COUNT {
-            let request = OperatorRequest::send(household, Request::Contract(contract::Request::GetOutbox), cloud)?;
+            let request = OperatorRequest::send(household, Request::Contract(contract::Request::GetOutbox), cloud);
             let task = Task::Read { key: workload.choose_key(random) };
             self.0.push(ServiceOperation {
                 task,
@@ -140,7 +140,7 @@ impl Service {
                         );
                         (Task::Action(id), Request::Contract(contract::Request::SubmitAction(action)))
                     };
-                    let request = OperatorRequest::send_as(Role::Member, household, request, cloud)?;
+                    let request = OperatorRequest::send_to(None, Role::Member, household, request, cloud);
                     self.0.push(ServiceOperation {
                         task,
                         start_ns,
@@ -194,7 +194,8 @@ impl ServiceOperation {
                 if !cloud.cluster.list_serving_nodes(household.shard).contains(&node)
                     || cloud.cluster.world.is_paused(node)
                 {
-                    return self.request.repeat(cloud).map(|()| None);
+                    self.request.repeat(cloud);
+                    return Ok(None);
                 }
                 read = cloud.cluster.read_log(node, household, |log| {
                     let item = log.get_item(key)?;
@@ -203,7 +204,8 @@ impl ServiceOperation {
                     Ok((item, token, basis))
                 })?;
                 if read.is_none() {
-                    return self.request.repeat(cloud).map(|()| None);
+                    self.request.repeat(cloud);
+                    return Ok(None);
                 }
             }
             let (generation, time_ms, time_ns) = (cloud.cluster.generation, cloud.now_ms, history.read_clock_ns());
@@ -217,7 +219,8 @@ impl ServiceOperation {
                 history.count_event("service.retry_after_restore");
             }
             self.answer = None;
-            return self.request.repeat(cloud).map(|()| None);
+            self.request.repeat(cloud);
+            return Ok(None);
         }
         Ok(self.answer.take_if(|answer| !is_held && cloud.is_durable_through(answer.time_ms)))
     }

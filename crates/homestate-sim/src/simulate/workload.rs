@@ -190,12 +190,12 @@ impl Client<'_> {
         if let Some(key) = self.workload.choose_idempotency_key(self.random).filter(|_| consistency == Gated) {
             (action.idempotency_key, description.idempotency_key) = (Some(key.to_string()), Some(key));
         }
-        if consistency == Gated && self.random.random_bool(0.6) {
+        if self.random.random_bool(if consistency == Gated { 0.6 } else { 0.3 }) {
             let key = read_key.filter(|_| self.random.random_bool(0.7)).unwrap_or_else(|| self.choose_key());
-            let value = self.workload.generate_value(self.random);
-            let hash = Some(hash_value(&value));
+            let value = self.random.random_bool(0.85).then(|| self.workload.generate_value(self.random));
+            let hash = value.as_ref().map(hash_value);
             description.writes.push(history::Write { key: key.clone(), value: hash, version: None, replaces: None });
-            action.writes.push(ActionWrite { key, value: Some(value) });
+            action.writes.push(ActionWrite { key, value });
         }
         if let Some((fresh_device, history_index)) = self.fresh_device.filter(|_| consistency == Gated) {
             self.history.count_event("gate.fresh_from");

@@ -110,6 +110,8 @@ impl ShardExport {
     /// Returns between 1 and `max_bytes` bytes from `offset`, or none at the end of the stream.
     pub fn read_chunk(&self, offset: u64, max_bytes: usize) -> Result<Bytes> {
         if offset < self.header.len() as u64 {
+            // A receiver that found damage starts again. Nothing else verifies a file that only this export still has.
+            self.verified_count.set(0);
             let rest = self.header.slice(offset as usize..);
             return Ok(rest.slice(..max_bytes.min(rest.len())));
         }

@@ -256,3 +256,23 @@ fn durable_index_after_a_process_crash_survives_a_power_loss() {
     }
     assert_eq!((durable_indexes[0], durable_indexes[7]), (0, 1));
 }
+
+#[test]
+fn export_that_is_read_again_from_its_start_finds_damage_that_followed_its_first_read() {
+    let directory = TempDir::new().unwrap();
+    let (storage, _) = create_household(directory.path());
+    let export = storage.export_shard(SHARD).unwrap();
+    let read_stream = || {
+        let mut offset = 0;
+        while offset < export.get_length() {
+            offset += export.read_chunk(offset, usize::MAX)?.len() as u64;
+        }
+        Ok::<_, StorageError>(())
+    };
+    read_stream().unwrap();
+    let path = list_files(directory.path()).into_iter().find(|path| path.extension() == Some("log".as_ref())).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[20] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(read_stream(), Err(StorageError::Corrupt { .. })));
+}

@@ -277,6 +277,10 @@ impl<'a> Builder<'a, '_> {
         let (author, start_ns) = match record.action.consistency {
             Consistency::Gated if !was_offline => (GATE, sent_ns),
             Consistency::Escrow if !was_offline => (Author::DeviceOrGate, record.submitted_ns),
+            // A restored or copied store sends even a local action to the gate.
+            Consistency::Local if !was_offline && matches!(record.replies.first(), Some((_, ActionState::Held))) => {
+                (Author::DeviceOrGate, record.submitted_ns)
+            }
             _ => (Author::Replica(client), record.submitted_ns),
         };
         let writes = self.add_writes(&record.action.writes, record.submitted_ns, &record.reads);

@@ -97,6 +97,11 @@ impl Household {
         self.history.advance_to(cloud.now_ms);
         self.devices.iter().for_each(|device| device.clock.advance(duration_ms));
         self.history.outcomes.now_ms = cloud.get_wall_time_ms();
+        for cluster in cloud.iter_clusters() {
+            let nodes = cluster.list_serving_nodes(self.id.shard).into_iter();
+            let times_ms = nodes.filter_map(|node| cluster.world.get_cluster_time_ms(node));
+            times_ms.for_each(|time_ms| self.history.outcomes.record_shard_time(time_ms as i64));
+        }
         self.dispatchers.run_step(self.id, cloud, &mut self.random, &mut self.history)?;
         self.service.run_step(self.id, cloud, &mut self.workload, &mut self.random, &mut self.history)?;
         self.advance_requests(cloud)?;

@@ -25,11 +25,13 @@ struct TrackedAction {
     refund: Option<Refund>,
     has_executor: bool,
     expires_at_ms: i64,
+    /// How far a leader's time has been behind since the submission. The gate dates an action by that time.
+    max_time_lag_ms: i64,
     /// Its device had a link to the cloud between the submission and the expiry.
     had_link: bool,
     is_cancelled: bool,
     has_effect: bool,
-    /// From the final status.
+    /// From the last status that was seen.
     write_versions: Vec<Version>,
 }
 
@@ -50,12 +52,19 @@ impl OutcomeChecker {
             refund: None,
             has_executor: matches!(action.executor, Executor::Device | Executor::Cloud),
             expires_at_ms: self.now_ms + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
+            max_time_lag_ms: 0,
             had_link: has_link,
             is_cancelled: false,
             has_effect: false,
             write_versions: Vec::new(),
         };
         self.actions.insert(parse_action_id(&action.request_id), tracked);
+    }
+
+    pub fn record_shard_time(&mut self, time_ms: i64) {
+        self.actions
+            .values_mut()
+            .for_each(|action| action.max_time_lag_ms = action.max_time_lag_ms.max(self.now_ms - time_ms));
     }
 
     pub fn record_cloud_link(&mut self, device: DeviceId) {
@@ -90,12 +99,21 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.refund = Some(Refund::Refused));
     }
 
+    pub fn record_write_versions(&mut self, status: &ActionStatus) {
+        if let Some(action) =
+            self.actions.get_mut(&parse_action_id(&status.request_id)).filter(|_| !status.write_versions.is_empty())
+        {
+            action.write_versions = status.write_versions.iter().copied().map(convert_version).collect();
+        }
+    }
+
     /// Checks the decision of an action that was held.
-    pub fn check_decision(&self, status: &ActionStatus) -> Result<()> {
+    pub fn check_decision(&mut self, status: &ActionStatus) -> Result<()> {
+        self.record_write_versions(status);
         let action = &self.actions[&parse_action_id(&status.request_id)];
         let is_valid = match (status.state, status.reason) {
             (ActionState::Committed, _) => action.had_link || status.decided_at_ms <= Some(action.expires_at_ms),
-            (_, Some(Reason::Expired)) => self.now_ms >= action.expires_at_ms,
+            (_, Some(Reason::Expired)) => self.now_ms + action.max_time_lag_ms >= action.expires_at_ms,
             (_, Some(Reason::Cancelled)) => action.is_cancelled || self.removed_devices.contains(&action.device),
             (_, Some(Reason::Policy)) => action.fresh_from.iter().any(|device| self.removed_devices.contains(device)),
             (_, reason) => {
@@ -120,8 +138,8 @@ impl OutcomeChecker {
 
     /// After the drain every effect has an outcome, and none contradicts what happened.
     pub fn check_final_status(&mut self, status: &ActionStatus, was_cloud_restored: bool) -> Result<()> {
-        let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;
-        action.write_versions = status.write_versions.iter().copied().map(convert_version).collect();
+        self.record_write_versions(status);
+        let action = self.actions.get(&parse_action_id(&status.request_id)).context("no device submitted it")?;
         let is_valid = match status.outcome {
             // Only the removed device itself could end an effect that it committed.
             None if self.removed_devices.contains(&action.device) && status.decided_at_ms.is_none() => true,
@@ -148,6 +166,10 @@ impl OutcomeChecker {
 
     /// Without them the checker identifies an action's write by its value, which the authority may copy.
     pub fn add_write_versions(&self, action: &mut history::Action) {
+        // No status has shown such a delete, so a delete that a read returns is another one.
+        for write in action.writes.iter_mut().filter(|write| write.value.is_none()) {
+            write.version = Some(Version { actor: 0, sequence: action.id });
+        }
         for (write, version) in action.writes.iter_mut().zip(&self.actions[&action.id].write_versions) {
             write.version = Some(*version);
         }

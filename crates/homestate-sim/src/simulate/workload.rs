@@ -228,6 +228,7 @@ impl Client<'_> {
         let status = self.device.store.submit_action(action)?;
         self.history.record_since(start_ns, Operation::Submit(Box::new(description)));
         self.history.record_since(start_ns, Operation::Reply { action: id, state: convert_state(&status) });
+        self.history.outcomes.record_write_versions(&status);
         if status.state == ActionState::Held {
             self.device.held.insert(id, status.request_id);
         }

@@ -224,7 +224,7 @@ impl<'a> Evaluator<'a> {
     fn evaluate_request(&mut self, session: &Session, id: u64, request: Request) -> Result<Option<Response>> {
         let principal = &session.principal;
         if self.household.restore.is_held() {
-            self.run_step(principal, |context| restore::check_owner_request(context, &request))?;
+            self.run_step(principal, |context| restore::check_request(context, &request))?;
         }
         let response = match request {
             Request::Membership(request) => {

@@ -105,7 +105,7 @@ pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Res
 
 /// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
 /// the requesting owner, or the commit that the request names.
-pub(crate) fn check_owner_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
+pub(crate) fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
     use contract::Request::{Refund, Report, SetPolicy};
     let Some(cause) = get_hold_cause(context.transaction)? else { return Ok(()) };
     let device = context.principal.device;

@@ -54,6 +54,8 @@ pub struct Commit {
     pub process: Option<Process>,
     /// The last of the action's writes and their count. Their sequences are consecutive.
     pub writes: Option<(Version, u32)>,
+    /// How often a restore lost `writes`, so that they were applied under new versions. The higher count wins a merge.
+    pub rewrite_count: u32,
     pub charge: Option<Charge>,
     pub outcome: Option<Outcome>,
     /// Why no further attempt of the effect may start: a failed recheck, a cancellation or a full refund.
@@ -231,6 +233,9 @@ impl Commit {
 
     /// Combines concurrent versions, field by field.
     pub(super) fn merge(&mut self, other: Self) {
+        if other.rewrite_count > self.rewrite_count {
+            (self.writes, self.rewrite_count) = (other.writes, other.rewrite_count);
+        }
         self.process = self.process.or(other.process);
         self.outcome = self.outcome.max(other.outcome);
         self.stop_cause = self.stop_cause.take().or(other.stop_cause);

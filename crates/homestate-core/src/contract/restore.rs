@@ -73,6 +73,7 @@ pub(super) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
         {
             transaction.set_author(id.device);
             commit.writes = apply_submitted_writes(transaction, cursor, writes)?;
+            commit.rewrite_count += 1;
             transaction.set_author(context.principal.device);
             write_record(transaction, &id, &record)?;
         }

@@ -86,6 +86,7 @@ impl From<ActionRecordV1> for ActionRecord {
             DecisionV1::Refused(cause) => Decision::Refused(cause),
             DecisionV1::Committed(commit) => Decision::Committed(Box::new(Commit {
                 is_awaiting_archive: false,
+                rewrite_count: 0,
                 is_cancel_requested: false,
                 class: commit.class,
                 executor: commit.executor,

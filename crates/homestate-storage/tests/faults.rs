@@ -93,6 +93,28 @@ fn scrub_and_export_find_every_flipped_bit_without_a_reader() {
 }
 
 #[test]
+fn a_shard_with_a_truncated_tail_stops_no_other_and_is_removed_whole() {
+    let directory = TempDir::new().unwrap();
+    let (storage, mut expected) = create_household(directory.path());
+    for path in list_files(directory.path()).iter().filter(|path| path.extension().is_some_and(|name| name == "log")) {
+        fs::File::options().write(true).open(path).unwrap().set_len(10).unwrap();
+    }
+    let (writes, other) =
+        ([vec![Write::put("key", "value")]], homestate_core::HouseholdId { shard: SHARD + 1, suffix: 1 });
+    storage.apply(SHARD, 3, HOUSEHOLD, build_append(&mut expected, 1, &writes)).unwrap();
+    storage.apply(other.shard, 9, other, build_append(&mut MemoryLog::default(), 1, &writes)).unwrap();
+    storage.checkpoint().unwrap();
+    assert_eq!((storage.get_durable_index(other.shard), storage.list_damaged_households()), (9, vec![HOUSEHOLD]));
+
+    storage.remove_shard(SHARD).unwrap();
+    assert_eq!((storage.list_damaged_households(), storage.list_shards()), (vec![], vec![other.shard]));
+    assert_eq!(
+        (storage.get_buffered_bytes(), storage.get_stored_bytes()),
+        (0, get_household_file_bytes(directory.path()))
+    );
+}
+
+#[test]
 fn a_truncated_tail_delays_no_checkpoint_and_is_repaired_from_another_replica() {
     let (directory, source_directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (storage, mut expected) = create_household(directory.path());

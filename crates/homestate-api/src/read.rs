@@ -20,7 +20,7 @@ use crate::{Error, Item, Result};
 const DEFAULT_PAGE_ITEMS: usize = 1_000;
 pub const MAX_PAGE_ITEMS: usize = 10_000;
 /// A page ends after the item with which its values reach this size.
-const MAX_PAGE_VALUE_BYTES: usize = 4 << 20;
+pub const MAX_PAGE_VALUE_BYTES: usize = 4 << 20;
 /// The items requested from the view at once, which bounds memory if values are large.
 const FETCH_ITEMS: usize = 256;
 
@@ -175,7 +175,7 @@ impl PageBuilder {
     }
 }
 
-pub(crate) fn resolve_limit(limit: Option<usize>) -> Result<usize> {
+pub fn resolve_limit(limit: Option<usize>) -> Result<usize> {
     match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
         limit @ 1..=MAX_PAGE_ITEMS => Ok(limit),
         limit => Err(Error::invalid_input(format!("limit is {limit}; it must be 1 to {MAX_PAGE_ITEMS}"))),

@@ -1,9 +1,6 @@
 //! The HTTP listener: health, metrics, and the two APIs, each with a token of its own.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 
 use axum::{
     Extension, Json, Router,
@@ -14,11 +11,8 @@ use axum::{
     routing::{get, post},
 };
 use bytes::Bytes;
+use homestate_api::http::{MemoryBudget, limit_memory};
 use homestate_core::{Error, limits::MAX_MESSAGE_BYTES};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -38,9 +32,9 @@ use crate::{
 };
 
 pub(crate) const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES;
-/// Also closes an idle connection. It exceeds the idle timeout of the clients' pools, so that a
-/// request is never sent on a connection that the server is closing.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// For clients' requests and responses. Those that other nodes forward have a budget of their own, so that two nodes
+/// never wait for each other.
+const MEMORY_BUDGET_BYTES: usize = 256 << 20;
 
 /// Marks a request that another node forwarded. It is never forwarded again.
 #[derive(Clone)]
@@ -65,9 +59,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
 
 /// The node that receives a request checks its token. The leader trusts that node, and does not check it again.
 fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+    let budget = MemoryBudget::new(MEMORY_BUDGET_BYTES);
     let protect = |routes: Router<Arc<Node>>, api: Api| {
         routes
             .route_layer(from_fn_with_state(node.clone(), forward::forward_to_leader))
+            .route_layer(from_fn_with_state(budget.clone(), limit_memory))
             .route_layer(from_fn_with_state((node.clone(), api), check_token))
     };
     Router::new()
@@ -112,10 +108,7 @@ pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream)
 }
 
 async fn serve_connection(routes: Router, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
-    let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
-    if let Err(error) = Box::pin(connection).await {
+    if let Err(error) = homestate_api::http::serve_connection(routes, stream).await {
         tracing::debug!(%error, "an HTTP connection failed");
     }
 }

@@ -1,6 +1,8 @@
 //! The HTTP binding: `POST <base>/<operation>` with a JSON body, or GET with a query string for a
 //! read. The daemon and the cloud nodes supply the base path, the token and the [`Backend`].
 
+mod budget;
+mod connection;
 mod keep_alive;
 mod limits;
 mod openapi;
@@ -14,7 +16,12 @@ use axum::{
 };
 use subtle::ConstantTimeEq;
 
-pub use self::{keep_alive::announce_close, openapi::build_openapi_document};
+pub use self::{
+    budget::{MemoryBudget, limit_memory},
+    connection::serve_connection,
+    keep_alive::announce_close,
+    openapi::build_openapi_document,
+};
 use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Result, Scope};
 
 /// A full transaction, with room for JSON escapes and read tokens.
@@ -32,7 +39,8 @@ impl IntoResponse for Error {
             ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             ErrorCode::Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        (status, axum::Json(self)).into_response()
+        let retry_after = (self.code == ErrorCode::Unavailable).then_some([(header::RETRY_AFTER, "1")]);
+        (status, retry_after, axum::Json(self)).into_response()
     }
 }
 

@@ -12,7 +12,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use axum::serve::ListenerExt;
 use clap::Args;
 use homestate_core::membership::sync_time::SYNC_TIME_RESOLUTION_MS;
 use serde_json::json;
@@ -109,9 +108,10 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     }
     let publication = endpoint.publish(directory)?;
     describe_endpoint(&endpoint, directory).print(is_json)?;
-    let http_listener = http_listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    // The default limit of 1,024 is too low for a hub, and a lower one still works.
+    let _ = homestate_server::raise_descriptor_limit();
     tokio::select! {
-        result = axum::serve(http_listener, http::build_router(backend.clone(), endpoint.token)) => result?,
+        () = http::serve_clients(http_listener, http::build_router(backend.clone(), endpoint.token)) => {}
         () = record_sync_times(&backend) => {}
         // The API stays up meanwhile, because a client finishes its effect through it.
         () = async { shutdown_signal.await; backend.stop_effects(EFFECT_GRACE_PERIOD).await } => {}

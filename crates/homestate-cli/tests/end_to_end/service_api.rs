@@ -84,3 +84,36 @@ fn service_shares_state_and_the_gate_with_devices() {
     phone.call(&["sync"]);
     assert_eq!([phone.get_values("seat"), phone.get_values("trip/current")], [["middle"], ["booked"]]);
 }
+
+#[test]
+fn concurrent_large_writes_and_lists_stay_within_the_memory_budget() {
+    let fixture = Fixture::start();
+    let client = build_client(&fixture, 0, &fixture.create_household());
+    let value = "x".repeat(1_000_000);
+    let send_all = |path: &str, build_body: &(dyn Fn(usize) -> String + Sync)| {
+        let send_request = |index| {
+            let response = client.send_request("POST", path, build_body(index));
+            let status = response.status().as_u16();
+            assert!(status == 200 || status == 503 && response.headers().contains_key("retry-after"), "{status}");
+            std::io::copy(&mut response.into_body().into_reader(), &mut std::io::sink()).unwrap();
+            status
+        };
+        let statuses: Vec<_> = std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..150).map(|index| scope.spawn(move || send_request(index))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        assert!(statuses.contains(&200));
+    };
+    let build_write = |index| {
+        let writes = (0..4).map(|offset| format!(r#"{{"key": "{index}/{offset}", "value": "{value}"}}"#));
+        format!(r#"{{"writes": [{}]}}"#, writes.collect::<Vec<_>>().join(","))
+    };
+    send_all("write", &build_write);
+    send_all("list", &|_| "{}".to_owned());
+    for node in fixture.cluster.list_processes().nodes {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+        assert!(peak_kib < 1 << 20, "node {} used {peak_kib} KiB", node.id);
+    }
+}

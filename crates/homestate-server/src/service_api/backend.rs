@@ -6,6 +6,7 @@ use futures::{StreamExt, stream::BoxStream};
 use homestate_api::*;
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
+    authority::is_reupload_running,
     contract::{self, ActionId, Cause},
     escrow,
     item::PreparedWrite,
@@ -16,6 +17,8 @@ use tokio::time::{Instant, timeout_at};
 use tokio_stream::wrappers::WatchStream;
 
 use crate::{Node, NodeError};
+
+const LIST_PART_ITEMS: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct HouseholdBackend {
@@ -30,6 +33,36 @@ fn get_principal() -> Principal {
 impl HouseholdBackend {
     async fn read_view<T>(&self, read: impl FnOnce(&mut dyn ItemView) -> Result<T>) -> Result<T> {
         self.node.read_household(self.household, |log| Ok(read(log))).await?
+    }
+
+    /// Reads the page in parts, each of which holds the household for less time than a commit takes. Like successive
+    /// pages, the parts may be from successive snapshots.
+    async fn list_in_parts(&self, mut request: List) -> Result<ItemPage> {
+        let (limit, mut items, mut value_bytes) = (resolve_limit(request.limit)?, Vec::new(), 0);
+        loop {
+            request.limit = Some(LIST_PART_ITEMS.min(limit - items.len()));
+            let read_part = |view: &mut dyn ItemView| list_items(view, &request);
+            // The barrier of the first part covers the later ones, unless a reupload has begun since.
+            let read_later_part = || {
+                self.node.read_replica(self.household, |log| Ok((!is_reupload_running(log)?).then(|| read_part(log))))
+            };
+            let part = match (!items.is_empty()).then(read_later_part).transpose()?.flatten() {
+                Some(part) => part?,
+                None => self.read_view(read_part).await?,
+            };
+            let versions = part.items.iter().flat_map(|item| &item.versions);
+            value_bytes += versions
+                .flat_map(|version| [&version.value, &version.value_base64])
+                .flatten()
+                .map(String::len)
+                .sum::<usize>();
+            items.extend(part.items);
+            if part.next_page.is_none() || items.len() == limit || value_bytes >= MAX_PAGE_VALUE_BYTES {
+                return Ok(ItemPage { items, ..part });
+            }
+            request.page = part.next_page;
+            tokio::task::yield_now().await;
+        }
     }
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
@@ -85,6 +118,7 @@ impl Backend for HouseholdBackend {
             Request::Delete(delete) => {
                 return Ok(Written { version: self.submit_writes(delete.into()).await?.versions[0] }.into());
             }
+            Request::List(list) => return Ok(self.list_in_parts(list).await?.into()),
             Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
             Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await? {

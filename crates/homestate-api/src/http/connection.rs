@@ -1,0 +1,25 @@
+//! Serves one HTTP/1.1 connection, with bounded buffers and timeouts.
+
+use std::time::Duration;
+
+use axum::Router;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Also closes an idle connection. It exceeds the idle timeout of the clients' pools, so that a
+/// request is never sent on a connection that the server is closing.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Also bounds a request's head.
+const MAX_BUFFER_BYTES: usize = 128 << 10;
+
+pub async fn serve_connection(
+    routes: Router,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> hyper::Result<()> {
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
+    Box::pin(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes))).await
+}

@@ -170,6 +170,25 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | Seed 11,601 | A shard stalled | **Store.** A node whose sync had failed accepted a snapshot, could not commit it, and gave up its replica. Another node then lost its disk. | It takes a checkpoint before it replaces the shard. A first failure in the final checkpoint still costs the replica. `node_whose_sync_has_failed_refuses_a_snapshot_…` |
 | Reading | The Raft log could be truncated to a catalog that was not durable | **Store.** A kill between the catalog's rename and the directory's sync. | Opening syncs the directory. `durable_index_after_a_process_crash_…` |
 | Reading | Two WAL segments could start with one frame number | **Store.** An erasure abandoned an empty segment whose first write had failed. | It keeps that segment. No test of its own |
+| Seeds 102,645 and 104,624 | A replica never caught up | **Store.** A file was damaged after its export had verified it, and compaction then replaced it, so no scrub read it again. The receiver refused the same bytes forever. | An export verifies again when it is read from its start. `export_that_is_read_again_…` |
+| Seed 115,692 | A node kept a shard of which it had no replica | **Store.** The installation of a first snapshot failed on a full disk, after the shard was replaced in memory. | The shard becomes an orphan, which is deleted. No test of its own |
+| Seed 102,598 | An action's status named versions that its writes did not have | **Store.** A store and its copy both reported one lost commit, and the merge of its records could keep the lost versions. | The record counts its rewrites. No test of its own |
+| Seed 105,269 | An action expired 16 ms early | **Simulator.** Most servers' clocks were wrong, so cluster time was behind when the gate dated the action. | The check allows the lag that a leader's time had |
+| Seed 1,299,965 | P1: a superseded put in the final state | **Checker.** It required a restore to recover writes that only the lost cloud and a removed device had. | `restore_need_not_recover_…` |
 | 10 of 2,000 seeds | Files shorter than the catalog said | **Simulator.** Every disk generated the same file names, which collided after a snapshot. | Each start seeds its disk |
+
+The scenario changed between these runs, so a seed may no longer reproduce its failure.
+
+Five bugs were seeded in de2c29d, one at a time. The first undoes the fix for the stall after a node's removal, which had landed before the simulator had that procedure.
+
+| Seeded bug | `--kinds` | Failed |
+|---|---|---|
+| A membership's commit is not stored at once, and the status does not wait for that | `node-replacement` | 177 of 200, and 0 without it |
+| Storage syncs no household directory | Drawn | 95 of 200 |
+| A checkpoint syncs no household file | Drawn | 103 of 200 |
+| The WAL never syncs a frame | Drawn | 63 of 200 |
+| A store that is not active is served | `cloud-restore,enrollment,device-copy` | 1 of 2,000 |
+
+The last is barely found. The exhaustive model and the tests of the restore rules are the better check of such a rule.
 
 Two checks had been loosened. The outbox's tombstones are no longer subtracted from the retention: a needless flag is accepted only if the log shows a purge, or if a restore may have lost one. A `duplicate` refusal against a lost commit is still possible, because the refusal overtakes the log, but it is no longer accepted once the refused device has synchronized before the restore.

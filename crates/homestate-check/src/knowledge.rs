@@ -180,12 +180,12 @@ impl Derivation<'_> {
             }
             Step::CloudBackup(interval) => drop(self.cloud_backups.insert(interval, self.get_clock(Replica::Cloud))),
             Step::CloudRestore(interval) => {
+                let lost = self.replicas.insert(Replica::Cloud, self.cloud_backups[&interval].clone());
                 let mut recovered = self.find_surviving(household.lost_intervals_ns[interval][1]);
                 if household.events.iter().any(|event| event.operation == Operation::InactiveStores) {
-                    recovered.intersect(&self.get_clock(Replica::Cloud));
+                    recovered.intersect(&lost.unwrap_or_default());
                 }
                 self.recovered.merge(&recovered);
-                self.replicas.insert(Replica::Cloud, self.cloud_backups[&interval].clone());
             }
             Step::StartSync(event) => {
                 if let Operation::Sync { device, peer, .. } = household.events[event].operation {

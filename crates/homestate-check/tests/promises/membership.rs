@@ -92,3 +92,23 @@ fn restore_with_inactive_stores_recovers_confirmed_writes_unless_the_old_cluster
     assert_eq!(run(true, false), [P3]);
     assert_eq!(run(true, true), []);
 }
+
+#[test]
+fn restore_need_not_recover_a_write_that_only_a_removed_device_has() {
+    let run = |is_removed: bool| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        scenario.put(PHONE, "rule/no-red-eye", None);
+        scenario.sync(&[PHONE]);
+        let restore_ns = scenario.advance_time();
+        scenario.writer.record(backup_ns, restore_ns, Operation::CloudRestored);
+        if is_removed {
+            scenario.record(Operation::DeviceRemoved { device: PHONE });
+        }
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}

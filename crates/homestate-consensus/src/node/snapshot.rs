@@ -313,6 +313,8 @@ impl Node {
     fn fail_incoming(&mut self, transfer_id: u64, is_state_unknown: bool) {
         let Some((shard, _)) = self.snapshots.find_incoming(transfer_id) else { return };
         self.close_incoming(shard);
+        // The state machine may hold the snapshot although no replica does.
+        self.orphans.extend(is_state_unknown.then_some(shard));
         self.update_replica(shard, |replica, context| {
             replica.is_frozen = false;
             if is_state_unknown {

@@ -10,6 +10,7 @@ use homestate::{
 use homestate_check::history::{DeviceIndex, Operation, Replica};
 use homestate_core::{
     Cursor, HouseholdId,
+    contract::{self, ActionId},
     log::{HouseholdLog, LogSource},
     system,
     view::ItemView,
@@ -304,7 +305,10 @@ impl Household {
         let store = &self.devices[0].store;
         let statuses = store.list_actions()?;
         for status in &statuses {
-            self.history.outcomes.check_final_status(status, was_cloud_restored)?;
+            self.history.outcomes.check_final_status(status, was_cloud_restored).with_context(|| {
+                let id = ActionId::new(&status.request_id, status.device);
+                format!("{:?}", store.read(|view| Ok(contract::get_record(view, &id)?)))
+            })?;
             if let Some(outcome) = status.outcome {
                 let reason = status.reason.map(|reason| format!(".{reason}")).unwrap_or_default();
                 self.history.count_event(&format!("outcome.{outcome}{reason}"));

@@ -218,6 +218,8 @@ impl Household {
             {
                 self.requests.push(request);
             }
+            // An old cluster does not know a device that enrolled after the restore.
+            (Purpose::Removal(_), Err(Error::NotFound(_))) if cloud.was_restored() => self.requests.push(request),
             (Purpose::Refund { action, .. }, Ok(_)) => {
                 self.history.count_event("gate.refund");
                 self.history.outcomes.confirm_refund(action);

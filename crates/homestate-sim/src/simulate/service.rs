@@ -151,6 +151,15 @@ impl Service {
                 }
                 (Task::Write(write), Response::Written(versions), _) => {
                     history.count_event("service.write");
+                    // A device whose removal a restore has lost can receive an attempt, and then makes no report.
+                    let has_removal = !history.outcomes.removed_devices.is_empty();
+                    for _ in (operation.generation..answer.generation).filter(|_| has_removal) {
+                        let (writes, outcome) = (vec![write.clone()], WriteOutcome::Indeterminate);
+                        history.record_between(
+                            [start_ns, end_ns],
+                            Operation::Transaction { replica: Replica::Cloud, writes, outcome },
+                        );
+                    }
                     let writes = vec![history::Write { version: Some(convert_version(versions[0])), ..write }];
                     let transaction =
                         Operation::Transaction { replica: Replica::Cloud, writes, outcome: WriteOutcome::Saved };

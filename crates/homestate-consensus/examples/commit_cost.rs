@@ -88,6 +88,7 @@ fn start_nodes(directory: &Path) -> Result<Vec<Consensus>, Box<dyn Error>> {
             options: Default::default(),
             clock: Arc::new(SystemClock),
             faults: Default::default(),
+            executor: homestate_executor::Executor::start(std::num::NonZeroUsize::MIN, || ())?,
         };
         Ok(Consensus::start(config, Arc::new(DiscardingStateMachine::default()))?)
     };

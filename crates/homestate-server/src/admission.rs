@@ -1,8 +1,8 @@
 //! Admission control for TLS handshakes and bulk work.
 //!
 //! An online device's gate requests and live writes never wait here. Any other step takes a [`Permit`] and then
-//! yields, so the runtime's queues hold at most one such step per permit, and a gate request waits
-//! for no more than those. A household waits for one permit at a time and queues again after each
+//! yields, so the executor's queues hold at most one such step per permit, and a gate request waits
+//! only for the step that is running. A household waits for one permit at a time and queues again after each
 //! step, so households share the capacity equally, whatever their backlog.
 //!
 //! The node is overloaded when too many households wait or too many bulk bytes are in memory. It
@@ -93,9 +93,9 @@ impl Admission {
         let receiver = self.enqueue(class);
         async move {
             let permit = receiver.await.ok()?;
-            // Without this, a permit would be held only while a worker runs the step, so one would
-            // always be free and every step would go straight into the runtime's queue.
-            tokio::task::yield_now().await;
+            // Without this, a permit would be held only while a thread runs the step, so one would
+            // always be free and every step would go straight into the executor's queue.
+            homestate_executor::yield_before_bulk_step().await;
             Some(permit)
         }
     }

@@ -62,7 +62,7 @@ pub(crate) async fn serve_devices(node: Arc<Node>, listener: TcpListener) {
     let accept_connections = async {
         while let Ok(permit) = handshakes.clone().acquire_owned().await {
             let stream = accept_connection(&listener).await;
-            tokio::spawn(serve_connection(node.clone(), stream, permit));
+            node.executor.spawn(serve_connection(node.clone(), stream, permit)).detach();
         }
     };
     tokio::select! {
@@ -141,7 +141,13 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
             }
         }
         // The client is not authenticated, so it counts as a handshake until it is done.
-        (Protocol::Enroll, _) => drop(timeout(HANDSHAKE_TIMEOUT, enrollment::serve_request(&node, accepted)).await),
+        (Protocol::Enroll, _) => {
+            let enrolling_node = node.clone();
+            let enroll = async move {
+                _ = timeout(HANDSHAKE_TIMEOUT, enrollment::serve_request(&enrolling_node, accepted)).await
+            };
+            node.run_on_runtime(Box::pin(enroll)).await;
+        }
         _ => {}
     }
 }

@@ -13,6 +13,7 @@ use homestate_core::{
     request::{Request, Response},
     wire::CloseReason,
 };
+use homestate_executor::{Executor, run_blocking};
 use homestate_storage::Storage;
 use tokio::sync::{oneshot, watch};
 
@@ -29,6 +30,10 @@ use crate::{
 
 pub struct Node {
     pub(crate) config: Config,
+    /// Runs the data path: device connections, households and consensus.
+    pub(crate) executor: Executor,
+    /// Runs everything else: HTTP, enrollment, webhooks and the archive.
+    pub(crate) runtime: tokio::runtime::Handle,
     pub(crate) trust: Trust,
     /// Of the settings in `config` that must be equal on all nodes.
     pub(crate) settings_digest: homestate_consensus::SettingsDigest,
@@ -52,6 +57,11 @@ pub struct Node {
 impl Node {
     pub fn get_id(&self) -> NodeId {
         self.config.node.id
+    }
+
+    /// Runs `future` off the data path, until it ends or the result is dropped.
+    pub(crate) async fn run_on_runtime(&self, future: impl Future<Output = ()> + Send + 'static) {
+        let _ = tokio_util::task::AbortOnDropHandle::new(self.runtime.spawn(future)).await;
     }
 
     /// Evaluates `request` at the household's leader, from any node. `principal.device` is
@@ -102,7 +112,7 @@ impl Node {
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
     ) -> NodeResult<T> {
         let handle = self.storage.get_household(household).ok_or_else(|| build_not_found(household))?;
-        tokio::task::block_in_place(|| Ok(read(&mut handle.lock()?)?))
+        run_blocking(|| Ok(read(&mut handle.lock()?)?))
     }
 
     /// Runs a short `operation` on the current thread. Storage hands the thread's other tasks over

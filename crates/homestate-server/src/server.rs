@@ -8,12 +8,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use homestate_consensus::{Clock, ClusterMap, Consensus, SystemClock, set_time_slice};
+use homestate_executor::{Executor, run_blocking};
 use homestate_net::{Connector, Protocol};
 use homestate_storage::{Storage, StorageOptions};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
-    task::{JoinSet, block_in_place},
+    task::JoinSet,
 };
 
 use crate::{
@@ -32,11 +33,8 @@ use crate::{
     trust::{self, Trust},
 };
 
-/// A busy worker checks the sockets and the commits from the Raft thread after this many tasks.
-/// The runtime's default of 61 would let a gate request wait behind that many bulk steps.
-const TASKS_PER_EVENT_POLL: u32 = 4;
-/// Longer than the Raft threads' slice, and shorter than the default that the storage threads have.
-const WORKER_TIME_SLICE: Duration = Duration::from_micros(500);
+/// Longer than the WAL thread's slice, and shorter than the default that the other threads have.
+const EXECUTOR_TIME_SLICE: Duration = Duration::from_micros(500);
 /// Lets the sessions of the shards that were handed over send their last replies.
 const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
 
@@ -57,9 +55,6 @@ pub fn run_server(mut config: Config) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .thread_name("worker")
-        .on_thread_start(|| set_time_slice(WORKER_TIME_SLICE))
-        .event_interval(TASKS_PER_EVENT_POLL)
-        .global_queue_interval(TASKS_PER_EVENT_POLL)
         .enable_all()
         .build()?;
     let result = runtime.block_on(run_node(config, worker_count));
@@ -112,7 +107,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     let storage_options = StorageOptions {
         cache_bytes: config.storage.cache_bytes,
         max_open_files: config.storage.max_open_files,
-        run_blocking: |operation| block_in_place(operation),
+        run_blocking: |operation| run_blocking(operation),
         ..StorageOptions::default()
     };
     let backlog_bytes = storage_options.max_buffered_bytes / 2;
@@ -125,7 +120,11 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         let local_address = SocketAddr::new(listen_ip, parse_port(address)?);
         listener::bind_listener(local_address).with_context(|| format!("cannot listen on {local_address}"))
     };
-    let device_listener = TcpListener::from_std(bind(&config.node.device_address)?)?;
+    let executor = Executor::start(worker_count.try_into()?, || set_time_slice(EXECUTOR_TIME_SLICE))?;
+    let device_listener = {
+        let _reactor = executor.enter();
+        TcpListener::from_std(bind(&config.node.device_address)?)?
+    };
     let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
     let initial_nodes = config.cluster.initial_nodes.iter().map(NodeAddresses::to_node_info).collect();
     let mut initial_map =
@@ -141,12 +140,15 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         options: config.consensus.clone(),
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
+        executor: executor.clone(),
     };
     let state_machine = Arc::new(StorageStateMachine { storage: storage.clone(), backlog_bytes });
 
     let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
     let consensus = Consensus::start(consensus_config, state_machine)?;
     let node = Arc::new(Node {
+        executor: executor.clone(),
+        runtime: tokio::runtime::Handle::current(),
         trust: Trust::new(secrets, consensus.clone())?,
         consensus,
         // Two permits for each worker keep it busy while some steps wait for the disk.
@@ -163,7 +165,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         config,
         settings_digest,
         storage,
-        session_forwarder: SessionForwarder::new(proxy_connector),
+        session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector),
         test_controls,
     });
     tokio::spawn(release_lost_shards(node.clone()));
@@ -177,7 +179,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(health::log_stalled_shards(node.clone()));
     tokio::spawn(trust::end_outdated_sessions(node.clone()));
     let mut listeners = JoinSet::new();
-    listeners.spawn(listener::serve_devices(node.clone(), device_listener));
+    listeners.spawn(node.executor.spawn(listener::serve_devices(node.clone(), device_listener)));
     let tls = node.config.http_tls.then(|| homestate_net::build_https_config(&credentials)).transpose()?;
     listeners.spawn(http::serve_clients(node.clone(), http_listener, tls.map(Into::into)));
     Ok((node, listeners))

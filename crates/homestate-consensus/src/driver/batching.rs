@@ -1,7 +1,7 @@
 //! Trades latency for CPU time on a busy node, as interrupt moderation does in a network driver.
 //!
-//! A WAL sync, a packet and a wakeup each cost many times what a small entry costs. So at a high entry rate the Raft
-//! thread handles its inputs in cycles, and sleeps in between without watching its sockets. At a low rate it handles
+//! A WAL sync, a packet and a wakeup each cost many times what a small entry costs. So at a high entry rate the
+//! executor handles its inputs in cycles, and sleeps in between without watching its sockets. At a low rate it handles
 //! each input at once. See `journal/gate-cost.md`.
 
 use std::time::{Duration, Instant};
@@ -13,8 +13,6 @@ const FULL_ENTRIES_PER_SECOND: f64 = 6_000.0;
 
 pub(super) struct BatchTimer {
     max_cycle: Duration,
-    cycle: Duration,
-    cycle_start: Instant,
     /// The entries applied since `sample_start`.
     entry_count: usize,
     sample_start: Instant,
@@ -22,25 +20,19 @@ pub(super) struct BatchTimer {
 
 impl BatchTimer {
     pub fn new(max_cycle: Duration, now: Instant) -> Self {
-        Self { max_cycle, cycle: Duration::ZERO, cycle_start: now, entry_count: 0, sample_start: now }
+        Self { max_cycle, entry_count: 0, sample_start: now }
     }
 
     pub fn count_entries(&mut self, entry_count: usize) {
         self.entry_count += entry_count;
     }
 
-    /// Sets the cycle's length from the entry rate since the previous call.
-    pub fn update_cycle(&mut self, now: Instant) {
+    /// Returns the cycle's length from the entry rate since the previous call.
+    pub fn compute_cycle(&mut self, now: Instant) -> Duration {
         let elapsed = now - std::mem::replace(&mut self.sample_start, now);
         let rate = std::mem::take(&mut self.entry_count) as f64 / elapsed.max(Duration::from_millis(1)).as_secs_f64();
         let share = (rate - MIN_ENTRIES_PER_SECOND) / (FULL_ENTRIES_PER_SECOND - MIN_ENTRIES_PER_SECOND);
-        self.cycle = self.max_cycle.mul_f64(share.clamp(0.0, 1.0));
-    }
-
-    /// Returns the time at which the next cycle starts, or `None` if the current one is already over.
-    pub fn start_next_cycle(&mut self, now: Instant) -> Option<Instant> {
-        self.cycle_start = now.max(self.cycle_start + self.cycle);
-        (self.cycle_start > now).then_some(self.cycle_start)
+        self.max_cycle.mul_f64(share.clamp(0.0, 1.0))
     }
 }
 
@@ -55,10 +47,7 @@ mod tests {
         for (entry_count, expected_us) in [(1_000, 0), (4_000, 1_000), (50_000, 2_000), (0, 0)] {
             now += Duration::from_secs(1);
             timer.count_entries(entry_count);
-            timer.update_cycle(now);
-            assert_eq!(timer.start_next_cycle(now), None, "an idle thread does not sleep");
-            let delay = timer.start_next_cycle(now).map_or(Duration::ZERO, |start| start - now);
-            assert_eq!(delay.as_micros(), expected_us, "at {entry_count} entries per second");
+            assert_eq!(timer.compute_cycle(now).as_micros(), expected_us, "at {entry_count} entries per second");
         }
     }
 }

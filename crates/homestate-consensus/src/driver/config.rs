@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use homestate_executor::Executor;
 use homestate_net::Credentials;
 
 use crate::{ClusterMap, NodeId, Options};
@@ -54,4 +55,6 @@ pub struct Config {
     pub options: Options,
     pub clock: Arc<dyn Clock>,
     pub faults: FaultInjection,
+    /// Runs the node and its peer connections. Under load the node sets its cycle.
+    pub executor: Executor,
 }

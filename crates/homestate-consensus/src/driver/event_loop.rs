@@ -1,16 +1,14 @@
-//! The Raft thread: feeds events to the node in batches, and carries out its outputs.
+//! The task that feeds events to the node in batches, and carries out its outputs.
 
 use std::{
     collections::{BTreeSet, HashMap},
-    net::TcpListener,
     sync::Arc,
-    thread,
     time::{Duration, Instant, SystemTime},
 };
 
+use homestate_executor::{Executor, run_blocking};
 use homestate_fs::Location;
 use tokio::{
-    runtime,
     sync::{mpsc, oneshot},
     time::MissedTickBehavior,
 };
@@ -18,7 +16,6 @@ use tokio::{
 use super::{
     Config,
     batching::BatchTimer,
-    scheduling::{RAFT_TIME_SLICE, set_time_slice},
     shared::Shared,
     transport::Transport,
     wal::{DEFAULT_SEGMENT_BYTES, Wal},
@@ -46,6 +43,7 @@ struct EventLoop {
     node: Node,
     shared: Arc<Shared>,
     state_machine: Arc<dyn StateMachine>,
+    executor: Executor,
     transport: Transport,
     batch_timer: BatchTimer,
     /// Before `workers`, so that a worker which is retrying sees the channel close.
@@ -77,7 +75,7 @@ pub(super) fn start(
     }
     let initial_map = Arc::new(config.initial_map.clone());
     let shared = Arc::new(Shared::new(&config, stored.map.clone().unwrap_or(initial_map.clone())));
-    let transport = Transport::new(shared.clone(), &config.credentials)?;
+    let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone())?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
     let batch_timer = BatchTimer::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
@@ -91,12 +89,15 @@ pub(super) fn start(
 
     let convert_error = |error: std::io::Error| Error::Transport(error.to_string());
     config.listener.set_nonblocking(true).map_err(convert_error)?;
+    let _reactor = config.executor.enter();
+    let listener = tokio::net::TcpListener::from_std(config.listener).map_err(convert_error)?;
     let (sender, events) = mpsc::unbounded_channel();
     let event_loop = EventLoop {
         workers: Workers::start(wal, &state_machine, &shared, &sender)?,
         node,
         shared: shared.clone(),
         state_machine,
+        executor: config.executor.clone(),
         transport,
         batch_timer,
         events,
@@ -104,26 +105,23 @@ pub(super) fn start(
         next_request_id: 0,
     };
     let guard = StopGuard(shared.clone());
-    let run_thread = move || {
+    let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
+    let listening = event_loop.transport.start_listening(listener, packet_sender);
+    let run = async move {
         let _guard = guard;
-        set_time_slice(RAFT_TIME_SLICE);
-        let result = runtime::Builder::new_current_thread().enable_all().build().and_then(|runtime| {
-            // As a task, so that waking it from this thread needs no system call.
-            let task = runtime.spawn(event_loop.run(config.listener, tick_interval));
-            runtime.block_on(task)?
-        });
-        if let Err(error) = result {
-            tracing::error!(%error, "cannot run the Raft thread");
-        }
+        // These are dropped before the guard, even in a panic.
+        let (mut event_loop, listening) = (event_loop, listening);
+        event_loop.run(packets, tick_interval).await;
+        listening.cancel().await;
+        event_loop.executor.set_cycle(Duration::ZERO);
+        run_blocking(|| drop(event_loop));
     };
-    thread::Builder::new().name("raft".to_owned()).spawn(run_thread).map_err(convert_error)?;
+    config.executor.spawn_collector(run).detach();
     Ok((shared, sender))
 }
 
 impl EventLoop {
-    async fn run(mut self, listener: TcpListener, tick_interval: Duration) -> std::io::Result<()> {
-        let (packet_sender, mut packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
-        self.transport.start_listening(tokio::net::TcpListener::from_std(listener)?, packet_sender);
+    async fn run(&mut self, mut packets: mpsc::Receiver<Event>, tick_interval: Duration) {
         // Ticks are aligned to the system clock, so that heartbeats from all peers arrive together and share wakeups.
         let phase_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % tick_interval.as_nanos();
         let first_tick = Instant::now() + tick_interval - Duration::from_nanos(phase_ns as u64);
@@ -131,7 +129,6 @@ impl EventLoop {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             self.handle_outputs();
-            self.wait_for_next_cycle().await;
             let first = tokio::select! {
                 biased;
                 _ = ticks.tick() => None,
@@ -145,13 +142,13 @@ impl EventLoop {
             for _ in 0..MAX_BATCH_EVENT_COUNT {
                 let event = next.take().or_else(|| packets.try_recv().or_else(|_| self.events.try_recv()).ok());
                 match event {
-                    Some(Event::Stop) => return Ok(()),
+                    Some(Event::Stop) => return,
                     Some(event) => self.handle_event(event),
                     None => break,
                 }
             }
             if is_tick {
-                self.batch_timer.update_cycle(Instant::now());
+                self.executor.set_cycle(self.batch_timer.compute_cycle(Instant::now()));
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
             }
@@ -160,15 +157,6 @@ impl EventLoop {
                 self.handle_outputs();
                 tokio::task::yield_now().await;
             }
-        }
-    }
-
-    /// Blocks the thread, so that no input wakes it. The socket tasks send before that, and receive after it.
-    async fn wait_for_next_cycle(&mut self) {
-        if let Some(start) = self.batch_timer.start_next_cycle(Instant::now()) {
-            tokio::task::yield_now().await;
-            thread::sleep(start.saturating_duration_since(Instant::now()));
-            tokio::task::yield_now().await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! The public handle. Requests go to the Raft thread; leaders, the map and the clocks are read without it.
+//! The public handle. Requests go to the event loop; leaders, the map and the clocks are read without it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -43,7 +43,7 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Opens the WAL, which blocks, and starts the Raft and WAL threads. It needs no Tokio runtime.
+    /// Opens the WAL, which blocks, and starts the event loop and its workers. It needs no Tokio runtime.
     pub fn start(config: Config, state_machine: Arc<dyn StateMachine>) -> Result<Self> {
         let (shared, events) = event_loop::start(config, state_machine)?;
         Ok(Self { shared, events: Arc::new(EventSender(events)) })

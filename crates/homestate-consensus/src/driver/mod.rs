@@ -2,7 +2,7 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | `raft` | The node and all peer sockets, on a runtime of its own, so that a busy server delays no heartbeat |
+//! | The caller's executor | The node and all peer sockets, ahead of other tasks, so that these delay no heartbeat |
 //! | `raft-wal` | Group commit |
 //! | `raft-snapshot`, `raft-checkpoint` | Blocking calls to the state machine |
 

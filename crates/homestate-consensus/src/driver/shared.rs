@@ -1,4 +1,4 @@
-//! What the Raft thread publishes for handles to read.
+//! What the event loop publishes for handles to read.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

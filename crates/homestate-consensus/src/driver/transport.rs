@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use homestate_executor::{Executor, Task};
 use homestate_net::{
     Acceptor, Connector, Credentials, Framed, Identity, Protocol, TlsStream, connect_tcp, decode_frame,
 };
@@ -17,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::AbortHandle,
     time::{sleep, timeout},
 };
 
@@ -83,17 +83,12 @@ struct Outbound {
     address: String,
     queue: mpsc::UnboundedSender<QueuedPacket>,
     capacity: Arc<Semaphore>,
-    task: AbortHandle,
+    _task: Task<()>,
     last_use_ms: u64,
 }
 
-impl Drop for Outbound {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
 pub(super) struct Transport {
+    executor: Executor,
     shared: Arc<Shared>,
     connector: Connector,
     acceptor: Acceptor,
@@ -105,13 +100,14 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    pub fn new(shared: Arc<Shared>, credentials: &Credentials) -> Result<Self> {
+    pub fn new(shared: Arc<Shared>, credentials: &Credentials, executor: Executor) -> Result<Self> {
         let convert_error = |error: homestate_net::Error| Error::Transport(error.to_string());
         let identity = credentials.parse_identity().map_err(convert_error)?;
         if identity != Identity::Node(shared.node) {
             return Err(Error::InvalidConfig(format!("node {} has the certificate of {identity:?}", shared.node)));
         }
         Ok(Self {
+            executor,
             shared,
             connector: Connector::for_node(credentials, Protocol::Raft).map_err(convert_error)?,
             acceptor: Acceptor::for_node(credentials).map_err(convert_error)?,
@@ -153,9 +149,10 @@ impl Transport {
             let peer_address = self.shared.peer_address.as_ref().or(addresses.get(&self.shared.node)).cloned();
             let hello = Hello { lane, peer_address };
             let (shared, connector) = (self.shared.clone(), self.connector.clone());
-            let task = tokio::spawn(run_outbound(shared, connector, to, address.clone(), hello, receiver));
+            let _task =
+                self.executor.spawn_critical(run_outbound(shared, connector, to, address.clone(), hello, receiver));
             let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-            Outbound { address: address.clone(), queue, capacity, task: task.abort_handle(), last_use_ms: now_ms }
+            Outbound { address: address.clone(), queue, capacity, _task, last_use_ms: now_ms }
         });
         outbound.last_use_ms = now_ms;
         let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
@@ -170,8 +167,10 @@ impl Transport {
         }
     }
 
-    pub fn start_listening(&self, listener: TcpListener, events: mpsc::Sender<Event>) {
+    /// The accepted connections close with the receiver of `events`.
+    pub fn start_listening(&self, listener: TcpListener, events: mpsc::Sender<Event>) -> Task<()> {
         let inbound = Arc::new(Inbound {
+            executor: self.executor.clone(),
             acceptor: self.acceptor.clone(),
             shared: self.shared.clone(),
             addresses: self.addresses.clone(),
@@ -179,17 +178,19 @@ impl Transport {
             handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
             connections: Mutex::default(),
         });
-        tokio::spawn(async move {
+        self.executor.spawn_critical(async move {
             loop {
                 match listener.accept().await {
-                    Ok((stream, _)) => drop(tokio::spawn(inbound.clone().accept_connection(stream))),
+                    Ok((stream, _)) => {
+                        inbound.executor.spawn_critical(inbound.clone().accept_connection(stream)).detach()
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a peer connection");
                         sleep(RECONNECT_DELAY).await;
                     }
                 }
             }
-        });
+        })
     }
 }
 
@@ -256,13 +257,14 @@ async fn write_packets(
 }
 
 struct Inbound {
+    executor: Executor,
     acceptor: Acceptor,
     shared: Arc<Shared>,
     addresses: Addresses,
     events: mpsc::Sender<Event>,
     handshakes: Semaphore,
     /// A new connection replaces the previous one of its node and lane.
-    connections: Mutex<BTreeMap<(NodeId, Lane), AbortHandle>>,
+    connections: Mutex<BTreeMap<(NodeId, Lane), Task<()>>>,
 }
 
 impl Inbound {
@@ -271,10 +273,15 @@ impl Inbound {
         let result = timeout(CONNECT_TIMEOUT, self.run_handshake(stream)).await;
         match result.map_err(ConnectionError::from).flatten() {
             Ok((node, lane, connection)) => {
-                let task = tokio::spawn(self.clone().read_packets(node, lane, connection));
-                if let Some(previous) = self.connections.lock().insert((node, lane), task.abort_handle()) {
-                    previous.abort();
-                }
+                let inbound = self.clone();
+                let task = self.executor.spawn_critical(async move {
+                    tokio::select! {
+                        biased;
+                        () = inbound.events.closed() => {}
+                        () = inbound.read_packets(node, lane, connection) => {}
+                    }
+                });
+                self.connections.lock().insert((node, lane), task);
             }
             Err(error) => tracing::debug!(%error, "rejected a peer connection"),
         }
@@ -294,7 +301,7 @@ impl Inbound {
         Ok((node, lane, connection))
     }
 
-    async fn read_packets(self: Arc<Self>, node: NodeId, lane: Lane, mut connection: Connection) {
+    async fn read_packets(&self, node: NodeId, lane: Lane, mut connection: Connection) {
         let mut is_refused = false;
         let error = loop {
             match connection.receive().await {

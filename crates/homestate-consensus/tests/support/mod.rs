@@ -92,6 +92,7 @@ impl Cluster {
             options: Options::default(),
             clock: Arc::new(SystemClock),
             faults: Default::default(),
+            executor: homestate_executor::Executor::start(std::num::NonZeroUsize::MIN, || ()).unwrap(),
         };
         machine.handle = Some(Consensus::start(config, Arc::new(machine.state_machine.clone())).unwrap());
     }

@@ -122,7 +122,11 @@ pub(crate) async fn serve_node(node: Arc<Node>, peer: NodeId, mut stream: Stream
     };
     let Ok(Ok(preamble)) = timeout(HANDSHAKE_TIMEOUT, exchange).await else { return };
     if preamble == Preamble::Http as u8 {
-        crate::http::serve_forwarded_connection(&node, stream).await;
+        let serving_node = node.clone();
+        node.run_on_runtime(Box::pin(
+            async move { crate::http::serve_forwarded_connection(&serving_node, stream).await },
+        ))
+        .await;
     } else if let Err(error) = Box::pin(multiplex::serve_streams(&node, peer, stream)).await {
         tracing::debug!(%error, peer, "a connection with relayed sessions failed");
     }

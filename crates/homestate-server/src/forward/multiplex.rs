@@ -18,6 +18,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use h2::{RecvStream, SendStream, client::SendRequest, server::SendResponse};
+use homestate_executor::Executor;
 use homestate_net::{Connector, DeviceIdentity};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -55,18 +56,19 @@ macro_rules! configure_builder {
 type SharedConnection = Shared<BoxFuture<'static, Option<SendRequest<Bytes>>>>;
 
 pub(crate) struct SessionForwarder {
+    executor: Executor,
     connector: Connector,
     connections: Mutex<FxHashMap<String, Arc<SharedConnection>>>,
 }
 
 impl SessionForwarder {
-    pub fn new(connector: Connector) -> Self {
-        Self { connector, connections: Mutex::default() }
+    pub fn new(executor: Executor, connector: Connector) -> Self {
+        Self { executor, connector, connections: Mutex::default() }
     }
 
     /// Returns `None` if the node at `address` is unreachable or does not lead the device's shard.
     pub(super) async fn open_stream(&self, address: &str, identity: &DeviceIdentity) -> Option<RelayStream> {
-        let connect = || Arc::new(connect_sessions(self.connector.clone(), address.to_owned()));
+        let connect = || Arc::new(connect_sessions(&self.executor, self.connector.clone(), address.to_owned()));
         let connection = self.connections.lock().entry(address.to_owned()).or_insert_with(connect).clone();
         let exchange = async {
             let mut sender = SharedConnection::clone(&connection).await?.ready().await.ok()?;
@@ -89,14 +91,15 @@ impl SessionForwarder {
 }
 
 /// Connects in a task of its own, so that the attempt ends on time even if no session awaits it.
-fn connect_sessions(connector: Connector, address: String) -> SharedConnection {
-    let attempt = tokio::spawn(async move {
+fn connect_sessions(executor: &Executor, connector: Connector, address: String) -> SharedConnection {
+    let connection_executor = executor.clone();
+    let attempt = executor.spawn(async move {
         let stream = connect_to_node(&connector, &address, Preamble::Sessions).await.ok()?;
         let (sender, connection) = configure_builder!(h2::client::Builder::new()).handshake(stream).await.ok()?;
-        tokio::spawn(connection);
+        connection_executor.spawn(connection).detach();
         Some(sender)
     });
-    attempt.map(|result| result.ok().flatten()).boxed().shared()
+    attempt.boxed().shared()
 }
 
 /// Serves the sessions that `peer` relays, until the connection ends.

@@ -50,7 +50,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 }
                 let upstream = Connection::from_node(&node, upstream);
                 // A task of its own holds only the relay's state for the life of the connection.
-                tokio::spawn(relay_session(node.clone(), shard, leader, connection, upstream));
+                node.executor.spawn(relay_session(node.clone(), shard, leader, connection, upstream)).detach();
                 return;
             }
         }
@@ -67,14 +67,16 @@ pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, stream:
 
 /// Ends a session that has lost its leader, and routes the device's next one.
 pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) {
-    tokio::spawn(async move {
+    let executor = node.executor.clone();
+    let restart = async move {
         // Dropping a relayed stream resets it, and the relaying node then restarts the session.
         let Some(identity) = connection.direct_identity.clone() else { return };
         if let Ok(Ok(())) = timeout(RESTART_TIMEOUT, exchange_restarts(&mut connection.framed)).await {
             node.metrics.restarted_sessions.inc();
             route_session(node, identity, connection).await;
         }
-    });
+    };
+    executor.spawn(restart).detach();
 }
 
 /// Discards the rest of the previous session's input.
@@ -92,7 +94,7 @@ fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Conn
         Err(_) => Some(CloseReason::Unavailable),
     };
     if refusal.is_some() && node.get_led_term(household.shard).is_some() {
-        tokio::spawn(connection.close(refusal));
+        node.executor.spawn(connection.close(refusal)).detach();
         return None;
     }
     let command = Box::new(Command::OpenSession { principal: identity.principal, connection });
@@ -102,7 +104,7 @@ fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Conn
     };
     let Command::OpenSession { connection, .. } = *command else { unreachable!("the command is returned unchanged") };
     if is_overloaded {
-        tokio::spawn(connection.close(Some(node.refuse_for_overload())));
+        node.executor.spawn(connection.close(Some(node.refuse_for_overload()))).detach();
         return None;
     }
     Some(connection)
@@ -132,8 +134,8 @@ async fn relay_session(
     if is_leader_lost {
         restart_session(node.clone(), device);
     } else {
-        tokio::spawn(device.close(None));
-        tokio::spawn(upstream.close(None));
+        node.executor.spawn(device.close(None)).detach();
+        node.executor.spawn(upstream.close(None)).detach();
     }
 }
 

@@ -1,4 +1,4 @@
-//! The Tokio task of one active household: it wakes its [`Host`] for commands, sockets, Raft, permits and timers.
+//! The task of one active household: it wakes its [`Host`] for commands, sockets, Raft, permits and timers.
 
 use std::{
     future::poll_fn,
@@ -76,7 +76,11 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
-        crate::outbox::observe_activation(&self.node, self.household);
+        {
+            // An effect's task is spawned on the current runtime.
+            let _runtime = self.node.runtime.enter();
+            crate::outbox::observe_activation(&self.node, self.household);
+        }
         let Err(error) = poll_fn(|context| self.poll_steps(context)).await else { return };
         if !matches!(error, HostError::Node(NodeError::Unavailable(_))) {
             tracing::error!(household = %self.household, %error, "closing the household's sessions");

@@ -2,7 +2,7 @@
 //!
 //! A household is active while it has a session, a request or a watcher. It then has one task, the
 //! driver, which runs its [`host`] with its authority and all its sockets. A gate request therefore takes two
-//! wake-ups, one when it arrives and one when it has committed, and an idle connection takes none.
+//! polls, one when it arrives and one when it has committed, and an idle connection takes none.
 
 mod driver;
 pub mod host;
@@ -98,7 +98,7 @@ impl Households {
         shard.drivers.insert(household, sender);
         let driver = Driver::new(node.clone(), household, term, shard.epoch, receiver);
         drop(shards);
-        tokio::spawn(driver.run());
+        node.executor.spawn(driver.run()).detach();
         Ok(())
     }
 

@@ -83,6 +83,7 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn observe_append(&self, append: &Append) {
+        let _runtime = self.node.runtime.enter();
         crate::outbox::observe_append(self.node, self.household, append);
     }
 
@@ -121,7 +122,7 @@ impl HostIo for NodeIo<'_> {
             Ending::Restart => crate::forward::restart_session(self.node.clone(), connection),
             Ending::Close(reason) => {
                 tracing::debug!(household = %self.household, %device, %reason, "closing a session");
-                tokio::spawn(connection.close(Some(reason)));
+                self.node.executor.spawn(connection.close(Some(reason))).detach();
             }
         }
     }

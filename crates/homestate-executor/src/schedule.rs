@@ -1,0 +1,259 @@
+//! Decides what a thread does next and when another one joins, without threads or a clock.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+/// A busy thread polls the sockets this often, and a collector waits at most this long for live ones.
+const POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// A bulk step follows the live tasks that were queued up to this much later.
+const BULK_DELAY: Duration = Duration::from_millis(2);
+/// A task that has waited this long starts another thread.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// The threads are stalled if none has taken a task or polled the sockets for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Queue {
+    Critical,
+    Collector,
+    Live,
+    Bulk,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Action<T> {
+    /// `needs_thread`: wake another thread first.
+    Run { task: T, needs_thread: bool },
+    /// Sleep for `delay`, poll the reactor without waiting, and call [`Schedule::release_reactor`].
+    PollReactor { delay: Duration },
+    /// Poll the reactor until [`Schedule::has_task`], and call [`Schedule::release_reactor`].
+    WaitInReactor,
+    /// Another thread has the reactor. This one is no longer active.
+    Park,
+}
+
+/// The state of a thread that has joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Membership {
+    /// It is stalled if the schedule has a later generation.
+    Active {
+        generation: u64,
+    },
+    Detached,
+}
+
+pub(crate) struct Schedule<T> {
+    /// Indexed by [`Queue`]. Each task is queued at most once, with the time of that.
+    queues: [VecDeque<(T, Instant)>; 4],
+    pub cycle: Duration,
+    max_active_count: usize,
+    /// The threads that run a task or have the reactor, and are neither stalled nor detached.
+    active_count: usize,
+    /// Above `max_active_count`, no live or bulk task starts, which bounds the threads and memory of long tasks.
+    stalled_count: usize,
+    generation: u64,
+    is_reactor_taken: bool,
+    /// No task has started since the last poll of the reactor.
+    is_poll_current: bool,
+    poll_time: Instant,
+    progress_time: Instant,
+    pub started_task_count: u64,
+}
+
+impl<T> Schedule<T> {
+    pub fn new(max_active_count: usize, now: Instant) -> Self {
+        Self {
+            queues: Default::default(),
+            cycle: Duration::ZERO,
+            max_active_count,
+            active_count: 0,
+            stalled_count: 0,
+            generation: 0,
+            is_reactor_taken: false,
+            is_poll_current: false,
+            poll_time: now,
+            progress_time: now,
+            started_task_count: 0,
+        }
+    }
+
+    pub fn push_task(&mut self, queue: Queue, task: T, now: Instant) {
+        self.queues[queue as usize].push_back((task, now));
+    }
+
+    /// Returns the time at which the first task of `queue` was queued, if that task may run.
+    fn get_queue_time(&self, queue: Queue) -> Option<Instant> {
+        let may_run =
+            matches!(queue, Queue::Critical | Queue::Collector) || self.stalled_count <= self.max_active_count;
+        self.queues[queue as usize].front().filter(|_| may_run).map(|(_, time)| *time)
+    }
+
+    pub fn has_task(&self) -> bool {
+        let queues = [Queue::Critical, Queue::Collector, Queue::Live, Queue::Bulk];
+        queues.into_iter().any(|queue| self.get_queue_time(queue).is_some())
+    }
+
+    fn select_queue(&self, now: Instant) -> Option<Queue> {
+        let live_time = self.get_queue_time(Queue::Live);
+        let is_collector_due = |time| live_time.is_none() || now >= time + POLL_INTERVAL.max(self.cycle);
+        let is_bulk_due = |time| live_time.is_none_or(|live_time| live_time > time + BULK_DELAY);
+        if self.get_queue_time(Queue::Critical).is_some() {
+            Some(Queue::Critical)
+        } else if self.get_queue_time(Queue::Collector).is_some_and(is_collector_due) {
+            Some(Queue::Collector)
+        } else if self.get_queue_time(Queue::Bulk).is_some_and(is_bulk_due) {
+            Some(Queue::Bulk)
+        } else {
+            live_time.map(|_| Queue::Live)
+        }
+    }
+
+    /// Called by an active thread.
+    pub fn select_action(&mut self, now: Instant) -> Action<T> {
+        self.progress_time = now;
+        let queue = self.select_queue(now);
+        let is_poll_due = match queue {
+            None => true,
+            Some(Queue::Bulk) if self.cycle.is_zero() => !self.is_poll_current,
+            Some(_) => !self.is_poll_current && now >= self.poll_time + POLL_INTERVAL.max(self.cycle),
+        };
+        if is_poll_due && !std::mem::replace(&mut self.is_reactor_taken, true) {
+            let delay = (self.poll_time + self.cycle).saturating_duration_since(now);
+            return match queue.is_none() && (delay.is_zero() || self.is_poll_current) {
+                true => Action::WaitInReactor,
+                false => Action::PollReactor { delay },
+            };
+        }
+        let Some((task, queue_time)) = queue.and_then(|queue| self.queues[queue as usize].pop_front()) else {
+            self.active_count -= 1;
+            return Action::Park;
+        };
+        (self.is_poll_current, self.started_task_count) = (false, self.started_task_count + 1);
+        let is_behind = now >= queue_time + MAX_QUEUE_DELAY + self.cycle && self.has_task();
+        Action::Run { task, needs_thread: is_behind && self.active_count < self.max_active_count }
+    }
+
+    pub fn release_reactor(&mut self, now: Instant) {
+        assert!(std::mem::take(&mut self.is_reactor_taken), "the reactor was released twice");
+        (self.poll_time, self.progress_time, self.is_poll_current) = (now, now, true);
+    }
+
+    /// Makes a new, parked or detached thread active, unless there are enough.
+    pub fn join(&mut self) -> Option<Membership> {
+        (self.active_count < self.max_active_count).then(|| {
+            self.active_count += 1;
+            Membership::Active { generation: self.generation }
+        })
+    }
+
+    pub fn is_active(&self, membership: Membership) -> bool {
+        membership == Membership::Active { generation: self.generation }
+    }
+
+    /// Stops counting a thread, whose membership becomes `Detached`. Returns whether another thread must replace it.
+    pub fn detach(&mut self, membership: Membership) -> bool {
+        if self.is_active(membership) {
+            self.active_count -= 1;
+        } else if membership != Membership::Detached {
+            self.stalled_count -= 1;
+        }
+        self.active_count == 0
+    }
+
+    /// Marks the active threads as stalled if all are in long tasks. Returns whether another thread must join.
+    pub fn detect_stall(&mut self, now: Instant) -> bool {
+        let is_stalled = !self.is_reactor_taken && now >= self.progress_time + STALL_TIMEOUT;
+        if is_stalled {
+            self.stalled_count += std::mem::take(&mut self.active_count);
+            self.generation += 1;
+        }
+        is_stalled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Action::*, Queue::*, *};
+
+    const POLL: Action<Queue> = PollReactor { delay: Duration::ZERO };
+
+    fn run(task: Queue) -> Action<Queue> {
+        Run { task, needs_thread: false }
+    }
+
+    /// Returns a schedule with one active thread. Each task is its queue's name.
+    fn build_schedule(max_active_count: usize, queues: &[Queue], now: Instant) -> (Schedule<Queue>, Membership) {
+        let mut schedule = Schedule::new(max_active_count, now);
+        queues.iter().for_each(|queue| schedule.push_task(*queue, *queue, now));
+        let membership = schedule.join().unwrap();
+        (schedule, membership)
+    }
+
+    fn assert_actions(schedule: &mut Schedule<Queue>, now: Instant, expected: &[Action<Queue>]) {
+        for expected in expected {
+            assert_eq!(schedule.select_action(now), *expected);
+            if matches!(expected, PollReactor { .. }) {
+                schedule.release_reactor(now);
+            }
+        }
+    }
+
+    #[test]
+    fn queues_run_in_priority_order_and_a_poll_precedes_each_bulk_step() {
+        let now = Instant::now();
+        let (mut schedule, _) = build_schedule(1, &[Bulk, Bulk, Collector, Live, Critical], now);
+        let expected = [run(Critical), run(Live), run(Collector), POLL, run(Bulk), POLL, run(Bulk), WaitInReactor];
+        assert_actions(&mut schedule, now, &expected);
+    }
+
+    #[test]
+    fn live_tasks_starve_neither_the_sockets_nor_the_other_queues() {
+        let start = Instant::now();
+        let (mut schedule, _) = build_schedule(1, &[Bulk, Collector, Live], start);
+        let now = start + 2 * BULK_DELAY;
+        schedule.push_task(Live, Live, now);
+        assert_actions(&mut schedule, now, &[POLL, run(Collector), run(Live), POLL, run(Bulk), run(Live)]);
+    }
+
+    #[test]
+    fn second_thread_joins_only_for_a_delayed_queue_and_then_parks() {
+        let start = Instant::now();
+        let (mut schedule, _) = build_schedule(2, &[Live; 4], start);
+        assert_actions(&mut schedule, start, &[run(Live)]);
+        let now = start + MAX_QUEUE_DELAY;
+        assert_actions(&mut schedule, now, &[POLL, Run { task: Live, needs_thread: true }]);
+        assert!(schedule.join().is_some() && schedule.join().is_none());
+        assert_actions(&mut schedule, now, &[run(Live), run(Live), WaitInReactor, Park]);
+        assert!(!schedule.detect_stall(now + 10 * STALL_TIMEOUT), "a thread that waits in the reactor is not stalled");
+    }
+
+    #[test]
+    fn cycle_delays_the_poll_until_a_poll_finds_nothing() {
+        let now = Instant::now();
+        let (mut schedule, _) = build_schedule(1, &[Live], now);
+        schedule.cycle = Duration::from_millis(2);
+        let expected = [run(Live), PollReactor { delay: schedule.cycle }, WaitInReactor];
+        assert_actions(&mut schedule, now, &expected);
+    }
+
+    #[test]
+    fn live_tasks_wait_while_too_many_threads_are_stalled() {
+        let mut now = Instant::now();
+        let (mut schedule, first) = build_schedule(1, &[Live; 3], now);
+        assert_actions(&mut schedule, now, &[run(Live)]);
+        for expected in [run(Live), run(Critical)] {
+            assert!(!schedule.detect_stall(now));
+            now += STALL_TIMEOUT;
+            assert!(schedule.detect_stall(now) && schedule.join().is_some());
+            if expected == run(Critical) {
+                schedule.push_task(Critical, Critical, now);
+            }
+            assert_actions(&mut schedule, now, &[POLL, expected]);
+        }
+        assert!(!schedule.has_task());
+        assert!(!schedule.is_active(first) && !schedule.detach(first));
+        assert_actions(&mut schedule, now, &[run(Live)]);
+    }
+}

@@ -11,7 +11,7 @@
 //! | A task computes for milliseconds | The monitor thread |
 //!
 //! Sockets and timers are Tokio's. A single-threaded runtime serves as the *reactor*, which any idle thread polls.
-//! `schedule` has the policy, and `threads` carries it out. See `journal/threads.md`.
+//! `schedule` has the policy, and `threads` carries it out.
 
 mod schedule;
 #[cfg(test)]

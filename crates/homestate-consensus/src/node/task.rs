@@ -1,4 +1,4 @@
-//! Blocking work on the state machine, which the node requests and a driver runs off the Raft thread.
+//! Blocking work on the state machine, which the node requests and a driver runs off its event loop.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 

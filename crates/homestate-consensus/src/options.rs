@@ -41,6 +41,8 @@ pub struct Options {
     pub max_snapshot_count: usize,
     /// A node whose WAL syncs persistently take longer, and 4 times as long as a peer's, gives up leadership.
     pub slow_sync_ms: u64,
+    /// A node whose median round trip to its peers is persistently longer, and 4 times a peer's, gives up leadership.
+    pub slow_round_trip_ms: u64,
 }
 
 impl Options {
@@ -77,6 +79,7 @@ impl Default for Options {
             snapshot_bytes_per_second: 64 << 20,
             max_snapshot_count: 4,
             slow_sync_ms: 15,
+            slow_round_trip_ms: 50,
         }
     }
 }

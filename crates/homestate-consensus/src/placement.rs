@@ -71,6 +71,21 @@ impl Placement {
         self.targets.entry(shard).or_insert_with(|| select_nodes(map, shard))
     }
 
+    /// Orders the shards that prefer `node`: returns the index of `shard` and their number, or `None` if it is not one
+    /// of them. In a large cluster both are estimates, because the exact ones need the targets of every shard.
+    pub(crate) fn find_turn(&mut self, map: &ClusterMap, shard: ShardId, node: NodeId) -> Option<(u64, u64)> {
+        if shard == METADATA_SHARD || self.get_targets(map, shard).first() != Some(&node) {
+            return None;
+        }
+        if map.nodes.len() > MAX_BALANCED_NODE_COUNT {
+            let turn_count = u64::from(map.shard_count).div_ceil(map.nodes.len() as u64);
+            return Some((mix_bits(shard.into()) % turn_count, turn_count));
+        }
+        let count_preferring =
+            |end| self.targets.range(..end).filter(|(_, targets)| targets.first() == Some(&node)).count() as u64;
+        Some((count_preferring(shard), count_preferring(map.shard_count)))
+    }
+
     /// Gives each shard in turn to the target that leads the fewest shards for its weight. The
     /// other targets succeed it in order, so a node's shards are spread over its successors too.
     fn balance_leaders(&mut self, map: &ClusterMap) {

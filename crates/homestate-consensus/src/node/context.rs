@@ -192,6 +192,9 @@ impl Context {
             has_followed_median: self.clock.has_followed_median(),
             sync_latency_ms: self.wal.get_latency_ms(now_ms),
             last_sync_ms: self.wal.get_last_latency_ms(now_ms),
+            sent_ms: now_ms,
+            round_trip_ms: self.peers.round_trip_ms,
+            lost_peer_bits: self.peers.lost_peer_bits,
             accepts_leadership: self.accepts_leadership(),
             ..Header::default()
         };

@@ -22,7 +22,7 @@ impl Node {
             // Replies to the previous boot must leave with its id.
             self.process_pending_work();
         }
-        let reachability = self.context.peers.record_packet(from, header, self.context.time);
+        let reachability = self.context.peers.record_packet(from, header, self.context.boot_id, self.context.time);
         if let Some(time_ms) = header.cluster_time_ms.filter(|time_ms| *time_ms <= MAX_TIME_MS) {
             self.context.clock.raise_time(time_ms, header.has_followed_median, self.context.get_now_ms());
         }
@@ -61,6 +61,7 @@ impl Node {
                 self.receive_query_reply(from, shard, nonce, is_new, state.map(|state| *state));
             }
             Message::LeaderList(list) => self.receive_leader_list(from, &list),
+            Message::LeaderReplaced(node) => self.spread_replacement(node),
             Message::SnapshotChunk { header, offset, data } => self.receive_snapshot_chunk(from, *header, offset, data),
             Message::SnapshotReply { transfer_id, progress, .. } => self.receive_snapshot_reply(transfer_id, progress),
             Message::RepairRequest(request) => self.receive_repair_request(from, request),

@@ -22,6 +22,8 @@ pub(super) struct Election {
     next_query_ms: u64,
     /// A pre-vote that arrived while a leader was known. It is answered if that leader is forgotten soon after.
     early_request: Option<(u64, RaftMessage)>,
+    /// The last leader, if it became unreachable and this replica has followed no other since.
+    pub lost_leader: Option<NodeId>,
 }
 
 impl Replica {
@@ -42,6 +44,7 @@ impl Replica {
         let is_new_term = std::mem::replace(&mut self.election.observed_term, self.raft.get_term()) != self.get_term();
         if self.raft.get_leader().is_some() {
             (self.election.attempt_count, self.election.term_count) = (0, 0);
+            self.election.lost_leader = self.election.lost_leader.filter(|_| self.leadership.is_some());
             self.election.deadline_ms = context.get_now_ms() + context.options.peer_timeout_ms;
             self.election.next_query_ms = self.election.deadline_ms;
         } else if is_new_term {
@@ -83,6 +86,7 @@ impl Replica {
     pub fn forget_leader(&mut self, node: NodeId, context: &mut Context) {
         if self.get_followed_node() == Some(node) {
             self.raft.forget_leader();
+            self.election.lost_leader = Some(node).filter(|node| !context.peers.is_reachable(*node));
             let delay_ms = self.count_preferred_voters(Some(node), context) * context.options.tick_interval_ms;
             self.election.deadline_ms = context.get_now_ms() + delay_ms;
             if let Some((expiry_ms, request)) = self.election.early_request.take()

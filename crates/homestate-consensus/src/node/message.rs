@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{LogEntry, LogPosition, Membership};
-use crate::{ClusterChange, ClusterMap, NodeReport, ReplicaId, Result, ShardId};
+use crate::{ClusterChange, ClusterMap, NodeId, NodeReport, ReplicaId, Result, ShardId};
 
 /// Each lane has its own connection, so that catch-up and snapshots never delay live traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +39,13 @@ pub struct Header {
     pub last_sync_ms: u64,
     /// False if the recipient has timed out at the sender. This detects a one-way partition on both sides.
     pub is_receiving: bool,
+    /// The sender's monotonic clock, and the recipient's as the sender echoes it.
+    pub sent_ms: u64,
+    pub echo_ms: Option<u64>,
+    /// The median round trip to the sender's peers, once it is known.
+    pub round_trip_ms: Option<u64>,
+    /// Bit `id % 64` is set for each peer that has been unreachable from the sender for a while.
+    pub lost_peer_bits: u64,
     pub requests_heartbeats: bool,
     pub accepts_leadership: bool,
 }
@@ -79,6 +86,8 @@ pub enum Message {
     },
     /// Every group that the sender leads.
     LeaderList(Vec<LedShard>),
+    /// A group has replaced this node, which it could not reach, as its leader. Each recipient passes that on.
+    LeaderReplaced(NodeId),
     SnapshotChunk {
         header: Box<SnapshotHeader>,
         offset: u64,

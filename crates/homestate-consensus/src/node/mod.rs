@@ -24,6 +24,7 @@ mod recreation;
 mod repair;
 mod replica;
 mod report;
+mod round_trip;
 mod routing;
 mod snapshot;
 mod task;
@@ -85,6 +86,8 @@ pub struct Node {
     repairs: repair::Repairs,
     metadata: metadata::Metadata,
     lookups: BTreeMap<ShardId, routing::Lookup>,
+    /// When each node's replacement as a leader was last passed on.
+    replacements_ms: BTreeMap<NodeId, u64>,
     collections: BTreeMap<u64, report::Collection>,
     /// `Resign` requests with their deadlines.
     resignations: Vec<(RequestId, u64)>,
@@ -143,6 +146,7 @@ impl Node {
             repairs: Default::default(),
             metadata: Default::default(),
             lookups: BTreeMap::new(),
+            replacements_ms: BTreeMap::new(),
             collections: BTreeMap::new(),
             resignations: Vec::new(),
             is_checkpointing: false,
@@ -182,6 +186,7 @@ impl Node {
         }
         self.update_health(state_machine);
         self.update_clock();
+        self.context.peers.update_network_health();
         for shard in std::mem::take(&mut self.active_shards) {
             if let Some(replica) = self.replicas.get_mut(&shard) {
                 self.active_shards.extend(replica.tick(&mut self.context).then_some(shard));
@@ -220,7 +225,10 @@ impl Node {
             self.report_corruption(shard);
         }
         let is_slow = self.context.wal.get_latency_ms(self.context.get_now_ms()) > self.context.options.slow_sync_ms;
-        if is_slow || health.is_disk_full {
+        let peers = &self.context.peers;
+        let has_bad_network =
+            peers.round_trip_ms > Some(self.context.options.slow_round_trip_ms) || peers.lost_peer_bits != 0;
+        if is_slow || has_bad_network || health.is_disk_full {
             self.active_shards.extend(self.replicas.keys());
         }
         self.context.health = health;
@@ -324,11 +332,14 @@ impl Node {
         if replica.has_unpersisted_state() {
             self.writing_shards.insert(shard);
         }
+        let is_leader = replica.is_ready_leader();
+        let replaced = replica.election.lost_leader.take_if(|_| is_leader);
         let applied_map = replica.applied_map.take();
         if replica.membership.has_retired(replica.id) {
             let membership = replica.membership.clone();
             self.remove_replica(shard, membership);
         }
+        replaced.into_iter().for_each(|node| self.spread_replacement(node));
         match applied_map.map(|data| postcard::from_bytes(&data)) {
             Some(Ok(map)) => self.adopt_map(Arc::new(map)),
             Some(Err(_)) => self.report_corruption(shard),

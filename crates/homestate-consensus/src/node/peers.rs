@@ -5,13 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Header, Time};
+use super::{Header, Time, round_trip::RoundTrip};
 use crate::NodeId;
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
 /// The connections to an unreachable peer are replaced after every this many peer timeouts.
 const RECONNECT_TIMEOUT_COUNT: u64 = 10;
+/// A peer that has been unreachable for this many peer timeouts is lost to every other node too, unless a link is cut.
+const LOST_TIMEOUT_COUNT: u64 = 2;
+/// Long enough for the peers to report a delay that affects them too.
+const SUSTAINED_TICK_COUNT: usize = 6;
 /// Smaller changes of a peer's clock offset are network jitter.
 const CLOCK_TOLERANCE_MS: u64 = 20;
 
@@ -23,6 +27,7 @@ pub(super) struct Peer {
     pub silence_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
     pub clock_offset_ms: Option<i64>,
+    round_trip: RoundTrip,
     is_needed: bool,
     /// A peer is presumed reachable when monitoring begins.
     is_unreachable: bool,
@@ -36,14 +41,28 @@ impl Peer {
     }
 }
 
+pub(super) fn get_peer_bit(node: NodeId) -> u64 {
+    1 << (node % 64)
+}
+
 pub(super) struct Peers {
     pub table: BTreeMap<NodeId, Peer>,
     timeout_ms: u64,
+    /// As in [`Header`], at the last tick.
+    pub round_trip_ms: Option<u64>,
+    pub lost_peer_bits: u64,
+    recent_round_trips_ms: [u64; SUSTAINED_TICK_COUNT],
 }
 
 impl Peers {
     pub fn new(timeout_ms: u64) -> Self {
-        Self { table: BTreeMap::new(), timeout_ms }
+        Self {
+            table: BTreeMap::new(),
+            timeout_ms,
+            round_trip_ms: None,
+            lost_peer_bits: 0,
+            recent_round_trips_ms: Default::default(),
+        }
     }
 
     /// True for this node itself, and for a node that is not monitored.
@@ -74,12 +93,14 @@ impl Peers {
     }
 
     /// Returns the new reachability if it changed.
-    pub fn record_packet(&mut self, node: NodeId, header: Header, time: Time) -> Option<bool> {
+    pub fn record_packet(&mut self, node: NodeId, header: Header, boot_id: u64, time: Time) -> Option<bool> {
         let peer = self.table.entry(node).or_default();
         let was_reachable = !peer.is_unreachable;
         if !was_reachable || peer.header.boot_id != header.boot_id {
             peer.reachable_since_ms = time.monotonic_ms;
         }
+        let echo_ms = header.echo_ms.filter(|_| header.recipient_boot_id == boot_id);
+        peer.round_trip.record_packet(header.sent_ms, echo_ms, time.monotonic_ms);
         (peer.header, peer.silence_ms, peer.is_unreachable) = (header, 0, !header.is_receiving);
         let offset_ms = (header.wall_time_ms as i64).wrapping_sub(time.monotonic_ms as i64);
         if peer.clock_offset_ms.is_none_or(|known| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS) {
@@ -118,6 +139,22 @@ impl Peers {
         timed_out
     }
 
+    pub fn get_sustained_round_trip_ms(&self) -> u64 {
+        self.recent_round_trips_ms.into_iter().min().unwrap_or(0)
+    }
+
+    pub fn update_network_health(&mut self) {
+        let monitored = || self.table.iter().filter(|(_, peer)| peer.is_monitored());
+        let reachable = monitored().filter(|(_, peer)| !peer.is_unreachable);
+        let mut round_trips_ms: Vec<_> = reachable.filter_map(|(_, peer)| peer.round_trip.get_estimate_ms()).collect();
+        round_trips_ms.sort_unstable();
+        self.round_trip_ms = round_trips_ms.get(round_trips_ms.len().saturating_sub(1) / 2).copied();
+        self.recent_round_trips_ms.rotate_right(1);
+        self.recent_round_trips_ms[0] = self.round_trip_ms.unwrap_or(0);
+        let lost = monitored().filter(|(_, peer)| peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms);
+        self.lost_peer_bits = lost.fold(0, |bits, (node, _)| bits | get_peer_bit(*node));
+    }
+
     /// Returns the peers whose connections should be replaced now.
     pub fn list_stuck_peers(&mut self, now_ms: u64) -> Vec<NodeId> {
         let mut stuck = Vec::new();
@@ -138,6 +175,7 @@ impl Peers {
         Header {
             recipient_boot_id: peer.map_or(0, |peer| peer.header.boot_id),
             is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || peer.silence_ms < self.timeout_ms),
+            echo_ms: peer.and_then(|peer| peer.round_trip.get_echo_ms(header.sent_ms)),
             requests_heartbeats: peer.is_some_and(|peer| peer.is_needed),
             ..header
         }

@@ -1,11 +1,14 @@
 //! Each leader moves its own group toward the target placement, one member at a time, and hands leadership to the
-//! preferred node or away from a slow or full disk.
+//! preferred node or away from a slow or full disk, a slow network or a cut link.
 
-use super::{LogEntry, context::Context, durable::encode_payload, membership::MembershipChange, replica::Replica};
+use super::{
+    LogEntry, context::Context, durable::encode_payload, membership::MembershipChange, peers::get_peer_bit,
+    replica::Replica,
+};
 use crate::{Error, NodeId, ReplicaId, Result};
 
-/// A leader's sync latency must be this many times a peer's to count as slow.
-const SLOW_DISK_RATIO: u64 = 4;
+/// A leader's sync latency or round trip must be this many times a peer's to count as slow.
+const SLOWNESS_RATIO: u64 = 4;
 const TRANSFER_RETRY_MS: u64 = 2_000;
 /// A node that started this recently has few clients, so it gives up its shards without pacing.
 const STARTUP_MS: u64 = 10_000;
@@ -64,13 +67,11 @@ impl Replica {
         if interval_ms == 0 || now_ms - context.started_ms < STARTUP_MS {
             return true;
         }
-        let shards = (0..context.map.shard_count)
-            .filter(|&shard| context.placement.get_targets(&context.map, shard).first() == Some(&node));
-        let shards: Vec<_> = shards.collect();
-        let Some(index) = shards.iter().position(|&shard| shard == self.shard) else { return true };
+        let Some((index, turn_count)) = context.placement.find_turn(&context.map, self.shard, node) else {
+            return true;
+        };
         let uptime_ms = context.peers.get_uptime_ms(node, now_ms).unwrap_or(0);
-        uptime_ms.saturating_sub(context.options.leader_return_delay_ms) / interval_ms % shards.len() as u64
-            == index as u64
+        uptime_ms.saturating_sub(context.options.leader_return_delay_ms) / interval_ms % turn_count == index
     }
 
     fn plan_membership_change(&self, targets: &[NodeId], context: &Context) -> Option<MembershipChange> {
@@ -115,16 +116,36 @@ impl Replica {
     /// The voter that should lead instead of this replica, and whether this node is unfit to lead.
     pub fn select_successor(&self, targets: &[NodeId], context: &Context) -> Option<(ReplicaId, bool)> {
         let own_latency_ms = context.wal.get_latency_ms(context.get_now_ms());
-        let slow_ms = context.options.slow_sync_ms;
+        let (slow_ms, slow_round_trip_ms) = (context.options.slow_sync_ms, context.options.slow_round_trip_ms);
+        let (peers, voter_nodes) = (&context.peers, || self.membership.voters.iter().map(|voter| voter.get_node()));
+        let count_lost_voters = |bits: u64| voter_nodes().filter(|node| bits & get_peer_bit(*node) != 0).count();
+        // By now every voter would have reported a dead node as lost.
+        let is_link_cut = voter_nodes().any(|node| {
+            peers.table.get(&node).is_some_and(|peer| peer.silence_ms >= 3 * context.options.peer_timeout_ms)
+        });
         let get_rank =
             |voter: ReplicaId| targets.iter().position(|node| *node == voter.get_node()).unwrap_or(usize::MAX);
         let evaluate = |voter: ReplicaId| {
             let header = context.peers.get_header(voter.get_node());
-            let is_slower = own_latency_ms > slow_ms && own_latency_ms > SLOW_DISK_RATIO * header.last_sync_ms;
-            let is_urgent = is_slower || !context.accepts_leadership();
+            let is_slower = |own_ms: u64, other_ms: u64, slow_ms: u64| {
+                own_ms > slow_ms.max(other_ms.saturating_mul(SLOWNESS_RATIO))
+            };
             // The gap between the two thresholds prevents leadership from oscillating.
-            let is_fast_enough = header.sync_latency_ms <= (slow_ms / 2).max(2 * own_latency_ms);
-            let is_preferred = get_rank(voter) < get_rank(self.id) && is_fast_enough;
+            let is_fast_enough = |own_ms: u64, other_ms: u64, slow_ms: u64| other_ms <= (slow_ms / 2).max(2 * own_ms);
+            let has_good_disk = is_fast_enough(own_latency_ms, header.sync_latency_ms, slow_ms);
+            let (lost_count, own_lost_count) =
+                (count_lost_voters(header.lost_peer_bits), count_lost_voters(peers.lost_peer_bits));
+            let own_round_trip_ms = peers.round_trip_ms.or(header.round_trip_ms).unwrap_or(0);
+            let round_trip_ms = header.round_trip_ms.unwrap_or(own_round_trip_ms);
+            let has_good_network =
+                is_fast_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms) && lost_count <= own_lost_count;
+            let has_better_network = is_slower(peers.get_sustained_round_trip_ms(), round_trip_ms, slow_round_trip_ms)
+                || lost_count < own_lost_count && is_link_cut;
+            let is_healthy = has_good_disk && has_good_network;
+            let is_urgent = is_slower(own_latency_ms, header.last_sync_ms, slow_ms)
+                || has_better_network && is_healthy
+                || !context.accepts_leadership();
+            let is_preferred = get_rank(voter) < get_rank(self.id) && is_healthy;
             (header.accepts_leadership && (is_urgent || is_preferred)).then_some((voter, is_urgent))
         };
         let voters = self.membership.voters.iter().copied();

@@ -3,6 +3,9 @@
 //! Every node sends its peers the list of groups that it leads, at each change and periodically. The list keeps
 //! followers of idle groups informed, and gives other nodes their hints. A node with no hint asks the shard's
 //! targets, and widens the search along the placement ranking, where the shard's former holders are.
+//!
+//! A node does not monitor the leaders of shards that it does not hold. So when a group replaces an unreachable leader,
+//! that is flooded from peer to peer, and every node checks its hints that name it.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +13,8 @@ use super::{LedShard, Membership, Message, Node, Reply, RequestId};
 use crate::{Error, Leader, NodeId, ReplicaId, ShardId, placement};
 
 const LOOKUP_TIMEOUT_MS: u64 = 5_000;
+/// One node's replacement is passed on at most once in this time. Its groups elect within a fraction of it.
+const REPLACEMENT_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Lookup {
@@ -64,6 +69,25 @@ impl Node {
         }
     }
 
+    pub(super) fn spread_replacement(&mut self, node: NodeId) {
+        let (context, now_ms) = (&mut self.context, self.last_tick_ms);
+        self.replacements_ms.retain(|_, time_ms| now_ms - *time_ms < REPLACEMENT_INTERVAL_MS);
+        if node == context.node || context.map.get_node(node).is_none() || self.replacements_ms.contains_key(&node) {
+            return;
+        }
+        self.replacements_ms.insert(node, now_ms);
+        let monitored = context.peers.table.iter().filter(|(_, peer)| peer.is_monitored());
+        for peer in monitored.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            context.send(peer, Message::LeaderReplaced(node));
+        }
+        // The node's other groups may still be electing, so the lookups go on until the interval ends.
+        let hints =
+            context.leaders.iter().filter(|(shard, leader)| leader.node == node && !self.replicas.contains_key(shard));
+        for shard in hints.map(|(shard, _)| *shard).collect::<Vec<_>>() {
+            self.start_lookup(shard, None);
+        }
+    }
+
     pub(super) fn forget_hints(&mut self, node: NodeId, is_kept: impl Fn(ShardId) -> bool) {
         let hints = self.context.leaders.iter().filter(|(shard, leader)| leader.node == node && !is_kept(**shard));
         for shard in hints.map(|(shard, _)| *shard).collect::<Vec<_>>() {
@@ -108,7 +132,9 @@ impl Node {
             for (request_id, _) in lookup.requests.extract_if(.., |(_, deadline_ms)| now_ms >= *deadline_ms) {
                 context.reply(request_id, Err(Error::Timeout(format!("a leader of shard {shard}"))));
             }
-            !lookup.requests.is_empty() || *shard == crate::METADATA_SHARD && needs_metadata
+            let replaced_ms = context.leaders.get(shard).and_then(|hint| self.replacements_ms.get(&hint.node));
+            let has_doubtful_hint = replaced_ms.is_some_and(|time_ms| now_ms - time_ms < REPLACEMENT_INTERVAL_MS);
+            has_doubtful_hint || !lookup.requests.is_empty() || *shard == crate::METADATA_SHARD && needs_metadata
         });
         for shard in self.lookups.keys().copied().collect::<Vec<_>>() {
             self.advance_lookup(shard);

@@ -55,6 +55,8 @@ pub struct Machine {
 #[derive(Default)]
 pub struct Network {
     pub max_extra_delay_ms: u64,
+    /// Added to each packet that the node sends.
+    pub node_delays_ms: BTreeMap<NodeId, u64>,
     pub loss_share: f64,
     /// The share of packets of which a second copy arrives up to 3 s later.
     pub duplicate_share: f64,
@@ -295,7 +297,8 @@ impl World {
             let delay_ms = self.random.random_range(1..3_000);
             self.schedule(delay_ms, to, None, Event::Packet(from, packet.clone()));
         }
-        let delay_ms = 1 + self.random.random_range(0..=self.network.max_extra_delay_ms);
+        let node_delay_ms = self.network.node_delays_ms.get(&from).unwrap_or(&0);
+        let delay_ms = 1 + node_delay_ms + self.random.random_range(0..=self.network.max_extra_delay_ms);
         self.schedule(delay_ms, to, None, Event::Packet(from, packet));
     }
 

@@ -4,6 +4,7 @@ mod clock;
 mod damage;
 mod elasticity;
 mod failover;
+mod network_health;
 mod randomized;
 mod recovery;
 mod recreation;

@@ -1,0 +1,65 @@
+//! Leadership leaves a node whose network is slow or cut, and hints follow a failover.
+
+use homestate_consensus::{NodeId, Options, node::Request, simulation::World};
+
+const SHARD_COUNT: u32 = 24;
+
+fn list_leaders(world: &World) -> Vec<(NodeId, u64)> {
+    (0..SHARD_COUNT).map(|shard| world.get_leader(shard)).map(|leader| (leader.node, leader.term)).collect()
+}
+
+/// Checks that `unhealthy` nodes lead nothing within 3 s, that no leader changes after that, and that the original
+/// leaders return after the fault.
+fn check_handover(unhealthy: &[NodeId], start_fault: impl FnOnce(&mut World)) {
+    let mut world = World::start(1, 6, SHARD_COUNT, Options::default());
+    let list_nodes = |world: &World| list_leaders(world).into_iter().map(|(node, _)| node).collect::<Vec<_>>();
+    let original = list_nodes(&world);
+    start_fault(&mut world);
+    world.run_for(3_000);
+    let leaders = list_leaders(&world);
+    assert!(leaders.iter().all(|(node, _)| !unhealthy.contains(node)), "{leaders:?}");
+    assert!((0..SHARD_COUNT).all(|shard| world.commit_entry(shard, 8) < 20));
+    world.run_for(30_000);
+    assert_eq!(list_leaders(&world), leaders);
+
+    world.network = Default::default();
+    world.run_for(2_000);
+    world.wait_until_settled();
+    assert_eq!(list_nodes(&world), original);
+}
+
+#[test]
+fn leadership_leaves_a_zone_whose_packets_are_delayed() {
+    check_handover(&[1, 4], |world| world.network.node_delays_ms.extend([(1, 200), (4, 200)]));
+}
+
+#[test]
+fn leadership_moves_to_the_zone_that_reaches_both_ends_of_a_cut_link() {
+    check_handover(&[1, 2, 4, 5], |world| {
+        let links = [1, 4].into_iter().flat_map(|left| [2, 5].map(|right| [(left, right), (right, left)]));
+        world.network.blocked.extend(links.flatten());
+    });
+}
+
+#[test]
+fn uniformly_slow_network_or_a_dead_node_moves_no_other_leader() {
+    let mut world = World::start(1, 6, SHARD_COUNT, Options::default());
+    let original = list_leaders(&world);
+    world.network.node_delays_ms.extend((1..=6).map(|node| (node, 40)));
+    world.cut_power(1);
+    world.run_for(20_000);
+    assert!(original.into_iter().zip(list_leaders(&world)).all(|(before, after)| before == after || before.0 == 1));
+}
+
+#[test]
+fn every_node_learns_that_a_paused_leader_was_replaced() {
+    let mut world = World::start(1, 60, 60, Options::default());
+    let paused = world.get_leader(0).node;
+    let others: Vec<_> = (1..=60).filter(|node| *node != paused).collect();
+    others.iter().for_each(|node| drop(world.call(*node, Request::FindLeader { shard: 0 }).unwrap()));
+    world.set_paused(paused, true);
+    world.run_for(800);
+    // A peer of the paused node has dropped its hint, and looks the leader up when it needs one.
+    let leader = world.get_leader(0);
+    assert!(others.iter().all(|node| world.get_hint(*node, 0).is_none_or(|hint| hint == leader)));
+}

@@ -8,6 +8,7 @@ use super::{
 use crate::{
     Error, Principal, Result, Role,
     contract::{self, Answer, DeferredRequest, HoldIndex},
+    escrow,
     request::Response,
     view::ItemView,
     wire::Message,
@@ -24,6 +25,9 @@ pub(super) struct HeldActions {
     /// The answers to deferred requests, until the end of the round.
     replies: Vec<(SessionId, Message)>,
     is_index_empty: bool,
+    has_stored_recall: bool,
+    /// A recall has begun in this round.
+    is_probe_due: bool,
     /// An action may be due although the next round changes nothing.
     needs_evaluation: bool,
     deadline_ms: Option<i64>,
@@ -33,7 +37,20 @@ impl HeldActions {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
         let is_index_empty = HoldIndex::load(view)?.is_empty();
         let (deferred, replies) = Default::default();
-        Ok(Self { deferred, replies, is_index_empty, needs_evaluation: !is_index_empty, deadline_ms: None })
+        Ok(Self {
+            deferred,
+            replies,
+            is_index_empty,
+            has_stored_recall: false,
+            is_probe_due: false,
+            needs_evaluation: !is_index_empty,
+            deadline_ms: None,
+        })
+    }
+
+    /// Reports whether an action waits for holders to release.
+    pub fn has_recall(&self) -> bool {
+        self.has_stored_recall || !self.deferred.is_empty()
     }
 
     pub fn get_deadline_ms(&self) -> Option<i64> {
@@ -72,6 +89,7 @@ impl Evaluator<'_> {
             }
             Answer::Deferred(request) => {
                 self.household.held.deferred.push((session.id, id, request));
+                self.household.held.is_probe_due = true;
                 Ok(None)
             }
         }
@@ -88,6 +106,9 @@ impl Evaluator<'_> {
         if is_due && !self.household.is_reupload_running {
             self.resume_deferred_requests()?;
             self.resume_stored_actions(sessions)?;
+            if std::mem::take(&mut self.household.held.is_probe_due) {
+                sessions.iter_mut().for_each(|session| session.start_probe());
+            }
         }
         for (id, reply) in self.household.held.replies.drain(..) {
             if let Some(session) =
@@ -149,6 +170,9 @@ impl Evaluator<'_> {
         }
         let held = &mut self.household.held;
         (held.is_index_empty, held.needs_evaluation) = (index.is_empty(), is_backlog_awaited);
+        let has_recall = !index.is_empty() && escrow::has_reservation(&mut self.overlay)?;
+        held.is_probe_due |= has_recall && !held.has_stored_recall;
+        held.has_stored_recall = has_recall;
         // One action's end may be what another waited for.
         let has_more = resumed_count > 0 && !index.is_empty();
         held.deadline_ms = if has_more { Some(self.overlay.now_ms) } else { index.get_deadline_ms() };

@@ -20,6 +20,7 @@ mod ingest;
 mod maintenance;
 mod overlay;
 mod partial_uploads;
+mod probe;
 mod reupload;
 mod round;
 mod session;
@@ -145,6 +146,9 @@ impl Authority {
     pub fn close_session(&mut self, id: SessionId) {
         let session = self.sessions.remove(&id);
         if let Some(household) = &mut self.household {
+            // A recall may have waited for this device.
+            self.is_evaluation_requested |=
+                household.held.has_recall() && session.as_ref().is_some_and(Session::is_connected);
             household.held.handle_disconnect(id);
             session.iter().for_each(|session| household.partial_uploads.record_session_end(session.principal.device));
         }
@@ -153,8 +157,14 @@ impl Authority {
     /// Queues `message` for a later round. The driver bounds what it queues.
     pub fn receive(&mut self, id: SessionId, message: Message) {
         if let Some(session) = self.sessions.get_mut(&id).filter(|session| session.phase != Phase::Closed) {
-            if let Message::Hello(hello) = &message {
-                session.archive_wait.record_hello(session.principal.device, hello);
+            self.is_evaluation_requested |= session.probe.record_message(&message);
+            match &message {
+                Message::Hello(hello) => {
+                    session.archive_wait.record_hello(session.principal.device, hello);
+                    session.probe.set_round_trip_ms(hello.round_trip_ms);
+                }
+                Message::Pong { .. } => return,
+                _ => {}
             }
             session.inbox.push_back(message);
         }
@@ -174,13 +184,14 @@ impl Authority {
     pub fn get_deadline_ms(&self) -> Option<i64> {
         let keepalives =
             self.sessions.values().filter_map(|session| session.get_keepalive_deadline_ms(self.archive_progress));
-        keepalives.chain(self.household.as_ref()?.get_deadline_ms()).min()
+        keepalives.chain(self.get_probe_deadline_ms()).chain(self.household.as_ref()?.get_deadline_ms()).min()
     }
 
     /// Reports whether [`Self::prepare_round`] would return a round or release replies.
     pub fn has_work(&self, now_ms: i64) -> bool {
         self.expected_head.is_none()
             && (self.needs_round(now_ms)
+                || self.get_probe_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= now_ms)
                 || self.sessions.values().any(|session| session.has_archive_output(self.archive_progress, now_ms)))
     }
 
@@ -209,6 +220,7 @@ impl Authority {
         }
         let progress = self.archive_progress;
         self.sessions.values_mut().for_each(|session| session.release_archive_output(progress, now_ms));
+        self.advance_probes(now_ms);
         if !self.needs_round(now_ms) {
             return Ok(None);
         }
@@ -327,7 +339,9 @@ impl Authority {
         if download.log_sender.get_sent_position() < household.repair_horizon {
             download.log_sender.start_staging();
         }
-        download.poll_message(log, self.now_ms)
+        let message = download.poll_message(log, self.now_ms)?;
+        session.probe.record_download(message.as_ref().map_or(0, Message::get_bulk_bytes), self.now_ms);
+        Ok(message)
     }
 
     fn is_reupload_running(&self) -> bool {
@@ -342,9 +356,8 @@ impl Authority {
     }
 
     fn list_connected_devices(&self) -> Vec<DeviceId> {
-        let sessions = self.sessions.values().filter(|session| session.phase == Phase::Synchronized);
+        let sessions = self.sessions.values().filter(|session| session.is_connected());
         let mut devices: Vec<_> = sessions.map(|session| session.principal.device).collect();
-        devices.retain(|device| *device != DeviceId::CLOUD);
         devices.sort_unstable();
         devices.dedup();
         devices

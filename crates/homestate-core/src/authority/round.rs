@@ -10,7 +10,7 @@ use super::{
     shared_scan::SharedScan,
 };
 use crate::{
-    DeviceId, Error, Principal, Result, contract, membership,
+    DeviceId, Error, Principal, Result, contract, escrow, membership,
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
@@ -30,6 +30,8 @@ pub(super) struct Evaluator<'a> {
     pub upload_bytes: usize,
     /// The writes of the requests that decided an action.
     pub decision_write_count: u64,
+    /// An upload was absorbed without grants, so the shares must be rebalanced after the session's requests.
+    has_postponed_grants: bool,
 }
 
 impl<'a> Evaluator<'a> {
@@ -39,7 +41,15 @@ impl<'a> Evaluator<'a> {
         connected_devices: Vec<DeviceId>,
         archive_progress: ArchiveProgress,
     ) -> Self {
-        Self { overlay, household, connected_devices, archive_progress, upload_bytes: 0, decision_write_count: 0 }
+        Self {
+            overlay,
+            household,
+            connected_devices,
+            archive_progress,
+            upload_bytes: 0,
+            decision_write_count: 0,
+            has_postponed_grants: false,
+        }
     }
 
     /// Evaluates the session's messages in order, as far as the round has room. Only a storage
@@ -52,13 +62,20 @@ impl<'a> Evaluator<'a> {
             _ => true,
         }) {
             if self.household.marker_rules.removed_devices.contains(&session.principal.device) {
-                return Ok(());
+                break;
             }
             if matches!(message, Message::Request { .. }) && !std::mem::replace(&mut has_seen_request, true) {
                 let messages = std::iter::once(&message).chain(&session.inbox);
                 self.overlay.shared_scan = SharedScan::run(self.overlay.log, messages)?;
             }
             match self.evaluate_message(session, message) {
+                Err(error @ Error::Storage(_)) => return Err(error),
+                Err(error) => session.close(CloseReason::Failed(error)),
+                Ok(()) => {}
+            }
+        }
+        if std::mem::take(&mut self.has_postponed_grants) {
+            match self.run_step(&session.principal, |context| escrow::reconcile_ledgers(context, None)) {
                 Err(error @ Error::Storage(_)) => return Err(error),
                 Err(error) => session.close(CloseReason::Failed(error)),
                 Ok(()) => {}
@@ -198,7 +215,16 @@ impl<'a> Evaluator<'a> {
         if system_keys.is_empty() {
             return Ok(());
         }
-        self.handle_event(&session.principal, contract::Event::SystemWrites(system_keys))
+        // A release that precedes a spend is for that spend, so it must not be granted again first.
+        let postpones_grants =
+            session.inbox.front().is_some_and(is_spend) && system_keys.iter().any(|key| escrow::is_escrow_key(key));
+        self.has_postponed_grants |= postpones_grants;
+        self.run_step(&session.principal, |context| {
+            if postpones_grants {
+                context.connected_devices = &[];
+            }
+            contract::handle_event(context, contract::Event::SystemWrites(system_keys))
+        })
     }
 
     fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
@@ -265,4 +291,9 @@ impl<'a> Evaluator<'a> {
             step(&mut Context { transaction, principal, now_ms, connected_devices, archived_position })
         })
     }
+}
+
+fn is_spend(message: &Message) -> bool {
+    matches!(message, Message::Request { request: Request::Contract(contract::Request::Submit { submission, .. }), .. }
+        if submission.spend.is_some())
 }

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use super::{
-    Household, SessionId, archive::ArchiveWait, download::Download, overlay::Overlay, reupload::upload::Upload,
+    Household, SessionId, archive::ArchiveWait, download::Download, overlay::Overlay, probe::Probe,
+    reupload::upload::Upload,
 };
 use crate::{
     Principal, Result,
@@ -43,6 +44,7 @@ pub(super) struct Session {
     /// What the device has been told about the actors in `unacknowledged`.
     pub acknowledged: VersionVector,
     pub archive_wait: ArchiveWait,
+    pub probe: Probe,
     /// The last message was a preview, so the next whole message is the one that it belongs to.
     pub is_previewed: bool,
 }
@@ -63,6 +65,7 @@ impl Session {
             unacknowledged: VersionVector::default(),
             acknowledged: VersionVector::default(),
             archive_wait: ArchiveWait::default(),
+            probe: Probe::default(),
             is_previewed: false,
         }
     }

@@ -30,7 +30,7 @@ const DIRECTIVE_KEY: &str = "\0directive";
 const MAX_BUDGETS: usize = 32;
 const MAX_RESERVATIONS: usize = 64;
 /// How long a gated spend waits for connected holders to release.
-const RECALL_TIMEOUT_MS: i64 = 5_000;
+pub(crate) const RECALL_TIMEOUT_MS: i64 = 5_000;
 /// How long an expired reservation is kept, so that its action is refused instead of recalling again.
 const RESERVATION_RETENTION_MS: i64 = 5_000;
 
@@ -346,6 +346,11 @@ pub(crate) fn apply_directive(context: &mut Context<'_>, directive: Directive) -
     }
     system::write_value(context.transaction, DIRECTIVE_KEY, &directive)?;
     reconcile_ledgers(context, None)
+}
+
+/// Reports whether shares are being recalled for a gated spend.
+pub(crate) fn has_reservation(view: &mut dyn ItemView) -> Result<bool> {
+    Ok(list_ledgers(view)?.iter().any(|ledger| !ledger.reservations.is_empty()))
 }
 
 /// Returns the next end of a period or of a reservation.

@@ -233,6 +233,20 @@ pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Re
     Ok(!recalls.is_empty())
 }
 
+/// Releases as much of the holder's share as the free pool lacks for a gated `spend`, which saves the gate a recall.
+pub fn release_for_spend(transaction: &mut dyn Transaction, holder: HolderId, spend: &Spend) -> Result<()> {
+    let Some(ledger) = get_ledger(transaction, &spend.budget)? else { return Ok(()) };
+    let shortfall = spend.amount.saturating_sub(ledger.get_available());
+    if shortfall == 0 || shortfall > ledger.get_outstanding() {
+        return Ok(());
+    }
+    let amount = Holders::load(transaction)?.get_usable_share(transaction, &ledger, holder)?.min(shortfall);
+    if amount > 0 {
+        update_counters(transaction, holder, &spend.budget, |own| increase_counter(&mut own.released, amount))?;
+    }
+    Ok(())
+}
+
 /// Debits the holder's share in favor of `recipient`, which can spend it once this write reaches it.
 pub fn transfer_share(
     transaction: &mut dyn Transaction,

@@ -34,7 +34,7 @@ pub use self::{
     guard::{GuardState, MAX_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, HolderId, discard_unused_counters, get_counters, get_share,
-        merge_counters, record_demand, release_shares, transfer_share,
+        merge_counters, record_demand, release_for_spend, release_shares, transfer_share,
     },
     ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
     status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses, list_stranded_shares},
@@ -42,8 +42,9 @@ pub use self::{
 pub(crate) use self::{
     archive::find_pending_grant,
     authority::{
-        Debit, apply_directive, credit_budget, debit_budget, find_lost_holders, get_deadline_ms, rebuild_ledgers,
-        reconcile_ledgers, revoke_share, set_budget, set_budget_limit, split_budget, write_off_share,
+        Debit, RECALL_TIMEOUT_MS, apply_directive, credit_budget, debit_budget, find_lost_holders, get_deadline_ms,
+        has_reservation, rebuild_ledgers, reconcile_ledgers, revoke_share, set_budget, set_budget_limit, split_budget,
+        write_off_share,
     },
     budget::{validate_amount, validate_budget_name},
     holder::spend_share,

@@ -43,6 +43,8 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
     let unreachable = indexes.clone().filter(|&index| !is_connected(index));
     let reachable_ceiling = unreachable.fold(ceiling, |rest, index| rest.saturating_sub(ledger.accounts[index].share));
     let is_over_limit = ledger.get_outstanding() > unspent;
+    // Each connected holder is asked for all that the waiting spends lack, so that the fastest ones decide them.
+    let shortfall = reserved.saturating_sub(ledger.get_available());
     let is_over_ceiling = ledger.get_outstanding() > ceiling;
 
     // For each account: the share to grant up to, and the share above which to recall.
@@ -53,7 +55,11 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
                 return (0, fair_target);
             }
             let target = scale_down(get_request(index), reachable_ceiling, connected_requested);
-            (target, if is_over_limit { target } else { target.max(fair_target) })
+            let kept = if is_over_limit { target } else { target.max(fair_target) };
+            (
+                target,
+                if shortfall > 0 { kept.min(ledger.accounts[index].share.saturating_sub(shortfall)) } else { kept },
+            )
         })
         .collect();
 

@@ -360,6 +360,8 @@ impl Session {
                 let message = Message::Pong { id, head: replica.get_head()?.position };
                 self.queued_requests.push_back(Queued { message, preceding_writes: None });
             }
+            // The authority asks only whether the device responds.
+            Message::Ping { id } => self.control_messages.push_back(Message::Pong { id, head: 0 }),
             Message::Pong { id, head } => {
                 self.unanswered.remove(&id);
                 self.deferred_events.push((head, Event::Pong { id }));

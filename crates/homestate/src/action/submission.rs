@@ -201,6 +201,10 @@ fn insert_entry<'a>(
     }
     let is_live = is_held && step.is_connected && step.can_execute(&submission);
     if is_live {
+        // The release is uploaded just before the request, and shares the guard's write with it.
+        if let Some(spend) = submission.spend.as_ref().filter(|_| !step.holder.is_restored) {
+            escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
+        }
         step.holder.record_send(step.transaction)?;
     }
     let progress = Progress {

@@ -11,6 +11,7 @@ mod held;
 mod ledger;
 mod policy;
 mod random;
+mod recalls;
 mod restore_rules;
 mod restores;
 mod slow_links;

@@ -1,0 +1,118 @@
+//! How long a gated spend waits for the money that devices hold.
+
+use std::time::Duration;
+
+use homestate::action::Reason;
+
+use crate::world::*;
+
+const ROUND_TRIP_MS: i64 = 100;
+
+/// The free pool is 400.
+fn connect_holders() -> World {
+    let mut world = World::create_with_shares([200, 200, 200]);
+    world.round_trip = Duration::from_millis(ROUND_TRIP_MS as u64);
+    [LAPTOP, PHONE, WATCH].into_iter().for_each(|index| world.connect(index));
+    world
+}
+
+/// Runs one round trip of each listed device, while the others read nothing.
+fn run_round_trips(world: &mut World, indexes: &[usize]) {
+    for &index in indexes {
+        let messages = world.take_cloud_messages(index);
+        world.step_device(index, messages);
+    }
+}
+
+fn submit_booking(world: &mut World, request_id: &str, amount: u64) {
+    world.get_store(LAPTOP).submit_action(build_booking(request_id, amount)).unwrap();
+    run_round_trips(world, &[LAPTOP, LAPTOP]);
+}
+
+fn advance_time(world: &mut World, duration_ms: i64) {
+    world.advance_time(duration_ms);
+    run_round_trips(world, &[LAPTOP]);
+}
+
+fn get_shares(world: &World) -> [u64; 3] {
+    [LAPTOP, PHONE, WATCH].map(|index| world.get_share(index))
+}
+
+#[test]
+fn spend_that_the_submitters_share_covers_is_decided_in_one_round_trip() {
+    let mut world = connect_holders();
+    submit_booking(&mut world, "trip", 550);
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+    world.deliver_messages();
+    assert_eq!(get_shares(&world), [150, 150, 150]);
+}
+
+#[test]
+fn release_for_a_refused_spend_is_granted_again() {
+    let mut world = connect_holders();
+    let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+    world.put_from_cloud("rule", "no trips");
+    let status = world.submit(LAPTOP, homestate::action::Action { reads, ..build_booking("trip", 550) });
+    assert_refused(&status, Reason::StaleRead);
+    assert_eq!(get_shares(&world), [200, 200, 200]);
+}
+
+#[test]
+fn first_sufficient_release_decides_a_spend() {
+    for holder in [PHONE, WATCH] {
+        let mut world = connect_holders();
+        submit_booking(&mut world, "trip", 790);
+        assert_held(&world.get_status(LAPTOP, "trip"), Reason::NeedsGate);
+        run_round_trips(&mut world, &[holder, LAPTOP]);
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+        world.deliver_messages();
+        assert_eq!(get_shares(&world), [70, 70, 70]);
+    }
+}
+
+#[test]
+fn unresponsive_holder_delays_only_one_spend_and_counts_again_once_it_answers() {
+    let mut world = connect_holders();
+    submit_booking(&mut world, "first", 900);
+    run_round_trips(&mut world, &[WATCH]);
+    advance_time(&mut world, 4 * ROUND_TRIP_MS - 1);
+    assert_held(&world.get_status(LAPTOP, "first"), Reason::NeedsGate);
+    advance_time(&mut world, ROUND_TRIP_MS);
+    assert_refused(&world.get_status(LAPTOP, "first"), Reason::OverBudget);
+    submit_booking(&mut world, "second", 900);
+    assert_refused(&world.get_status(LAPTOP, "second"), Reason::OverBudget);
+
+    world.deliver_messages();
+    assert_eq!(get_shares(&world), [200, 200, 200]);
+    submit_booking(&mut world, "third", 900);
+    run_round_trips(&mut world, &[WATCH]);
+    // The late answer has doubled the phone's timeout.
+    advance_time(&mut world, 7 * ROUND_TRIP_MS);
+    world.deliver_messages();
+    assert_committed(&world.get_status(LAPTOP, "third"));
+}
+
+#[test]
+fn holder_that_uploads_is_not_unresponsive() {
+    let mut world = connect_holders();
+    submit_booking(&mut world, "trip", 900);
+    run_round_trips(&mut world, &[WATCH]);
+    for _ in 0..3 {
+        advance_time(&mut world, 3 * ROUND_TRIP_MS);
+        world.get_store(PHONE).put("steps", "8000").unwrap();
+        world.step_device(PHONE, Vec::new());
+        world.run_rounds();
+    }
+    world.deliver_messages();
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+}
+
+#[test]
+fn recall_ends_when_the_awaited_holder_disconnects() {
+    let mut world = connect_holders();
+    submit_booking(&mut world, "trip", 900);
+    run_round_trips(&mut world, &[WATCH, LAPTOP]);
+    world.disconnect(PHONE);
+    run_round_trips(&mut world, &[LAPTOP]);
+    assert_refused(&world.get_status(LAPTOP, "trip"), Reason::OverBudget);
+}

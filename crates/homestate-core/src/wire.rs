@@ -49,7 +49,7 @@ pub enum Message {
     Fragment(Fragment),
     Log(LogChunk),
     Writes(Writes),
-    /// Stands for a `Log` or `Writes`.
+    /// Stands for a `Log`, `Writes` or `Request`.
     Packed(Box<Packed>),
     CatchUpEnd(CatchUpEnd),
     /// Evaluated after every earlier `Writes` of the session.
@@ -82,7 +82,7 @@ pub enum Message {
     Ping {
         id: u64,
     },
-    /// From the authority it is confirmed by a quorum.
+    /// From the authority it is confirmed by a quorum. To the authority it shows only that the device responds.
     Pong {
         id: u64,
         head: Position,
@@ -120,6 +120,15 @@ impl Message {
 
     pub fn is_keepalive(&self) -> bool {
         matches!(self, Self::Seen(seen) if seen.is_empty()) || matches!(self, Self::AwaitingArchive)
+    }
+
+    /// Returns the request, and the size of the reads that packing has removed from it.
+    pub(crate) fn get_request(&self) -> Option<(&Request, usize)> {
+        match self {
+            Self::Request { request, .. } => Some((request, 0)),
+            Self::Packed(packed) => packed.get_request(),
+            _ => None,
+        }
     }
 
     /// Returns the size of the batches in this message, for scheduling and admission control.

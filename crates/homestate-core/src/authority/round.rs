@@ -22,6 +22,9 @@ use crate::{
 /// A round takes no further upload once it holds this much, which bounds the wait of a gate entry.
 const MAX_ROUND_UPLOAD_BYTES: usize = 128 << 10;
 
+/// A round takes no further request of a session once it has unpacked this much of that session's reads.
+const MAX_SESSION_READ_BYTES: usize = 128 << 10;
+
 pub(super) struct Evaluator<'a> {
     pub overlay: Overlay<'a>,
     pub household: &'a mut Household,
@@ -55,15 +58,17 @@ impl<'a> Evaluator<'a> {
     /// Evaluates the session's messages in order, as far as the round has room. Only a storage
     /// failure is an error; any other failure closes the session.
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
-        let mut has_seen_request = false;
+        let (mut has_seen_request, mut read_bytes) = (false, 0);
         while let Some(message) = session.inbox.pop_front_if(|message| match message {
             _ if self.household.is_reupload_running => false,
+            _ if message.get_request().is_some() => read_bytes < MAX_SESSION_READ_BYTES,
             Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
             _ => true,
         }) {
             if self.household.marker_rules.removed_devices.contains(&session.principal.device) {
                 break;
             }
+            read_bytes += message.get_request().map_or(0, |(_, byte_count)| byte_count);
             if matches!(message, Message::Request { .. }) && !std::mem::replace(&mut has_seen_request, true) {
                 let messages = std::iter::once(&message).chain(&session.inbox);
                 self.overlay.shared_scan = SharedScan::run(self.overlay.log, messages)?;
@@ -294,6 +299,6 @@ impl<'a> Evaluator<'a> {
 }
 
 fn is_spend(message: &Message) -> bool {
-    matches!(message, Message::Request { request: Request::Contract(contract::Request::Submit { submission, .. }), .. }
+    matches!(message.get_request(), Some((Request::Contract(contract::Request::Submit { submission, .. }), _))
         if submission.spend.is_some())
 }

@@ -1,4 +1,4 @@
-//! Compresses the key columns of a bulk message for a slow link.
+//! Compresses the key columns of a bulk message, or the reads of an action, for a slow link.
 //!
 //! Key columns are stored uncompressed, so that the gate can scan them and a node can forward them
 //! as they are. On a slow link their transfer takes far longer than compressing them does.
@@ -10,12 +10,19 @@ use super::resumption::Extent;
 use crate::{
     Error, Result,
     batch::{KeyColumn, ValueColumn},
+    contract,
     limits::MAX_BATCH_VALUE_BYTES,
+    request::Request,
+    token::ReadSet,
     wire::{LogChunk, Message, Writes},
 };
 
 /// Fewer key bytes than this do not repay a compression frame.
 const MIN_PACKED_BYTES: usize = 1024;
+/// Smaller read sets stay as they are, so that the gate can share one scan among them.
+const MIN_PACKED_READ_BYTES: usize = 4096;
+/// Bounds the memory to which one small frame expands.
+const MAX_PACKED_READ_BYTES: usize = 1 << 20;
 /// A link with a longer round trip is taken to be slow, as cellular and Bluetooth links are.
 const MAX_FAST_ROUND_TRIP_MS: u64 = 20;
 
@@ -27,9 +34,14 @@ pub(crate) fn is_link_slow(round_trip_ms: u64) -> bool {
 enum Bulk {
     Log(LogChunk),
     Writes(Writes),
+    /// A submission without its reads.
+    Request {
+        request: Request,
+        id: u64,
+    },
 }
 
-/// A `Log` or `Writes` whose key rows were moved into one compressed column.
+/// A `Log` or `Writes` whose key rows were moved into one compressed column, or a `Request` whose reads were.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packed {
     /// First, so that it can be read from a prefix.
@@ -44,6 +56,7 @@ impl Bulk {
         match self {
             Self::Log(chunk) => chunk.records.iter_mut().map(|record| &mut record.batch.keys).collect(),
             Self::Writes(writes) => vec![&mut writes.batch.keys],
+            Self::Request { .. } => Vec::new(),
         }
     }
 
@@ -51,6 +64,7 @@ impl Bulk {
         match self {
             Self::Log(chunk) => Message::Log(chunk),
             Self::Writes(writes) => Message::Writes(writes),
+            Self::Request { request, id } => Message::Request { request, id },
         }
     }
 }
@@ -62,6 +76,7 @@ pub(crate) fn pack_message(message: Message) -> Message {
         Message::Writes(writes) => {
             (Extent::Writes { write_count: writes.batch.get_write_count() as u32 }, Bulk::Writes(writes))
         }
+        Message::Request { request, id } => return pack_request(request, id),
         other => return other,
     };
     let columns = bulk.list_key_columns();
@@ -74,10 +89,36 @@ pub(crate) fn pack_message(message: Message) -> Message {
     Message::Packed(Box::new(Packed { extent, bulk, row_lengths, rows: ValueColumn::compress(rows.concat()) }))
 }
 
+fn get_reads(request: &mut Request) -> Option<&mut ReadSet> {
+    match request {
+        Request::Contract(contract::Request::Submit { submission, .. }) => Some(&mut submission.reads),
+        _ => None,
+    }
+}
+
+/// The rest of the request differs between sessions, so compressing it would prevent a resumption.
+fn pack_request(mut request: Request, id: u64) -> Message {
+    if let Some(reads) = get_reads(&mut request)
+        && let Ok(encoded) = postcard::to_stdvec(reads)
+        && (MIN_PACKED_READ_BYTES..=MAX_PACKED_READ_BYTES).contains(&encoded.len())
+    {
+        reads.groups.clear();
+        let (rows, bulk) = (ValueColumn::compress(encoded), Bulk::Request { request, id });
+        return Message::Packed(Box::new(Packed { extent: Extent::Fixed, row_lengths: Vec::new(), rows, bulk }));
+    }
+    Message::Request { request, id }
+}
+
 /// Reverses [`pack_message`]. The batches are validated later, as any others.
 pub(crate) fn unpack_message(message: Message) -> Result<Message> {
     let Message::Packed(packed) = message else { return Ok(message) };
     let Packed { mut bulk, row_lengths, rows, .. } = *packed;
+    if let Bulk::Request { request, .. } = &mut bulk {
+        let reads = get_reads(request).filter(|_| rows.get_raw_length() as usize <= MAX_PACKED_READ_BYTES);
+        let reads = reads.ok_or_else(|| Error::Malformed("the packed reads do not match their request".to_owned()))?;
+        *reads = rows.with_decompressed(|encoded| postcard::from_bytes(encoded))??;
+        return Ok(bulk.into_message());
+    }
     let (mut rows, columns) = (rows.decompress()?, bulk.list_key_columns());
     let byte_count: u64 = row_lengths.iter().copied().map(u64::from).sum();
     if row_lengths.len() != columns.len() || byte_count != rows.len() as u64 {
@@ -90,11 +131,18 @@ pub(crate) fn unpack_message(message: Message) -> Result<Message> {
 }
 
 impl Packed {
+    /// Returns the request without its reads, and their size before compression.
+    pub(crate) fn get_request(&self) -> Option<(&Request, usize)> {
+        let Bulk::Request { request, .. } = &self.bulk else { return None };
+        Some((request, self.rows.get_raw_length() as usize))
+    }
+
     pub(crate) fn get_bulk_bytes(&self) -> usize {
         self.rows.get_encoded_bytes()
             + match &self.bulk {
                 Bulk::Log(chunk) => chunk.get_encoded_bytes(),
                 Bulk::Writes(writes) => writes.batch.get_encoded_bytes(),
+                Bulk::Request { .. } => 0,
             }
     }
 }

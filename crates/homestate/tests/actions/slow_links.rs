@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use homestate::{
     Exchange,
-    action::Reason,
+    action::{Action, Reason},
     core::wire::{Message, Welcome},
 };
 use rand::{RngCore, SeedableRng, rngs::StdRng};
@@ -139,4 +139,35 @@ fn upload_whose_acknowledgements_were_lost_repeats_only_its_first_batch() {
     messages.extend(exchange.run_step(world.get_store(WATCH), vec![welcome], usize::MAX).messages);
     assert!(messages.contains(&Message::BacklogEnd));
     assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < 70_000);
+}
+
+#[test]
+fn large_held_actions_are_compressed_and_a_live_one_waits_behind_few_of_them() {
+    const HELD_COUNT: usize = 60;
+    let mut world = World::create();
+    world.round_trip = Duration::from_millis(25);
+    let read_item = |index| world.get_store(LAPTOP).get(&format!("memory/conversation/{index:020}")).unwrap().token;
+    let reads: Vec<_> = (0..1000).map(read_item).collect();
+    for index in 0..HELD_COUNT {
+        let action = Action { reads: reads[..1000 - index].to_vec(), ..Action::new(index.to_string(), "book") };
+        world.get_store(LAPTOP).submit_action(action).unwrap();
+    }
+    world.put_from_cloud(&format!("memory/conversation/{:020}", 999), "changed");
+
+    let mut exchange = Exchange::for_cloud().with_round_trip(world.round_trip);
+    let messages = exchange.run_step(world.get_store(LAPTOP), Vec::new(), usize::MAX).messages;
+    let sent_count = messages.iter().filter(|message| matches!(message, Message::Packed(_))).count();
+    assert!((2..HELD_COUNT / 4).contains(&sent_count), "{sent_count}");
+    assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < sent_count * 1000 * 10);
+    drop(exchange);
+
+    world.open_link(LAPTOP);
+    run_round_trips(&mut world, LAPTOP, 2);
+    world.get_store(LAPTOP).submit_action(Action::new("live", "book")).unwrap();
+    run_round_trips(&mut world, LAPTOP, 2);
+    assert_committed(&world.get_status(LAPTOP, "live"));
+    assert!(world.get_store(LAPTOP).get_status().unwrap().held_actions > 0);
+    world.deliver_messages();
+    assert_refused(&world.get_status(LAPTOP, "0"), Reason::StaleRead);
+    (1..HELD_COUNT).for_each(|index| assert_committed(&world.get_status(LAPTOP, &index.to_string())));
 }

@@ -47,11 +47,13 @@ struct SentRequest {
     /// [`Entry::revision`].
     revision: u64,
     sent_at: BootTime,
+    /// [`Entry::encoded_bytes`].
+    byte_count: usize,
 }
 
 impl SentRequest {
     fn for_store(sent_at: BootTime) -> Self {
-        Self { request_id: None, is_cancellation: false, is_live: true, revision: u64::MAX, sent_at }
+        Self { request_id: None, is_cancellation: false, is_live: true, revision: u64::MAX, sent_at, byte_count: 0 }
     }
 }
 

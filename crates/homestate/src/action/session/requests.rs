@@ -17,6 +17,8 @@ use crate::{
 
 /// Of the live actions, and of the backlog.
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
+/// A live request waits on the link behind about this much of the backlog, before compression.
+const MAX_BACKLOG_BYTES_IN_FLIGHT: usize = 512 << 10;
 
 impl ActionSession {
     pub(super) fn collect_requests(
@@ -47,10 +49,11 @@ impl ActionSession {
         self.end_waits(step, entries, cursor_position)?;
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
+            let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();
             let busy_ids: BTreeSet<&str> = in_flight.filter_map(|request| request.request_id.as_deref()).collect();
             let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len());
             for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
-                if free_count == 0 {
+                if free_count == 0 || (!is_live && byte_count >= MAX_BACKLOG_BYTES_IN_FLIGHT) {
                     break;
                 }
                 let request_id = entry.submission.request_id.as_str();
@@ -67,9 +70,16 @@ impl ActionSession {
                 if entry.record_send(step.transaction, step.process.nonce)? {
                     step.holder.record_send(step.transaction)?;
                 }
-                let sent = SentRequest { request_id, is_cancellation, is_live, revision: entry.revision, sent_at };
+                let sent = SentRequest {
+                    request_id,
+                    is_cancellation,
+                    is_live,
+                    revision: entry.revision,
+                    sent_at,
+                    byte_count: entry.encoded_bytes,
+                };
                 requests.push((request::Request::Contract(build_request(step, entry)), sent));
-                free_count -= 1;
+                (free_count, byte_count) = (free_count - 1, byte_count + entry.encoded_bytes);
             }
         }
         Ok(requests)

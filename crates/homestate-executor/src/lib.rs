@@ -6,13 +6,14 @@
 //!
 //! | Case | Detected by |
 //! |---|---|
-//! | Tasks wait too long in the queue | The thread that takes one |
+//! | The queue has not been empty for milliseconds | The thread that takes a task |
 //! | A task waits for the disk | [`run_blocking`] |
 //! | A task computes for milliseconds | The monitor thread |
 //!
 //! Sockets and timers are Tokio's. A single-threaded runtime serves as the *reactor*, which any idle thread polls.
 //! `schedule` has the policy, and `threads` carries it out.
 
+mod alarm;
 mod schedule;
 #[cfg(test)]
 mod tests;

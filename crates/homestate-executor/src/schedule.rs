@@ -9,10 +9,11 @@ use std::{
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// A bulk step follows the live tasks that were queued up to this much later.
 const BULK_DELAY: Duration = Duration::from_millis(2);
-/// A task that has waited this long starts another thread.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// Another thread joins once none has run out of tasks for this long. The time that a task has been queued would not do,
+/// because admission control keeps the queue short under any load.
+const MAX_BUSY_PERIOD: Duration = Duration::from_millis(2);
 /// The threads are stalled if none has taken a task or polled the sockets for this long.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Queue {
@@ -59,7 +60,8 @@ pub(crate) struct Schedule<T> {
     is_poll_current: bool,
     poll_time: Instant,
     progress_time: Instant,
-    pub started_task_count: u64,
+    /// The first selection of a task since a thread last found none.
+    busy_start_time: Option<Instant>,
 }
 
 impl<T> Schedule<T> {
@@ -75,7 +77,7 @@ impl<T> Schedule<T> {
             is_poll_current: false,
             poll_time: now,
             progress_time: now,
-            started_task_count: 0,
+            busy_start_time: None,
         }
     }
 
@@ -114,6 +116,7 @@ impl<T> Schedule<T> {
     pub fn select_action(&mut self, now: Instant) -> Action<T> {
         self.progress_time = now;
         let queue = self.select_queue(now);
+        self.busy_start_time = queue.map(|_| self.busy_start_time.unwrap_or(now));
         let is_poll_due = match queue {
             None => true,
             Some(Queue::Bulk) if self.cycle.is_zero() => !self.is_poll_current,
@@ -126,12 +129,12 @@ impl<T> Schedule<T> {
                 false => Action::PollReactor { delay },
             };
         }
-        let Some((task, queue_time)) = queue.and_then(|queue| self.queues[queue as usize].pop_front()) else {
+        let Some((task, _)) = queue.and_then(|queue| self.queues[queue as usize].pop_front()) else {
             self.active_count -= 1;
             return Action::Park;
         };
-        (self.is_poll_current, self.started_task_count) = (false, self.started_task_count + 1);
-        let is_behind = now >= queue_time + MAX_QUEUE_DELAY + self.cycle && self.has_task();
+        self.is_poll_current = false;
+        let is_behind = self.busy_start_time.is_some_and(|time| now >= time + MAX_BUSY_PERIOD) && self.has_task();
         Action::Run { task, needs_thread: is_behind && self.active_count < self.max_active_count }
     }
 
@@ -218,15 +221,20 @@ mod tests {
     }
 
     #[test]
-    fn second_thread_joins_only_for_a_delayed_queue_and_then_parks() {
+    fn second_thread_joins_only_after_a_busy_period_and_then_parks() {
         let start = Instant::now();
-        let (mut schedule, _) = build_schedule(2, &[Live; 4], start);
+        let (mut schedule, _) = build_schedule(2, &[Live], start);
         assert_actions(&mut schedule, start, &[run(Live)]);
-        let now = start + MAX_QUEUE_DELAY;
+        let now = start + MAX_BUSY_PERIOD;
+        (0..3).for_each(|_| schedule.push_task(Live, Live, now));
         assert_actions(&mut schedule, now, &[POLL, Run { task: Live, needs_thread: true }]);
         assert!(schedule.join().is_some() && schedule.join().is_none());
         assert_actions(&mut schedule, now, &[run(Live), run(Live), WaitInReactor, Park]);
-        assert!(!schedule.detect_stall(now + 10 * STALL_TIMEOUT), "a thread that waits in the reactor is not stalled");
+        let now = now + 10 * STALL_TIMEOUT;
+        assert!(!schedule.detect_stall(now), "a thread that waits in the reactor is not stalled");
+        schedule.release_reactor(now);
+        (0..2).for_each(|_| schedule.push_task(Live, Live, now));
+        assert_actions(&mut schedule, now, &[run(Live)]);
     }
 
     #[test]

@@ -14,15 +14,14 @@ use async_task::Runnable;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{self, Runtime};
 
-use crate::schedule::{Action, Membership, Queue, Schedule};
+use crate::{
+    alarm::Alarm,
+    schedule::{Action, Membership, Queue, STALL_TIMEOUT, Schedule},
+};
 
 /// Bounds the threads that wait for the disk. Past it, tasks wait for one of them.
 const MAX_THREAD_COUNT: usize = 512;
 const PARKED_THREAD_LIFETIME: Duration = Duration::from_secs(10);
-/// The monitor uses the shorter interval if at least `MIN_BUSY_TASKS_PER_SECOND` tasks ran in the previous one.
-const BUSY_MONITOR_INTERVAL: Duration = Duration::from_millis(5);
-const IDLE_MONITOR_INTERVAL: Duration = Duration::from_millis(50);
-const MIN_BUSY_TASKS_PER_SECOND: f64 = 1_000.0;
 
 thread_local! {
     static EXECUTOR: OnceCell<Arc<Shared>> = const { OnceCell::new() };
@@ -36,6 +35,8 @@ struct State {
     schedule: Schedule<Runnable>,
     /// Present while a thread waits in the reactor.
     reactor_waker: Option<Waker>,
+    /// When the alarm was last enabled, unless it has been disabled since.
+    alarm_start_time: Option<Instant>,
     thread_count: usize,
     /// A thread was woken or started, and has not joined yet.
     is_thread_starting: bool,
@@ -45,6 +46,8 @@ pub(crate) struct Shared {
     pub reactor: Runtime,
     state: Mutex<State>,
     parked_threads: Condvar,
+    /// Wakes the monitor. It is enabled unless a thread waits in the reactor, and a thread that progresses postpones it.
+    alarm: Alarm,
     on_thread_start: fn(),
 }
 
@@ -53,11 +56,19 @@ impl Shared {
         let schedule = Schedule::new(max_active_count, Instant::now());
         let shared = Arc::new(Self {
             reactor: runtime::Builder::new_current_thread().enable_all().build()?,
-            state: Mutex::new(State { schedule, reactor_waker: None, thread_count: 0, is_thread_starting: false }),
+            state: Mutex::new(State {
+                schedule,
+                reactor_waker: None,
+                alarm_start_time: Some(Instant::now()),
+                thread_count: 0,
+                is_thread_starting: false,
+            }),
             parked_threads: Condvar::new(),
+            alarm: Alarm::new(2 * STALL_TIMEOUT)?,
             on_thread_start,
         });
         shared.spawn_thread("monitor", Self::run_monitor)?;
+        shared.alarm.set_enabled(true);
         shared.add_thread(&mut shared.state.lock());
         Ok(shared)
     }
@@ -114,8 +125,13 @@ impl Shared {
     fn run_until_idle(self: &Arc<Self>, state: &mut MutexGuard<'_, State>) {
         let mut joined = state.schedule.join();
         while let Some(membership) = joined {
-            match state.schedule.select_action(Instant::now()) {
+            let now = Instant::now();
+            match state.schedule.select_action(now) {
                 Action::Run { task, needs_thread } => {
+                    if state.alarm_start_time.is_none_or(|start_time| now >= start_time + STALL_TIMEOUT) {
+                        state.alarm_start_time = Some(now);
+                        self.alarm.set_enabled(true);
+                    }
                     if needs_thread {
                         self.add_thread(state);
                     }
@@ -137,6 +153,9 @@ impl Shared {
                     state.schedule.release_reactor(Instant::now());
                 }
                 Action::WaitInReactor => {
+                    if state.alarm_start_time.take().is_some() {
+                        self.alarm.set_enabled(false);
+                    }
                     MutexGuard::unlocked(state, || self.reactor.block_on(self.wait_for_task()));
                     state.schedule.release_reactor(Instant::now());
                 }
@@ -164,16 +183,12 @@ impl Shared {
     }
 
     fn run_monitor(self: &Arc<Self>) {
-        let (mut interval, mut task_count) = (BUSY_MONITOR_INTERVAL, 0);
         loop {
-            thread::sleep(interval);
+            self.alarm.wait_for_expiry();
             let mut state = self.state.lock();
             if state.schedule.detect_stall(Instant::now()) {
                 self.add_thread(&mut state);
             }
-            let previous_count = std::mem::replace(&mut task_count, state.schedule.started_task_count);
-            let is_busy = (task_count - previous_count) as f64 >= MIN_BUSY_TASKS_PER_SECOND * interval.as_secs_f64();
-            interval = if is_busy { BUSY_MONITOR_INTERVAL } else { (2 * interval).min(IDLE_MONITOR_INTERVAL) };
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Who may write to a location, which backups it has, and which generations have been claimed.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
@@ -15,10 +17,33 @@ pub(crate) const REQUEST_CONCURRENCY: usize = 16;
 impl Repository {
     /// Fails if another cluster owns the location. An unused location becomes the property of `cluster`.
     pub async fn acquire_ownership(&self, cluster: ClusterId) -> Result<()> {
+        self.check_ownership(cluster).await?;
+        self.take_ownership(cluster).await
+    }
+
+    /// Fails if another cluster owns the location.
+    pub async fn check_ownership(&self, cluster: ClusterId) -> Result<()> {
         match self.read_owner().await? {
             (_, Some(owner)) if owner != cluster => Err(BackupError::ForeignCluster(Some(owner))),
-            _ => self.take_ownership(cluster).await,
+            _ => Ok(()),
         }
+    }
+
+    /// Reports whether `cluster` calls [`Self::answer_ping`] on this location within `timeout`.
+    pub async fn ping_cluster(&self, cluster: ClusterId, timeout: Duration) -> Result<bool> {
+        let ping = self.write_object(locate_pings().build_name([cluster]), &()).await?;
+        tokio::time::sleep(timeout).await;
+        let is_answered = !self.has_object(&ping.name).await?;
+        self.delete_objects(vec![ping.name]).await.map(|_| is_answered)
+    }
+
+    /// Tells a restore that `cluster` is running. Without a ping, it only reads.
+    pub async fn answer_ping(&self, cluster: ClusterId) -> Result<()> {
+        let name = locate_pings().build_name([cluster]);
+        if self.has_object(&name).await? {
+            self.delete_objects(vec![name]).await?;
+        }
+        Ok(())
     }
 
     /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here.

@@ -41,6 +41,15 @@ pub(crate) fn locate_probes() -> Directory<1> {
     Directory(format!("{ROOT}/probes"))
 }
 
+/// Objects that exist only while a restore asks whether a cluster is running.
+pub(crate) fn locate_pings() -> Directory<1> {
+    Directory(format!("{ROOT}/pings"))
+}
+
+pub(crate) fn locate_stream_lengths() -> Directory<1> {
+    Directory(format!("{ROOT}/stream-lengths"))
+}
+
 pub(crate) fn locate_summaries() -> Directory<1> {
     Directory(format!("{ROOT}/backups"))
 }

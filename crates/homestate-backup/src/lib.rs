@@ -15,9 +15,11 @@
 //! | `shards/<shard>/generations/<generation>` | the claim of one restore |
 //! | `shards/<shard>/streams/<archive>-<generation>-<stream>-<sequence>` | nothing: the shard joined the stream there |
 //! | `streams/<stream>/<sequence>` | a segment of one node's stream, or a fence |
+//! | `stream-lengths/<stream>` | a lower bound of the stream's length, so that the loss of its end is detected |
+//! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
 //! | `stopped/<archive>` | nothing: the cluster went on without that archive |
 //!
-//! Objects are immutable, versioned and checksummed. Later backups share earlier data objects.
+//! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier data objects.
 
 mod backup;
 mod catalog;

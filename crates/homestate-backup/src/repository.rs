@@ -84,6 +84,13 @@ impl Repository {
         }
     }
 
+    pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
+        match self.store.head(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
     pub(crate) async fn read_object<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         decode_object(name, &self.read_bytes(name).await?)
     }

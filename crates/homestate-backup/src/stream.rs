@@ -17,10 +17,14 @@ use homestate_storage::ArchiveSession;
 use crate::{
     BackupError, Repository, Result,
     catalog::REQUEST_CONCURRENCY,
-    layout::{Manifest, StreamId, locate_registrations, locate_segments},
+    error::ignore_damage,
+    layout::{Manifest, StreamId, locate_registrations, locate_segments, locate_stream_lengths},
     repository::encode_object,
     segment::Segment,
 };
+
+/// A stream that is never idle records its length after this many segments.
+const MAX_UNRECORDED_COUNT: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteOutcome {
@@ -35,13 +39,14 @@ pub struct StreamWriter {
     repository: Repository,
     stream: StreamId,
     next_sequence: u64,
+    recorded_length: u64,
     /// The sessions that have tried to join since the last fence, each with whether it may write.
     members: HashMap<(u32, ArchiveSession), bool>,
 }
 
 impl StreamWriter {
     pub fn new(repository: Repository) -> Self {
-        Self { repository, stream: rand::random(), next_sequence: 0, members: HashMap::new() }
+        Self { repository, stream: rand::random(), next_sequence: 0, recorded_length: 0, members: HashMap::new() }
     }
 
     /// Returns those of `shards` that the next segment may include. A restore has replaced the others.
@@ -78,6 +83,17 @@ impl StreamWriter {
         }
         Ok(if is_written { WriteOutcome::Written } else { WriteOutcome::Fenced })
     }
+
+    /// Stores the stream's length if it is due. A reader then knows of segments that are no longer listed.
+    pub async fn record_length(&mut self, is_idle: bool) -> Result<()> {
+        if self.next_sequence - self.recorded_length >= if is_idle { 1 } else { MAX_UNRECORDED_COUNT } {
+            self.repository.check_mounted().await?;
+            let name = locate_stream_lengths().build_name([self.stream]);
+            self.repository.write_object(name, &self.next_sequence).await?;
+            self.recorded_length = self.next_sequence;
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn encode_fence() -> Bytes {
@@ -97,6 +113,15 @@ impl Repository {
         Ok(starts)
     }
 
+    /// Returns 0 if the stream has no intact record of its length.
+    async fn read_stream_length(&self, stream: StreamId) -> Result<u64> {
+        let name = locate_stream_lengths().build_name([stream]);
+        if !self.has_object(&name).await? {
+            return Ok(0);
+        }
+        Ok(ignore_damage(self.read_object(&name).await)?.unwrap_or(0))
+    }
+
     /// Returns the segments that follow `manifest`. With `adds_fences`, the session can add no more afterwards.
     pub(crate) async fn find_stream_ranges(
         &self,
@@ -107,8 +132,9 @@ impl Repository {
         let starts = futures::stream::iter(self.find_stream_starts(shard, manifest).await?);
         let ranges = starts.map(|(stream, start)| async move {
             let directory = locate_segments(stream);
+            let length = self.read_stream_length(stream).await?;
             let segments = self.list_objects(&directory, start.checked_sub(1).map(|previous| [previous])).await?;
-            let mut end = segments.last_key_value().map_or(start, |([last], _)| last + 1);
+            let mut end = segments.last_key_value().map_or(start, |([last], _)| last + 1).max(length);
             while adds_fences && !self.create_object(&directory.build_name([end]), encode_fence()).await? {
                 end += 1;
             }

@@ -101,6 +101,46 @@ async fn a_missing_segment_stops_a_restore_unless_gaps_are_allowed() {
 }
 
 #[tokio::test]
+async fn missing_newest_segments_stop_a_restore_until_the_next_backup() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    for _ in 0..3 {
+        node.write_items(0..2, 10);
+        node.archive_logs().await;
+    }
+    node.stream.get_mut().0.record_length(true).await.unwrap();
+    let mut segments = list_files(&directory.path().join("homestate-v2/streams"));
+    segments.sort();
+    for path in segments.into_iter().rev() {
+        fs::remove_file(path).unwrap();
+        assert!(matches!(node.verify_backup().await, Err(BackupError::Damaged { .. })));
+    }
+    // The stream continues after the missing segments, and so must the backup.
+    node.back_up().await;
+    node.write_items(0..2, 10);
+    node.archive_logs().await;
+    Node::new(&node.repository).restore(&node.expected).await;
+}
+
+#[tokio::test]
+async fn an_older_backup_and_the_archive_replace_a_damaged_newest_backup() {
+    let (directory, mut backups) = (TempDir::new().unwrap(), Vec::new());
+    let mut node = start_archive(&directory).await;
+    for _ in 0..2 {
+        backups.push(node.back_up().await.0);
+        node.write_items(0..20, 10);
+        node.archive_logs().await;
+    }
+    let newest = list_files(&directory.path().join("homestate-v2/shards/3/manifests")).into_iter().max().unwrap();
+    fs::write(newest, b"damaged").unwrap();
+    let target = Node::new(&node.repository);
+    assert!(matches!(target.try_restore(ReplayOptions::default()).await, Err(BackupError::Damaged { .. })));
+    let report = target.try_restore(ReplayOptions { backup: Some(backups[0]), allows_gaps: false }).await.unwrap();
+    assert_eq!((report.restored_count, report.snapshot_count), (1, 0));
+    target.check_restored(&node.expected);
+}
+
+#[tokio::test]
 async fn a_deleted_household_stays_deleted_until_it_is_named() {
     for (backs_up_deletion, backs_up_return) in [(false, false), (true, false), (true, true)] {
         let directory = TempDir::new().unwrap();

@@ -93,6 +93,9 @@ impl Writer {
         if !flush.bytes.is_empty() {
             archive.progress.send_replace(());
         }
+        if let Some(stream) = &mut self.stream {
+            stream.record_length(flush.bytes.is_empty()).await?;
+        }
         Ok(())
     }
 

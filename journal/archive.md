@@ -82,5 +82,3 @@ default is 7 days.
 
 - A shard's replay reads whole segments, other shards' parts included, and a backup lists one stream for each process
   that has ever led the shard in this archive. Ranged reads and retiring dead streams would bound both.
-- An external id whose directory shard is stalled cannot be registered until that shard is restored. A fallback directory
-  could give one id two households.

@@ -96,7 +96,7 @@ impl StateMachine for MemoryStateMachine {
         let contents = self.0.lock();
         let corrupt_shards = contents.corrupt_shards.iter().copied().collect();
         let (is_disk_full, damaged_parts) = (contents.is_disk_full, contents.damaged_parts.clone());
-        StateMachineHealth { is_backlogged: false, is_disk_full, corrupt_shards, damaged_parts }
+        StateMachineHealth { is_disk_full, corrupt_shards, damaged_parts, ..Default::default() }
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {

@@ -27,6 +27,8 @@ pub struct StateMachineHealth {
     pub corrupt_shards: Vec<ShardId>,
     /// Parts whose data is damaged, in shards that still apply entries. Each is copied from another replica.
     pub damaged_parts: BTreeSet<(ShardId, u64)>,
+    /// Shards that apply entries and serve no client until their restore ends. They are only reported.
+    pub restoring_shards: Vec<ShardId>,
 }
 
 impl StateMachineHealth {

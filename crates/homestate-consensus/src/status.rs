@@ -38,6 +38,8 @@ pub struct ReplicaStatus {
     pub is_changing_membership: bool,
     /// The parts of the state that wait for a copy from another replica.
     pub damaged_part_count: usize,
+    /// The state serves no client until its restore ends.
+    pub is_restoring: bool,
     /// On the leader: it is about to hand leadership to the preferred node.
     pub is_moving_leadership: bool,
 }
@@ -84,6 +86,8 @@ pub struct ClusterStatus {
     pub stalled_shards: Vec<ShardId>,
     /// Groups with a leader, and a voter that is not ready, a damaged part or a pending membership change.
     pub degraded_shards: Vec<ShardId>,
+    /// Groups whose leader is restoring its state. They do not affect `healthy`.
+    pub restoring_shards: Vec<ShardId>,
 }
 
 impl ClusterStatus {
@@ -151,6 +155,11 @@ impl ClusterStatus {
             nodes,
             stalled_shards,
             degraded_shards,
+            restoring_shards: leaders
+                .values()
+                .filter(|leader| leader.is_restoring)
+                .map(|leader| leader.shard)
+                .collect(),
         }
     }
 }

@@ -113,6 +113,9 @@ impl NodeAddresses {
 pub struct BootstrapConfig {
     pub replication_factor: u8,
     pub initial_shard_count: u32,
+    /// The shards that register each external id. A cluster that release 0.1.0 created has no value, which means 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub external_id_copy_count: Option<std::num::NonZeroU32>,
     pub initial_nodes: Vec<NodeAddresses>,
     /// The nodes of the cluster that this one replaces. Their certificates have the same authority.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -5,7 +5,7 @@ use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
 use homestate_core::{HouseholdId, record::Append};
-use homestate_storage::{HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, Storage};
+use homestate_storage::{HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, ShardPhase, Storage};
 use serde::{Deserialize, Serialize};
 
 const ENTRY_FORMAT_VERSION: u8 = 1;
@@ -70,7 +70,10 @@ impl StateMachine for StorageStateMachine {
 
     fn get_health(&self) -> StateMachineHealth {
         let damaged_households = self.storage.list_damaged_households().into_iter();
+        let mut restoring_shards = self.storage.list_shards();
+        restoring_shards.retain(|shard| self.storage.get_shard_status(*shard).phase != ShardPhase::Serving);
         StateMachineHealth {
+            restoring_shards,
             is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
             is_disk_full: self.storage.is_write_failing(),
             corrupt_shards: Vec::new(),

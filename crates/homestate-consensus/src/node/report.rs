@@ -44,6 +44,7 @@ impl Replica {
                     || !self.matches_targets(&targets)
                     || !self.is_membership_durable(context)),
             damaged_part_count: context.health.count_damaged_parts(self.shard),
+            is_restoring: context.health.restoring_shards.contains(&self.shard),
             is_moving_leadership: is_leader && self.select_successor(&targets, context).is_some(),
         }
     }

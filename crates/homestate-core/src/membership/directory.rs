@@ -1,7 +1,7 @@
 //! A shard's directory: the log with the reserved household suffix 0, which no device can join.
 //!
 //! It maps external ids to households, so that creation is idempotent although a household is
-//! placed on a random shard. An external id always belongs to the same directory.
+//! placed on a random shard. An external id always belongs to the same directories.
 
 use crate::{
     HouseholdId, Result, system,

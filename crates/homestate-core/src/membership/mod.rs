@@ -50,6 +50,8 @@ pub enum Request {
     ReserveExternalId { external_id: String, candidate: HouseholdId },
     /// Operator only, on a [`directory`].
     ReleaseExternalId { external_id: String, household: HouseholdId },
+    /// Operator only, on a [`directory`]. The response is `Done` if the directory does not have the id.
+    FindExternalId { external_id: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +102,11 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
         Request::ReserveExternalId { external_id, candidate } => {
             validate_name("external id", &external_id)?;
             directory::reserve_external_id(context.transaction, &external_id, candidate).map(Response::HouseholdId)
+        }
+        Request::FindExternalId { external_id } => {
+            validate_name("external id", &external_id)?;
+            let household = directory::find_household(context.transaction, &external_id)?;
+            Ok(household.map_or(Response::Done, Response::HouseholdId))
         }
         Request::ReleaseExternalId { external_id, household } => {
             directory::release_external_id(context.transaction, &external_id, household).map(|()| Response::Done)

@@ -69,6 +69,9 @@ pub struct StartRestore {
     /// Restores what precedes a missing or damaged part of the archive.
     #[serde(default)]
     pub allow_gaps: bool,
+    /// Takes the location even from a cluster that is running and archiving there.
+    #[serde(default)]
+    pub take_over: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -30,8 +30,9 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         dependent_group_count: status.dependent_group_count,
         clock_error_ms: status.clock_error_ms,
     };
+    let restoring = super::backup::check_not_restoring(node.get_archive_setting().as_ref()).is_err();
     Ok(Json(ClusterStatus {
-        healthy: status.healthy,
+        healthy: status.healthy && !restoring && status.restoring_shards.is_empty(),
         nodes: status.nodes.into_iter().map(summarize).collect(),
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,
@@ -39,6 +40,8 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         outbox_paused: node.is_outbox_paused_by_operator(),
         stalled_shards: status.stalled_shards,
         degraded_shards: status.degraded_shards,
+        restoring_shards: status.restoring_shards,
+        restoring,
     }))
 }
 

@@ -1,6 +1,6 @@
 //! The handlers for households.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -16,13 +16,16 @@ use homestate_core::{
     restore,
 };
 use homestate_net::{Invite, InviteSecret};
+use tokio::time::timeout;
 
 use super::types::*;
 use crate::{Node, NodeError, NodeResult, http::JsonBody, node::build_not_found};
 
 const DEFAULT_INVITE_LIFETIME_S: u32 = 7 * 86_400;
-const SHARD_DRAW_COUNT: usize = 20;
-const LEADER_LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(200);
+/// The 16 probes of one choice take at most 5.6 s together, which is within a client's timeout.
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT_INCREMENT: Duration = Duration::from_millis(20);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const DIGEST_PAGE_ITEMS: usize = 25_000;
 /// One read of a digest decompresses most of the log, so reads are large. The first read's values
 /// give the number of items that later reads can hold in `DIGEST_READ_BYTES`.
@@ -48,18 +51,20 @@ pub async fn create_household_with_id(
     submit_creation(&node, household, body).await
 }
 
-/// Draws shards until one has a leader. If none of them has, the creation waits for the last one.
+/// Draws shards until one answers a request. A known leader is not enough: it may be dead, or restoring its shard. If
+/// none answers in time, the creation waits for the last one.
 pub async fn choose_household_id(State(node): State<Arc<Node>>) -> Json<HouseholdCreated> {
-    let (consensus, mut shard) = (&node.consensus, 0);
-    for _ in 0..SHARD_DRAW_COUNT {
-        shard = rand::random_range(0..consensus.get_cluster_map().shard_count);
-        if consensus.get_leader(shard).is_some()
-            || matches!(tokio::time::timeout(LEADER_LOOKUP_TIMEOUT, consensus.find_leader(shard)).await, Ok(Ok(_)))
+    let (suffix, mut probe_timeout) = (rand::random_range(1..=u64::MAX), FIRST_PROBE_TIMEOUT);
+    loop {
+        let shard = rand::random_range(0..node.consensus.get_cluster_map().shard_count);
+        let household = HouseholdId { shard, suffix };
+        if probe_timeout > MAX_PROBE_TIMEOUT
+            || matches!(timeout(probe_timeout, node.probe_household(household)).await, Ok(Ok(_)))
         {
-            break;
+            return Json(HouseholdCreated { household });
         }
+        probe_timeout += PROBE_TIMEOUT_INCREMENT;
     }
-    Json(HouseholdCreated { household: HouseholdId { shard, suffix: rand::random_range(1..=u64::MAX) } })
 }
 
 /// An `external_id` that is already reserved replaces `household`.

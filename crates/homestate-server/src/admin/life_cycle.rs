@@ -1,4 +1,4 @@
-//! Creates and deletes households, and keeps their external ids.
+//! Creates and deletes households.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,10 +7,7 @@ use axum::{
     extract::{Path, State},
 };
 use homestate_consensus::Priority;
-use homestate_core::{
-    DeviceId, Error, HouseholdId,
-    membership::{self, directory::get_directory_id},
-};
+use homestate_core::{DeviceId, Error, HouseholdId, membership};
 use tokio::time::timeout;
 
 use super::Done;
@@ -44,44 +41,17 @@ impl Node {
             return self.submit_membership_request(candidate, request).await.map(|_| candidate);
         };
         loop {
-            let household = self.reserve_external_id(external_id.clone(), candidate).await?;
+            let household = self.reserve_external_id(&external_id, candidate).await?;
             match self.submit_membership_request(household, request.clone()).await {
-                // It was deleted, and a restore lost the release.
+                // It was deleted, and the release failed or a restore lost it.
                 Err(NodeError::Core(Error::NotFound(_)))
                     if household != candidate && !self.probe_household(household).await? =>
                 {
-                    self.release_external_id(external_id.clone(), household).await?;
+                    self.release_external_id(&external_id, household).await?;
                 }
                 result => return result.map(|_| household),
             }
         }
-    }
-
-    /// Returns the household that `external_id` names, which is `candidate` if it named none.
-    pub(super) async fn reserve_external_id(
-        self: &Arc<Self>,
-        external_id: String,
-        candidate: HouseholdId,
-    ) -> NodeResult<HouseholdId> {
-        let directory = self.find_directory(&external_id);
-        match self
-            .submit_membership_request(directory, membership::Request::ReserveExternalId { external_id, candidate })
-            .await?
-        {
-            membership::Response::HouseholdId(reserved) => Ok(reserved),
-            other => Err(NodeError::from_unexpected(other)),
-        }
-    }
-
-    async fn release_external_id(self: &Arc<Self>, external_id: String, household: HouseholdId) -> NodeResult<()> {
-        let directory = self.find_directory(&external_id);
-        let request = membership::Request::ReleaseExternalId { external_id, household };
-        self.submit_membership_request(directory, request).await.map(drop)
-    }
-
-    /// Only the initial shards hold directories, so adding shards moves no external id.
-    fn find_directory(&self, external_id: &str) -> HouseholdId {
-        get_directory_id(crc32fast::hash(external_id.as_bytes()) % self.config.cluster.initial_shard_count)
     }
 }
 
@@ -93,19 +63,22 @@ pub async fn delete_household(
     let term = node.require_led_term(household.shard)?;
     node.consensus.read_barrier(household.shard, term).await?;
     if !node.storage.is_deleted(household) {
-        // The external id is released first, so a retry after a failure still finds the household.
         let record = node.read_household(household, |log| membership::get_household(log)).await;
         // A damaged household can be deleted too. The next creation with its external id releases that.
         let is_damaged = node.storage.list_damaged_households().contains(&household);
         let record = record.or_else(|error| if is_damaged { Ok(None) } else { Err(error) })?;
-        if let Some(external_id) = record.and_then(|record| record.external_id) {
-            node.release_external_id(external_id, household).await?;
-        }
         // A task of its own closes the sessions even if the client disconnects meanwhile.
         let (entry, node) = (Entry::DeleteHousehold { household }.encode(), node.clone());
         let deletion = tokio::spawn(async move {
             let result = node.consensus.propose(household.shard, term, entry, Priority::Interactive).await;
             node.households.stop_driver(household);
+            // A release before the deletion could give the external id a second household.
+            let external_id = record.and_then(|record| record.external_id).filter(|_| result.is_ok());
+            if let Some(external_id) = external_id
+                && let Err(error) = node.release_external_id(&external_id, household).await
+            {
+                tracing::warn!(%household, %error, "cannot release the external id; its next creation does that");
+            }
             result
         });
         deletion.await.map_err(NodeError::from_unavailable)??;

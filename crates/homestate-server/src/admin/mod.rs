@@ -6,6 +6,7 @@ mod backup_types;
 mod client;
 mod cluster;
 mod configuration;
+mod external_ids;
 mod households;
 mod life_cycle;
 mod restore;
@@ -39,7 +40,7 @@ fn build_routes() -> Routes {
     use restore::*;
     Routes::new()
         .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
-            "Report the cluster's health, its stalled shards, and which nodes are safe to stop.")
+            "Report the cluster's health, its stalled shards, unfinished restores, and which nodes are safe to stop.")
         .add::<(), ClusterConfiguration, _>(Method::GET, "/cluster/configuration", get_configuration,
             "Report the nodes, the revoked ids and the tokens' hashes, as the metadata group confirms them.")
         .add::<(), WebhookTargets, _>(Method::GET, "/cluster/webhooks", get_webhook_targets,
@@ -75,7 +76,7 @@ fn build_routes() -> Routes {
         .add::<CreateHousehold, HouseholdCreated, _>(Method::POST, "/households", create_household,
             "Create a household with its first policy and budgets. Idempotent by `external_id`.")
         .add::<(), HouseholdCreated, _>(Method::POST, "/household-ids", choose_household_id,
-            "Choose an id for a new household, on a shard that has a leader. It creates nothing.")
+            "Choose an id for a new household, on a shard that is serving. It creates nothing.")
         .add::<CreateHousehold, HouseholdCreated, _>(Method::PUT, "/households/{household}", create_household_with_id,
             "Create a household that has no `external_id`, with a chosen id. Idempotent.")
         .add::<(), HouseholdReport, _>(Method::GET, "/households/{household}", inspect_household,

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, ClusterState, NodeShard, open_repository},
+    archive::{ArchivePhase, ArchiveSetting, ClusterState, NodeShard, PING_TIMEOUT, open_repository},
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
     state_machine::Entry,
@@ -40,7 +40,7 @@ const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Gives the cluster the backup's shards and, for a whole restore, the location and the settings that it lacks.
 pub async fn start_restore(
     State(node): State<Arc<Node>>,
-    JsonBody(StartRestore { location, backup, household, allow_gaps }): JsonBody<StartRestore>,
+    JsonBody(StartRestore { location, backup, household, allow_gaps, take_over }): JsonBody<StartRestore>,
 ) -> NodeResult<Json<BackupPlan>> {
     let repository = open_repository(&location).await?;
     let summary = repository.read_summary(backup).await?;
@@ -55,6 +55,16 @@ pub async fn start_restore(
     let shard_count = summary.shard_count.max(repository.count_shards().await?);
     let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
+    let owner = repository.read_owner().await?.1;
+    if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none() && !take_over)
+        && repository.ping_cluster(owner, PING_TIMEOUT).await?
+    {
+        return Err(NodeError::Conflict(format!(
+            "the cluster that archives to {location} is running, and a restore would stop its archive, webhooks and \
+             grants for good; for a drill, restore from a copy of the location, and to replace that cluster, stop it \
+             or add --take-over"
+        )));
+    }
     let archive = match setting {
         _ if household.is_some() => None,
         Some(setting)
@@ -63,7 +73,7 @@ pub async fn start_restore(
         {
             Some(setting.id)
         }
-        _ if repository.read_owner().await?.1 == Some(cluster) => None,
+        _ if owner == Some(cluster) => None,
         previous => {
             if let Some(previous) = previous {
                 node.stop_archive(previous).await?;
@@ -168,7 +178,7 @@ pub async fn restore_external_ids(
         let reservations = futures::stream::iter(households).map(|household| async move {
             let record = node.read_replica(household, |log| membership::get_household(log))?;
             let Some(external_id) = record.and_then(|record| record.external_id) else { return Ok(None) };
-            let owner = node.reserve_external_id(external_id, household).await?;
+            let owner = node.reserve_external_id(&external_id, household).await?;
             NodeResult::Ok((owner != household).then_some(household))
         });
         let conflicts: Vec<_> = reservations.buffered(EXTERNAL_ID_CONCURRENCY).try_collect().await?;
@@ -216,7 +226,12 @@ pub async fn recover_shard(
         let established = archive.as_ref().filter(|archive| archive.phase != ArchivePhase::Starting);
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
         let report = match body.location.as_ref().or(established.map(|archive| &archive.location)) {
-            Some(location) => open_repository(location).await?.restore_shard(&target, options).await?,
+            Some(location) => {
+                let repository = open_repository(location).await?;
+                // The new generation would fence the shard of the cluster that has the location now.
+                repository.check_ownership(node.get_cluster_id().await?).await?;
+                repository.restore_shard(&target, options).await?
+            }
             None => restore_from_replica(&target).await?,
         };
         resume_shard(node, &target, shard, archive.as_ref()).await?;

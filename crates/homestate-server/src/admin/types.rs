@@ -16,7 +16,7 @@ pub struct ErrorBody {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterStatus {
     /// Every node is up, every shard has a leader and all its voters recovered and caught up, and
-    /// no membership change is pending.
+    /// no membership change or restore is pending.
     pub healthy: bool,
     pub nodes: Vec<NodeSummary>,
     /// No leader is about to move to its preferred node.
@@ -28,6 +28,18 @@ pub struct ClusterStatus {
     pub stalled_shards: Vec<u32>,
     /// The shards that have a leader and a missing, recovering, lagging or moving replica.
     pub degraded_shards: Vec<u32>,
+    /// The shards that have a leader and serve nothing until their restore ends.
+    pub restoring_shards: Vec<u32>,
+    /// A restore of the whole cluster has started and not finished.
+    pub restoring: bool,
+}
+
+impl ClusterStatus {
+    /// As `healthy`, except that a restore may be unfinished, and with every leader on its preferred node.
+    pub fn is_replication_settled(&self) -> bool {
+        let is_replicated = self.stalled_shards.is_empty() && self.degraded_shards.is_empty();
+        is_replicated && self.leaders_settled && self.nodes.iter().all(|node| node.up)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

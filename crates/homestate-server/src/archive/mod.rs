@@ -30,7 +30,7 @@ use tokio::{
 pub(crate) use self::{
     led_shard::NodeShard,
     setting::{ArchivePhase, ArchiveSetting, ClusterState},
-    supervisor::supervise_archive,
+    supervisor::{PING_TIMEOUT, supervise_archive},
 };
 use crate::{Node, NodeError, NodeResult};
 

@@ -12,6 +12,10 @@ use crate::{Node, NodeResult, state_machine::Entry};
 /// A change that failed is tried again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+const PING_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A running cluster answers a ping within this time, even across a leader change.
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
 pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
     // The tasks of a set end when it is dropped.
@@ -26,6 +30,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             if let Some(setting) = &active {
                 writer.spawn(run_writer(node.clone(), setting.clone()));
                 writer.spawn(archive_settings(node.clone(), setting.location.clone()));
+                writer.spawn(answer_pings(node.clone(), setting.location.clone()));
             }
         }
         let mut unarchived_shards = Vec::new();
@@ -73,6 +78,24 @@ async fn archive_settings(node: Arc<Node>, location: String) {
         // The writer reports an unreachable store.
         stored_state = if is_running && node.get_led_term(0).is_some() { store.await.ok() } else { None };
         let _ = tokio::time::timeout(RETRY_INTERVAL, maps.changed()).await;
+    }
+}
+
+/// Shows a restore that this cluster is running, while this node leads shard 0.
+async fn answer_pings(node: Arc<Node>, location: String) {
+    let mut repository = None;
+    loop {
+        tokio::time::sleep(PING_POLL_INTERVAL).await;
+        if node.get_led_term(0).is_none() {
+            continue;
+        }
+        if repository.is_none() {
+            repository = open_repository(&location).await.ok();
+        }
+        if let (Some(repository), Ok(cluster)) = (&repository, node.get_cluster_id().await) {
+            // The writer reports an unreachable store.
+            let _ = repository.answer_ping(cluster).await;
+        }
     }
 }
 

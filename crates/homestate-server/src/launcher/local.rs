@@ -13,7 +13,11 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterDirectory;
-use crate::{NodeId, admin::AdminClient, files};
+use crate::{
+    NodeId,
+    admin::{AdminClient, ClusterStatus},
+    files,
+};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -82,7 +86,8 @@ impl LocalCluster {
         self.directory.build_admin_client()
     }
 
-    /// Fails at once, with the end of its log, if a node that this value started has exited.
+    /// Fails at once, with the end of its log, if a node that this value started has exited. It does not wait for an
+    /// unfinished restore, which only the operator continues.
     pub async fn wait_until_healthy(&mut self) -> Result<()> {
         let (client, deadline) = (self.build_admin_client()?, Instant::now() + START_TIMEOUT);
         loop {
@@ -92,7 +97,7 @@ impl LocalCluster {
                 let lines: Vec<_> = log.lines().collect();
                 bail!("node {node} exited ({exit_status}): {}", lines[lines.len().saturating_sub(3)..].join("\n"));
             }
-            if status.as_ref().is_ok_and(|status| status.healthy && status.leaders_settled) {
+            if status.as_ref().is_ok_and(ClusterStatus::is_replication_settled) {
                 return Ok(());
             }
             ensure!(Instant::now() < deadline, "the cluster is not healthy after {START_TIMEOUT:?}: {status:?}");

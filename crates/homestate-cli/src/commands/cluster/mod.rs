@@ -25,7 +25,8 @@ pub enum Command {
     Up(up::Args),
     /// Write the credentials and configuration of a cluster on other hosts
     Init(nodes::InitArgs),
-    /// Show the nodes, and the shards that are stalled or degraded. Exit 1 if one is stalled or no node answers
+    /// Show the nodes, and the shards that are stalled or degraded. Exit 1 if one is stalled, a restore is
+    /// unfinished or no node answers
     Status(ClusterArgs),
     /// Exit 0 if every shard keeps a quorum without the node, and 1 otherwise
     SafeToStop(status::SafeToStopArgs),

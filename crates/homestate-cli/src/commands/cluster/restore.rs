@@ -49,6 +49,9 @@ pub struct RestoreArgs {
     /// Restore what precedes a missing or damaged part of the archive. Webhooks after it can be sent again
     #[arg(long)]
     allow_gaps: bool,
+    /// Restore even if the cluster that archives to the location is running. That cluster then sends no webhook
+    #[arg(long, conflicts_with_all = ["household", "stalled_shards", "shard"])]
+    take_over: bool,
     /// The shards in progress at once
     #[arg(long, default_value = "16")]
     concurrency: NonZeroUsize,
@@ -63,8 +66,8 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     }
     let location = location.context("the cluster has no archive; name the backups with --location")?;
     args.cluster.open_directory()?.prepare_restore().await?;
-    let request =
-        StartRestore { location, backup: args.backup, household: args.household, allow_gaps: args.allow_gaps };
+    let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
+    let request = StartRestore { location, backup, household, allow_gaps, take_over };
     let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;
     if let Some(household) = args.household {
         ensure!(household.shard < plan.shard_count, "the backup location has no household {household}");
@@ -119,7 +122,16 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
         allow_gaps: args.allow_gaps,
     };
     let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/recover"), &request).await;
-    Ok(build_output(run_shard_steps(shards, "restore", args.concurrency, run).await?, "shards", json!(stalled_shards)))
+    let mut total = run_shard_steps(shards, "restore", args.concurrency, run).await?;
+    // A restored directory may have lost external ids. The restore of the last stalled shard registers them again.
+    let status = client.get_cluster_status().await?;
+    if args.shard.is_empty() || status.stalled_shards.is_empty() && status.restoring_shards.is_empty() {
+        let plan = BackupPlan { run_id: rand::random(), ..BackupPlan::default() };
+        let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/external-ids"), &plan).await;
+        let registration = run_shard_steps(0..shard_count, "restore", args.concurrency, run).await?;
+        total.external_id_conflicts = registration.external_id_conflicts;
+    }
+    Ok(build_output(total, "shards", json!(stalled_shards)))
 }
 
 /// Returns the shards among `selected`, or among all, that stay stalled; the nodes; and the shard count.

@@ -47,6 +47,7 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     }
     lines.extend(format_shards("stalled (no leader)", &status.stalled_shards));
     lines.extend(format_shards("degraded", &status.degraded_shards));
+    lines.extend(describe_restore(&status));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
     for node in &status.nodes {
@@ -61,11 +62,20 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     }
     let mut output = Output::new(&status, lines.join("\n"));
     let no_node_error = (!has_answer(&status)).then(|| NO_NODE_ERROR.to_owned());
-    if let Some(cause) = no_node_error.or_else(|| format_shards("stalled", &status.stalled_shards)) {
+    let cause = no_node_error.or_else(|| format_shards("stalled", &status.stalled_shards));
+    if let Some(cause) = cause.or_else(|| describe_restore(&status)) {
         eprintln!("error: {cause}");
         output.exit_code = 1;
     }
     Ok(output)
+}
+
+fn describe_restore(status: &ClusterStatus) -> Option<String> {
+    if status.restoring {
+        return Some("a restore has not finished; if it was interrupted, run `cluster restore` again".to_owned());
+    }
+    let shards = format_shards("being restored", &status.restoring_shards)?;
+    Some(format!("{shards}; if that was interrupted, run `cluster restore --stalled-shards` again"))
 }
 
 fn has_answer(status: &ClusterStatus) -> bool {

@@ -3,10 +3,13 @@
 mod addresses;
 mod backups;
 mod clocks;
+mod dead_nodes;
+mod external_ids;
 mod incidents;
 mod load;
 mod lost_quorums;
 mod nodes;
+mod restores;
 mod secrets;
 mod webhooks;
 

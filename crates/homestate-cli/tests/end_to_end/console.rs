@@ -95,6 +95,9 @@ impl Browser {
         resize(self.evaluate("document.body.offsetHeight + 1"));
         assert!(self.evaluate("document.documentElement.scrollWidth").as_u64().unwrap() <= width);
         if let Some(directory) = std::env::var_os("SCREENSHOT_DIRECTORY") {
+            wait_until("the buttons are enabled", || {
+                self.evaluate("document.querySelector('[aria-disabled]')").is_null()
+            });
             let (_, screenshot) = self.session.fetch("GET", "screenshot", Value::Null);
             let image = STANDARD.decode(screenshot["value"].as_str().unwrap()).unwrap();
             std::fs::write(Path::new(&directory).join(format!("{name}.png")), image).unwrap();

@@ -3,6 +3,7 @@
 //! Reads and writes are positional. A file's bytes are durable after a sync of the file, and its name after a sync of
 //! its directory. After a failed sync, the bytes that were written before it may never become durable.
 
+mod buffer;
 mod location;
 mod memory;
 mod system;
@@ -10,6 +11,7 @@ mod system;
 use std::{ffi::OsString, fmt::Debug, io, ops::Range, path::Path, time::SystemTime};
 
 pub use self::{
+    buffer::{AlignedBuffer, PAGE_BYTES},
     location::Location,
     memory::{Damage, MemoryFileSystem},
     system::SystemFileSystem,
@@ -26,6 +28,8 @@ pub enum OpenMode {
     Truncate,
     /// As `Create`, and fails if the file exists.
     CreateNew,
+    /// As `Create`, for a file that is only written with [`FileHandle::write_durably_at`].
+    Durable,
 }
 
 pub type File = Box<dyn FileHandle>;
@@ -66,6 +70,18 @@ pub trait FileHandle: Send + Sync {
 
     /// After an error, any part of `bytes` may have been written.
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// As [`Self::write_all_at`], for bytes that will not be read soon. If their address equals `offset` modulo
+    /// [`PAGE_BYTES`], the whole pages of a large write bypass the page cache. They still need a sync.
+    fn write_uncached_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    /// Writes and syncs whole pages. `offset` is a multiple of [`PAGE_BYTES`].
+    fn write_durably_at(&self, pages: &AlignedBuffer, offset: u64) -> io::Result<()> {
+        self.write_all_at(pages, offset)?;
+        self.sync_data()
+    }
 
     fn get_length(&self) -> io::Result<u64>;
 

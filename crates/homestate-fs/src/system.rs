@@ -1,20 +1,43 @@
 //! The operating system's file system.
 
-use std::{ffi::OsString, fs, io, os::unix::fs::FileExt, path::Path, time::SystemTime};
+use std::{
+    ffi::OsString,
+    fs, io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
+    time::SystemTime,
+};
 
-use crate::{File, FileHandle, FileSystem, OpenMode};
+use crate::{AlignedBuffer, File, FileHandle, FileSystem, OpenMode, PAGE_BYTES};
+
+/// A smaller write costs less through the page cache, because it does not wait for the disk.
+const MIN_DIRECT_BYTES: usize = 64 << 10;
+/// A larger write would delay the WAL's, which shares the disk's queue.
+const MAX_DIRECT_BYTES: usize = 512 << 10;
 
 #[derive(Debug)]
 pub struct SystemFileSystem;
 
-struct SystemFile(fs::File);
+struct SystemFile {
+    file: fs::File,
+    /// It was opened with `O_DSYNC`.
+    is_synchronous: bool,
+}
 
 impl FileSystem for SystemFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<File> {
         let mut options = fs::File::options();
         options.read(true).write(mode != OpenMode::Read);
-        options.create(matches!(mode, OpenMode::Create | OpenMode::Truncate)).truncate(mode == OpenMode::Truncate);
-        Ok(Box::new(SystemFile(options.create_new(mode == OpenMode::CreateNew).open(path)?)))
+        options.create(matches!(mode, OpenMode::Create | OpenMode::Truncate | OpenMode::Durable));
+        options.truncate(mode == OpenMode::Truncate).create_new(mode == OpenMode::CreateNew);
+        // On macOS `O_DSYNC` does not flush the disk's cache.
+        let is_synchronous = mode == OpenMode::Durable && cfg!(target_os = "linux");
+        options.custom_flags(if is_synchronous { libc::O_DSYNC } else { 0 });
+        let file = SystemFile { file: options.open(path)?, is_synchronous };
+        if is_synchronous {
+            file.set_direct(true);
+        }
+        Ok(Box::new(file))
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
@@ -50,9 +73,32 @@ impl FileSystem for SystemFileSystem {
     }
 }
 
+impl SystemFile {
+    /// A file system that refuses direct I/O keeps using the page cache.
+    fn set_direct(&self, _is_direct: bool) {
+        #[cfg(target_os = "linux")]
+        // SAFETY: the descriptor is open and no memory is passed. `F_SETFL` cannot change `O_DSYNC`.
+        unsafe {
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+            libc::fcntl(descriptor, libc::F_SETFL, if _is_direct { libc::O_DIRECT } else { 0 });
+        }
+    }
+
+    /// Turns direct I/O off if the file system needs another alignment, or stopped a write within a page.
+    fn write_pages(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        match self.file.write_all_at(bytes, offset) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.set_direct(false);
+                self.file.write_all_at(bytes, offset)
+            }
+            result => result,
+        }
+    }
+}
+
 impl FileHandle for SystemFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     #[cfg(target_os = "linux")]
@@ -63,26 +109,46 @@ impl FileHandle for SystemFile {
         // SAFETY: `buffer` is `length` bytes of the vector's capacity, and the kernel initializes as
         // many of them as it returns. On an error the blocking read reports the cause.
         unsafe {
-            let read_length = libc::preadv2(self.0.as_raw_fd(), &buffer, 1, offset as libc::off_t, libc::RWF_NOWAIT);
+            let read_length = libc::preadv2(self.file.as_raw_fd(), &buffer, 1, offset as libc::off_t, libc::RWF_NOWAIT);
             bytes.set_len(read_length.max(0) as usize);
         }
         bytes
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn write_uncached_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if bytes.len() < MIN_DIRECT_BYTES || std::env::var_os("NO_TAIL").is_some() {
+            return self.write_all_at(bytes, offset);
+        }
+        let (head, rest) = bytes.split_at((offset.next_multiple_of(PAGE_BYTES as u64) - offset) as usize);
+        let (pages, tail) = rest.split_at(rest.len() - rest.len() % PAGE_BYTES);
+        let pages_offset = offset + head.len() as u64;
+        self.write_all_at(head, offset)?;
+        self.set_direct(true);
+        let mut chunks = pages.chunks(MAX_DIRECT_BYTES).zip((pages_offset..).step_by(MAX_DIRECT_BYTES));
+        let result = chunks.try_for_each(|(chunk, offset)| self.write_pages(chunk, offset));
+        self.set_direct(false);
+        result.and_then(|()| self.write_all_at(tail, pages_offset + pages.len() as u64))
+    }
+
+    fn write_durably_at(&self, pages: &AlignedBuffer, offset: u64) -> io::Result<()> {
+        self.write_pages(pages, offset)?;
+        if self.is_synchronous { Ok(()) } else { self.sync_data() }
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     #[cfg(target_os = "linux")]
@@ -90,8 +156,9 @@ impl FileHandle for SystemFile {
         use std::os::fd::AsRawFd;
         let flags = if is_wait { libc::SYNC_FILE_RANGE_WAIT_BEFORE } else { libc::SYNC_FILE_RANGE_WRITE };
         // SAFETY: the descriptor is open and no memory is passed.
-        if unsafe { libc::sync_file_range(self.0.as_raw_fd(), range.start as _, (range.end - range.start) as _, flags) }
-            == 0
+        if unsafe {
+            libc::sync_file_range(self.file.as_raw_fd(), range.start as _, (range.end - range.start) as _, flags)
+        } == 0
         {
             return Ok(());
         }
@@ -101,6 +168,6 @@ impl FileHandle for SystemFile {
     }
 
     fn try_lock(&self) -> io::Result<()> {
-        Ok(self.0.try_lock()?)
+        Ok(self.file.try_lock()?)
     }
 }

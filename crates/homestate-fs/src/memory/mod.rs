@@ -217,7 +217,9 @@ impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<File> {
         let mut state = self.0.lock();
         let inode = match (state.find_inode(path), mode) {
-            (result, OpenMode::Read | OpenMode::Write) | (result @ Ok(_), OpenMode::Create) => result?,
+            (result, OpenMode::Read | OpenMode::Write) | (result @ Ok(_), OpenMode::Create | OpenMode::Durable) => {
+                result?
+            }
             (Ok(inode), OpenMode::Truncate) => {
                 state.begin_change()?;
                 state.get_file(inode)?.set_length(0);

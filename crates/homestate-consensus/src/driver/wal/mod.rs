@@ -1,4 +1,4 @@
-//! The write-ahead log of all groups: one `pwrite` and one `fdatasync` per group commit.
+//! The write-ahead log of all groups: one direct, synchronous write per group commit.
 //!
 //! Frames are appended to segments. Segments are freed oldest first, and their files are overwritten by later
 //! segments, because syncing an overwrite needs no file system journal commit. Whatever is still live in a freed
@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use homestate_fs::{File, Location, OpenMode};
+use homestate_fs::{AlignedBuffer, File, Location, OpenMode, PAGE_BYTES};
 use parking_lot::RwLock;
 
 use self::{
@@ -34,8 +34,6 @@ use crate::{
 };
 
 pub(crate) const DEFAULT_SEGMENT_BYTES: u64 = 4 << 20;
-/// Writes cover whole pages, so that overwriting a page that is not cached needs no read.
-const PAGE_BYTES: usize = 4 << 10;
 /// Live entries are relocated only when the segments exceed twice their bytes by this many segments.
 const SLACK_SEGMENT_COUNT: u64 = 8;
 /// Free files beyond this count are deleted when they stay unused for `FREE_FILE_LIFETIME`, or the WAL is idle.
@@ -98,7 +96,7 @@ pub(crate) struct Wal {
     /// The file and the id of the last segment. Each start begins a new segment.
     active: Option<(File, u64)>,
     /// Between writes: the last, partial page of the active segment.
-    buffer: Vec<u8>,
+    buffer: AlignedBuffer,
     next_number: u64,
     /// With the time at which each was freed, oldest first.
     free_files: VecDeque<(FileId, SystemTime)>,
@@ -134,7 +132,7 @@ impl Wal {
             segment_bytes,
             segments,
             active: None,
-            buffer: Vec::new(),
+            buffer: AlignedBuffer::default(),
             next_number,
             free_files,
             next_file,
@@ -171,24 +169,23 @@ impl Wal {
         let oldest_number = self.segments[freed_count].first_number;
         let segment = self.segments.back_mut().expect("started above");
         let (start, buffer) = (self.buffer.len(), &mut self.buffer);
-        buffer.resize(start + HEADER_BYTES, 0);
-        encode(buffer);
+        buffer.resize(start + HEADER_BYTES);
+        buffer.append(encode);
         let end = buffer.len();
         let header = FrameHeader { segment_id: *segment_id, number: self.next_number, oldest_number };
         frame::write_header(header, &mut buffer[start..]);
-        buffer.resize(end.next_multiple_of(PAGE_BYTES), 0);
+        buffer.resize(end.next_multiple_of(PAGE_BYTES));
         // A failed sync may drop the dirty pages. The retry writes all of them again.
-        if let Err(error) = file.write_all_at(buffer, segment.length - start as u64).and_then(|()| file.sync_data()) {
-            buffer.truncate(start);
+        if let Err(error) = file.write_durably_at(buffer, segment.length - start as u64) {
+            buffer.resize(start);
             return Err(error);
         }
         let (body_offset, body) = (segment.length + HEADER_BYTES as u64, &buffer[start + HEADER_BYTES..end]);
         self.reader.index.write().apply_frame(segment.file, body_offset, body).expect("the frame was encoded here");
         segment.length += (end - start) as u64;
         self.next_number += 1;
-        buffer.truncate(end);
-        buffer.drain(..end - end % PAGE_BYTES);
-        buffer.shrink_to(self.segment_bytes as usize);
+        buffer.resize(end);
+        buffer.remove_prefix(end - end % PAGE_BYTES);
         for segment in self.segments.drain(..freed_count) {
             assert!(
                 !self.reader.index.read().live_bytes.contains_key(&segment.file),
@@ -207,14 +204,14 @@ impl Wal {
         let reused = self.free_files.back().map(|(file, _)| *file);
         let file_id = reused.unwrap_or(self.next_file);
         let path = get_file_path(&self.reader.directory, file_id);
-        let file = path.open_file(OpenMode::Create)?;
+        let file = path.open_file(OpenMode::Durable)?;
         if self.free_files.pop_back().is_none() {
             self.reader.directory.sync_directory()?;
             self.next_file += 1;
         }
         self.segments.push_back(Segment { file: file_id, first_number: self.next_number, length: 0 });
         self.active = Some((file, self.reader.directory.get_file_system().generate_id()));
-        self.buffer.clear();
+        self.buffer.resize(0);
         Ok(())
     }
 

@@ -71,12 +71,6 @@ pub trait FileHandle: Send + Sync {
     /// After an error, any part of `bytes` may have been written.
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
-    /// As [`Self::write_all_at`], for bytes that will not be read soon. If their address equals `offset` modulo
-    /// [`PAGE_BYTES`], the whole pages of a large write bypass the page cache. They still need a sync.
-    fn write_uncached_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
     /// Writes and syncs whole pages. `offset` is a multiple of [`PAGE_BYTES`].
     fn write_durably_at(&self, pages: &AlignedBuffer, offset: u64) -> io::Result<()> {
         self.write_all_at(pages, offset)?;

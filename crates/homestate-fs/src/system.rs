@@ -8,12 +8,7 @@ use std::{
     time::SystemTime,
 };
 
-use crate::{AlignedBuffer, File, FileHandle, FileSystem, OpenMode, PAGE_BYTES};
-
-/// A smaller write costs less through the page cache, because it does not wait for the disk.
-const MIN_DIRECT_BYTES: usize = 64 << 10;
-/// A larger write would delay the WAL's, which shares the disk's queue.
-const MAX_DIRECT_BYTES: usize = 512 << 10;
+use crate::{AlignedBuffer, File, FileHandle, FileSystem, OpenMode};
 
 #[derive(Debug)]
 pub struct SystemFileSystem;
@@ -83,17 +78,6 @@ impl SystemFile {
             libc::fcntl(descriptor, libc::F_SETFL, if _is_direct { libc::O_DIRECT } else { 0 });
         }
     }
-
-    /// Turns direct I/O off if the file system needs another alignment, or stopped a write within a page.
-    fn write_pages(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        match self.file.write_all_at(bytes, offset) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                self.set_direct(false);
-                self.file.write_all_at(bytes, offset)
-            }
-            result => result,
-        }
-    }
 }
 
 impl FileHandle for SystemFile {
@@ -119,23 +103,15 @@ impl FileHandle for SystemFile {
         self.file.write_all_at(bytes, offset)
     }
 
-    fn write_uncached_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        if bytes.len() < MIN_DIRECT_BYTES || std::env::var_os("NO_TAIL").is_some() {
-            return self.write_all_at(bytes, offset);
-        }
-        let (head, rest) = bytes.split_at((offset.next_multiple_of(PAGE_BYTES as u64) - offset) as usize);
-        let (pages, tail) = rest.split_at(rest.len() - rest.len() % PAGE_BYTES);
-        let pages_offset = offset + head.len() as u64;
-        self.write_all_at(head, offset)?;
-        self.set_direct(true);
-        let mut chunks = pages.chunks(MAX_DIRECT_BYTES).zip((pages_offset..).step_by(MAX_DIRECT_BYTES));
-        let result = chunks.try_for_each(|(chunk, offset)| self.write_pages(chunk, offset));
-        self.set_direct(false);
-        result.and_then(|()| self.write_all_at(tail, pages_offset + pages.len() as u64))
-    }
-
     fn write_durably_at(&self, pages: &AlignedBuffer, offset: u64) -> io::Result<()> {
-        self.write_pages(pages, offset)?;
+        match self.write_all_at(pages, offset) {
+            // The file system needs another alignment for direct I/O, or stopped the write within a page.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.set_direct(false);
+                self.write_all_at(pages, offset)?;
+            }
+            result => result?,
+        }
         if self.is_synchronous { Ok(()) } else { self.sync_data() }
     }
 

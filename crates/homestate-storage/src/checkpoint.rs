@@ -6,8 +6,6 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use homestate_fs::AlignedBuffer;
-
 use crate::{
     Result, StorageError,
     error::PathContext,
@@ -22,13 +20,15 @@ use crate::{
     writeback::UnsyncedPaths,
 };
 
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
 /// The state behind the node's writer lock. Only its holder changes a household's written state.
 #[derive(Default)]
 pub struct Writer {
     pub unsynced_paths: UnsyncedPaths,
     /// The households whose directories may hold files that the next catalog does not name.
     cleanup_queue: Vec<Arc<Household>>,
-    buffer: AlignedBuffer,
+    buffer: Vec<u8>,
 }
 
 impl Writer {
@@ -78,6 +78,9 @@ impl Node {
             if is_indexing_due(&household.state.lock().written, &self.options) {
                 self.signals.queue_job(household, Job::Index);
             }
+        }
+        if writer.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
+            writer.buffer = Vec::new();
         }
         Ok((applied_index, record, households))
     }

@@ -1,12 +1,9 @@
 //! What a node keeps in memory for every household, active or not: enough to append without a read.
 
-use std::{
-    io::ErrorKind,
-    sync::Arc,
-};
+use std::{io::ErrorKind, sync::Arc};
 
 use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
-use homestate_fs::{AlignedBuffer, File, Location, OpenMode, PAGE_BYTES};
+use homestate_fs::{File, Location, OpenMode};
 use parking_lot::Mutex;
 
 use crate::{
@@ -161,7 +158,7 @@ impl Household {
         &self,
         households_directory: &Location,
         write: &PendingWrite,
-        buffer: &mut AlignedBuffer,
+        buffer: &mut Vec<u8>,
         unsynced_paths: &mut UnsyncedPaths,
     ) -> Result<()> {
         let mut tail = {
@@ -173,8 +170,7 @@ impl Household {
         };
         let directory = self.get_directory(households_directory);
         let path = tail.file.id.get_path(&directory);
-        let page_offset = tail.file.length as usize % PAGE_BYTES;
-        buffer.resize(page_offset);
+        buffer.clear();
         let file = if tail.file.length == 0 {
             match directory.create_directory() {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error).with_path(&directory),
@@ -182,18 +178,16 @@ impl Household {
                 Ok(()) => unsynced_paths.insert_directory(households_directory.to_owned()),
             }
             unsynced_paths.insert_directory(directory);
-            buffer.append(|output| output.extend(encode_file_header()));
+            buffer.extend(encode_file_header());
             path.open_file(OpenMode::Truncate).with_path(&path)?
         } else {
             open_truncated(&path, tail.file.length)?
         };
-        buffer.append(|output| write.frames.iter().for_each(|frame| frame.encode(output, Compression::Disabled)));
-        let bytes = &buffer[page_offset..];
-        file.write_uncached_at(bytes, tail.file.length).with_path(&path)?;
-        unsynced_paths.insert_file(path, tail.file.length..tail.file.length + bytes.len() as u64);
+        write.frames.iter().for_each(|frame| frame.encode(buffer, Compression::Disabled));
+        file.write_all_at(buffer, tail.file.length).with_path(&path)?;
+        unsynced_paths.insert_file(path, tail.file.length..tail.file.length + buffer.len() as u64);
 
-        tail.file.length += bytes.len() as u64;
-        buffer.remove_prefix(buffer.len());
+        tail.file.length += buffer.len() as u64;
         tail.frame_count += write.frames.len() as u64;
         tail.write_count += write.frames.iter().map(Frame::get_write_count).sum::<usize>() as u64;
         let mut state = self.state.lock();

@@ -4,6 +4,7 @@ mod engines;
 mod gate;
 mod interference;
 mod measure;
+mod paging;
 mod reconnect;
 mod workload;
 mod year;
@@ -18,6 +19,8 @@ enum Command {
     Gate,
     /// The latency of small synced appends during a large checkpoint.
     Interference,
+    /// Paging through a household whose keys were written in random order.
+    Paging,
     /// One year of a 50 MB household, as CSV.
     Year(year::Arguments),
 }
@@ -27,6 +30,7 @@ fn main() -> anyhow::Result<()> {
         Command::Reconnect(arguments) => reconnect::run_benchmark(&arguments),
         Command::Gate => gate::run_benchmark(),
         Command::Interference => interference::run_benchmark(),
+        Command::Paging => paging::run_benchmark(),
         Command::Year(arguments) => year::run_benchmark(&arguments),
     }
 }

@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Several rounds include the deferred work that one round is too small to trigger.
     #[arg(long, default_value_t = 8)]
     round_count: usize,
+    /// Runs the weekly erase after every this many rounds, and counts it as writes.
+    #[arg(long)]
+    erase_round_count: Option<usize>,
 }
 
 struct Storm {
@@ -89,7 +92,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
 
     let reconnect_count = (households.len() * DEVICE_COUNT) as f64;
     let mut rounds = Vec::new();
-    for _ in 0..arguments.round_count {
+    for round in 1..=arguments.round_count {
         let storms: Vec<_> = households.iter_mut().map(|(generator, class)| generate_storm(generator, class)).collect();
         drop(engine);
         engine = open_engine(arguments.engine, directory.path())?;
@@ -100,6 +103,9 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
             run_storm(&mut *engine, household, storm, &mut read_time)?;
         }
         engine.settle()?;
+        if arguments.erase_round_count.is_some_and(|count| round.is_multiple_of(count)) {
+            (0..arguments.household_count).try_for_each(|household| engine.erase_superseded(household))?;
+        }
         let (write_time, end_bytes) = (get_cpu_time() - start_time - read_time, get_disk_bytes()?);
         let [read_ms, write_ms] = [read_time, write_time].map(|time| time.as_secs_f64() * 1e3);
         let [read_kb, written_kb] = [0, 1].map(|index| (end_bytes[index] - start_bytes[index]) as f64 / 1e3);

@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::{
     Result, StorageError, StorageOptions,
     error::PathContext,
+    format::catalog::LogState,
     household::Household,
     maintenance::{Job, is_indexing_due, is_indexing_postponable},
     storage::Node,
@@ -119,15 +120,19 @@ impl Signals {
 impl Node {
     /// Queues the households that are due for indexing or for erasing superseded values.
     pub(crate) fn queue_due_jobs(&self) {
-        let erase_cutoff_s = get_unix_time_s(&self.directory).saturating_sub(self.options.erase_interval.as_secs());
         for household in self.list_all_households() {
             let log = household.state.lock().written.clone();
-            if log.modified_since_s.is_some_and(|time_s| time_s <= erase_cutoff_s) {
+            if self.is_erase_due(&log) {
                 self.signals.queue_job(&household, Job::Erase);
             } else if is_indexing_due(&log, &self.options) {
                 self.signals.queue_job(&household, Job::Index);
             }
         }
+    }
+
+    fn is_erase_due(&self, log: &LogState) -> bool {
+        let cutoff_s = get_unix_time_s(&self.directory).saturating_sub(self.options.erase_interval.as_secs());
+        log.modified_since_s.is_some_and(|time_s| time_s <= cutoff_s)
     }
 
     /// Runs or postpones one job, considering only the index requests queued at least `delay` ago.
@@ -146,6 +151,8 @@ impl Node {
             let state = household.state.lock();
             is_indexing_postponable(&state.written, &self.options, state.head.position - position)
         });
+        // An erase also indexes, and cannot be queued while this request is.
+        let job = if self.is_erase_due(&household.state.lock().written) { Job::Erase } else { job };
         let is_damaged = self.is_damaged(household.id);
         let result = if is_postponed || is_damaged { Ok(()) } else { self.maintain_household(&household, job) };
         let mut household_state = household.state.lock();

@@ -1,6 +1,9 @@
 //! What a node keeps in memory for every household, active or not: enough to append without a read.
 
-use std::{io::ErrorKind, sync::Arc};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
 use homestate_fs::{File, Location, OpenMode};
@@ -31,6 +34,8 @@ pub struct Household {
     pub cache: Mutex<CacheSlot>,
     /// Held while the household is indexed or compacted.
     pub maintenance: Mutex<()>,
+    /// A reader has needed the index of user keys since the household was last indexed.
+    pub are_user_keys_read: AtomicBool,
 }
 
 #[derive(Default)]
@@ -136,6 +141,7 @@ impl Household {
             state: Mutex::new(state),
             cache: Mutex::default(),
             maintenance: Mutex::new(()),
+            are_user_keys_read: AtomicBool::new(false),
         })
     }
 

@@ -187,6 +187,72 @@ fn compacted_positions_do_not_hide_a_superseded_tail() {
 }
 
 #[test]
+fn user_keys_are_indexed_only_after_a_read_or_beyond_eight_tails() {
+    for (append_count, is_read) in [(7, false), (7, true), (8, false)] {
+        let (fixture, mut expected) = (Fixture::new(build_tiny_options()), MemoryLog::default());
+        for append_index in 0..append_count {
+            let user_writes = (0..11).map(|number| Write::put(format!("{append_index}/{number}/user-suffix"), "value"));
+            let writes = user_writes.chain([Write::put(format!("\0system/{append_index}"), "value")]).collect();
+            let append = build_append(&mut expected, 1, &[writes]);
+            expected.apply(&append).unwrap();
+            fixture.apply_append(HOUSEHOLD, append);
+            assert_eq!(fixture.get_household().lock().unwrap().get_item("\0system/0"), expected.get_item("\0system/0"));
+            fixture.storage.run_maintenance().unwrap();
+        }
+        let key = "0/0/user-suffix";
+        if is_read {
+            assert_eq!(fixture.get_household().lock().unwrap().get_item(key), expected.get_item(key));
+        }
+        fixture.storage.run_maintenance().unwrap();
+        let mut paths = list_files(fixture.directory.path());
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "index"));
+        let is_indexed =
+            paths.iter().any(|path| fs::read(path).unwrap().windows(key.len()).any(|run| run == key.as_bytes()));
+        assert_eq!(is_indexed, is_read || append_count == 8, "after {append_count} appends");
+        assert_logs_match(&mut fixture.get_household().lock().unwrap(), &mut expected, &[key.to_owned()]);
+    }
+}
+
+#[test]
+fn overwrites_that_nothing_reads_are_compacted() {
+    let (fixture, mut expected) = (Fixture::new(build_manual_options()), MemoryLog::default());
+    for seed in 0..12 {
+        let inserts = (0..50).map(|number| Write::put(format!("small/{seed}/{number}"), "value"));
+        let writes = inserts.chain([Write::put("large", generate_bytes(seed, 1 << 20))]).collect();
+        let append = build_append(&mut expected, 1, &[writes]);
+        expected.apply(&append).unwrap();
+        fixture.apply_append(HOUSEHOLD, append);
+        fixture.storage.run_maintenance().unwrap();
+        let file_bytes = get_household_file_bytes(fixture.directory.path());
+        assert!(file_bytes < 3 << 19, "{file_bytes} bytes hold one value of 1 MiB");
+    }
+}
+
+#[test]
+fn pages_show_the_writes_that_follow_their_read_ahead() {
+    let (fixture, mut expected) = (Fixture::new(build_tiny_options()), MemoryLog::default());
+    let write_items = |expected: &mut MemoryLog, writes| {
+        let append = build_append(expected, 1, &[writes]);
+        expected.apply(&append).unwrap();
+        fixture.apply_append(HOUSEHOLD, append);
+    };
+    let format_key = |number: u64| format!("item/{:03}", number * 37 % 500);
+    write_items(&mut expected, (0..500).map(|number| Write::put(format_key(number), [number as u8; 40])).collect());
+    fixture.storage.run_maintenance().unwrap();
+    let mut last_key = None;
+    for number in 0.. {
+        let mut items = fixture.get_household().lock().unwrap().list_items("item/", last_key.as_deref(), 7).unwrap();
+        assert_eq!(items, expected.list_items("item/", last_key.as_deref(), 7).unwrap());
+        let Some(item) = items.pop() else { break };
+        last_key = Some(item.key);
+        write_items(
+            &mut expected,
+            vec![Write::put(format_key(number), "new"), Write::delete(format_key(number + 250))],
+        );
+    }
+}
+
+#[test]
 fn memory_and_descriptors_stay_bounded_after_touching_every_household() {
     for (cache_bytes, max_open_files) in [(200_000, 1000), (1 << 30, 10)] {
         let fixture = Fixture::new(StorageOptions { cache_bytes, max_open_files, ..build_manual_options() });

@@ -12,12 +12,20 @@ use tempfile::TempDir;
 
 /// Creates a household that has a segment, an index run and a tail.
 fn create_household(directory: &Path) -> (Storage, MemoryLog) {
+    create_indexed_household(directory, false)
+}
+
+/// Without `has_user_index` the run is a deferred one.
+fn create_indexed_household(directory: &Path, has_user_index: bool) -> (Storage, MemoryLog) {
     let (storage, mut expected) = (Storage::open(directory, build_tiny_options()).unwrap(), MemoryLog::default());
     for (index, write_count) in [(1, 20), (2, 2)] {
         let writes = (0..write_count).map(|number| Write::put(format!("a/{index}/{number}"), [number; 9])).collect();
         let append = build_append(&mut expected, 1, &[writes]);
         expected.apply(&append).unwrap();
         assert!(storage.apply(SHARD, index, HOUSEHOLD, append).unwrap());
+        if has_user_index {
+            storage.get_household(HOUSEHOLD).unwrap().lock().unwrap().get_item("a").unwrap();
+        }
         storage.run_maintenance().unwrap();
     }
     (storage, expected)
@@ -33,8 +41,12 @@ fn read_stream(storage: &Storage) -> Vec<u8> {
 
 #[test]
 fn every_flipped_bit_is_reported() {
+    [true, false].into_iter().for_each(check_every_flipped_bit);
+}
+
+fn check_every_flipped_bit(has_user_index: bool) {
     let directory = TempDir::new().unwrap();
-    let mut expected = create_household(directory.path()).1;
+    let mut expected = create_indexed_household(directory.path(), has_user_index).1;
     let read_all = |log: &mut dyn LogSource| -> homestate_core::Result<_> {
         let items = log.list_items("", None, usize::MAX)?;
         Ok((items, log.read_records(0, usize::MAX)?, log.get_live_positions()?, log.get_actor_changes(0)?))
@@ -62,8 +74,12 @@ fn every_flipped_bit_is_reported() {
 
 #[test]
 fn scrub_and_export_find_every_flipped_bit_without_a_reader() {
+    [true, false].into_iter().for_each(check_scrub_and_export);
+}
+
+fn check_scrub_and_export(has_user_index: bool) {
     let directory = TempDir::new().unwrap();
-    drop(create_household(directory.path()));
+    drop(create_indexed_household(directory.path(), has_user_index));
     for path in list_files(&directory.path().join("households")) {
         let original = fs::read(&path).unwrap();
         for offset in 0..original.len() {

@@ -57,6 +57,10 @@ impl Engine for Storage {
         Ok(find_household(self, household)?.lock()?.get_item(key)?.get_version_ids().pop())
     }
 
+    fn erase_superseded(&mut self, household: u64) -> Result<()> {
+        Ok(self.compact_household(&find_household(self, household)?)?)
+    }
+
     fn settle(&mut self) -> Result<()> {
         Ok(self.run_maintenance()?)
     }

@@ -48,6 +48,11 @@ pub trait Engine {
     /// Returns the newest version of `key`, or `None` if the engine has no index.
     fn find_version(&mut self, household: u64, key: &str) -> Result<Option<Version>>;
 
+    /// Removes every superseded value from the files, if the engine can.
+    fn erase_superseded(&mut self, _household: u64) -> Result<()> {
+        Ok(())
+    }
+
     /// Makes everything durable, and returns when no deferred work remains.
     fn settle(&mut self) -> Result<()>;
 }

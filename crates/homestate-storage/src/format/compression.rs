@@ -50,7 +50,7 @@ fn compress(plain: &[u8]) -> Option<Vec<u8>> {
 
 /// Returns the bytes that [`Compression::encode`] stored. The caller has verified their checksum.
 pub fn decode_stored(stored: &Bytes) -> Option<Bytes> {
-    let (&tag, mut body) = stored.split_first()?;
+    let Some((&tag, mut body)) = stored.split_first() else { return Some(Bytes::new()) };
     match tag {
         PLAIN_TAG => Some(stored.slice(1..)),
         ZSTD_TAG => {

@@ -97,6 +97,9 @@ impl FileWriter {
     }
 
     pub fn write_block(&mut self, bytes: &[u8], compression: Compression) -> Result<Block> {
+        if bytes.is_empty() {
+            return Ok(Block::default());
+        }
         let mut stored = Vec::with_capacity(bytes.len() + 1);
         compression.encode(&mut stored, |output| output.extend_from_slice(bytes));
         let block =

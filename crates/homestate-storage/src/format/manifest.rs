@@ -34,6 +34,23 @@ pub struct Manifest {
     /// Stored after the other fields, which are those of format version 1.
     #[serde(skip)]
     pub tombstone_ages: TombstoneAges,
+    #[serde(skip)]
+    pub deferred: Deferred,
+}
+
+/// The end of a manifest whose user keys are not indexed. Its runs have only actors and system keys. No count of live
+/// bytes, items or tombstones reflects its writes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Deferred {
+    pub segment_count: usize,
+    pub run_count: usize,
+    pub write_count: u64,
+    pub delete_count: u64,
+    /// The sum and the maximum of [`get_write_bytes`].
+    pub raw_bytes: u64,
+    pub max_write_bytes: u64,
+    /// An estimate of that sum for the writes that these supersede.
+    pub superseded_bytes: u64,
 }
 
 impl Manifest {
@@ -43,13 +60,13 @@ impl Manifest {
         let bytes = path.read_file().with_committed_path(&path)?;
         match decode_versioned_document(FORMAT_VERSION, &path, &bytes) {
             Err(StorageError::UnsupportedVersion { version: 1, .. }) => decode_document(&path, &bytes),
-            result => result.map(|(manifest, tombstone_ages)| Self { tombstone_ages, ..manifest }),
+            result => result.map(|(manifest, tombstone_ages, deferred)| Self { tombstone_ages, deferred, ..manifest }),
         }
     }
 
     pub fn write(&self, directory: &Location) -> Result<FileExtent> {
         let id = FileId::generate(directory, FileKind::Manifest);
-        let bytes = encode_versioned_document(FORMAT_VERSION, &(self, &self.tombstone_ages));
+        let bytes = encode_versioned_document(FORMAT_VERSION, &(self, &self.tombstone_ages, self.deferred));
         let path = id.get_path(directory);
         path.write_file(&bytes).with_path(&path)?;
         Ok(FileExtent { id, length: bytes.len() as u64 })
@@ -57,6 +74,16 @@ impl Manifest {
 
     pub fn iter_files(&self) -> impl Iterator<Item = FileExtent> + '_ {
         self.segments.iter().map(|segment| segment.file).chain(self.runs.iter().map(|run| run.file))
+    }
+
+    /// Returns the segments whose user keys are indexed, and the deferred ones.
+    pub fn split_segments(&self) -> (&[Segment], &[Segment]) {
+        self.segments.split_at(self.segments.len() - self.deferred.segment_count)
+    }
+
+    /// Returns the runs that have user keys and live positions.
+    pub fn get_complete_runs(&self) -> &[Run] {
+        &self.runs[..self.runs.len() - self.deferred.run_count]
     }
 
     /// Returns the index of the first segment that has a position of at least `position`.
@@ -153,7 +180,7 @@ pub struct Run {
     pub tables: [Option<Block>; 3],
     /// The actors that the key entries refer to by index, 8 bytes each.
     pub actor_dictionary: Block,
-    /// The bitmap of the whole household's live positions at `last_position`.
+    /// The bitmap of the whole household's live positions at `last_position`. Empty in a deferred run.
     pub live_positions: Block,
     /// The tombstones that could be purged at `last_position`, oldest first, if any.
     pub purgeable_tombstones: Option<Block>,

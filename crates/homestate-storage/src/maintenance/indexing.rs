@@ -12,8 +12,8 @@ use crate::{
         append_serialized,
         catalog::LogState,
         compression::Compression,
-        file::{Block, FileKind, FileSet, FileWriter},
-        manifest::{Manifest, Run, Segment, TableKind, get_write_bytes},
+        file::{Block, FileExtent, FileKind, FileSet, FileWriter},
+        manifest::{Deferred, Manifest, Run, Segment, TableKind, get_write_bytes},
         table::{BlockCaching, TableWriter},
     },
     index::{
@@ -39,57 +39,62 @@ struct ChangedKeys {
     system_key_count: usize,
 }
 
-/// Returns the manifest of `log` with its whole tail indexed. `cache` was loaded from `log`.
+impl ChangedKeys {
+    fn push(&mut self, key: &str, versions: Versions) {
+        let start = self.key_bytes.len();
+        self.key_bytes.extend_from_slice(key.as_bytes());
+        self.entries.push((start..self.key_bytes.len(), versions));
+        self.system_key_count += usize::from(TableKind::for_key(key) == TableKind::SystemKeys);
+    }
+}
+
+/// Returns the manifest of `log` with its tail as deferred segments. `cache` was loaded from `log`, with its keys.
+pub fn index_system_keys(
+    cache: &mut LogCache,
+    log: &LogState,
+    options: &StorageOptions,
+    deferred: Deferred,
+) -> Result<Manifest> {
+    let mut manifest = extend_manifest(cache, log.iter_tail_files());
+    let mut changed = ChangedKeys::default();
+    cache.resolve_system_keys(|key, _, versions| changed.push(key, versions))?;
+    let complete_count = manifest.get_complete_runs().len();
+    let retained_count =
+        complete_count + count_retained_runs(&manifest.runs[complete_count..], changed.entries.len() as u64);
+    let (output, run) = write_run(cache, changed, &[], retained_count, options, Compression::Disabled)?;
+    manifest.runs.truncate(retained_count);
+    manifest.runs.push(Run { file: output.finish()?, ..run });
+    manifest.deferred = Deferred {
+        segment_count: manifest.segments.len() - cache.manifest.split_segments().0.len(),
+        run_count: manifest.runs.len() - complete_count,
+        ..deferred
+    };
+    Ok(manifest)
+}
+
+/// Returns the manifest of `log` with its deferred segments and its tail indexed. `cache` was loaded from `log`.
 pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions, job: Job) -> Result<Manifest> {
-    let mut manifest = cache.manifest.clone();
-    (manifest.epochs, manifest.compaction_horizon) = (cache.epochs.clone(), cache.compaction_horizon);
+    let deferred_files: Vec<_> = cache.manifest.split_segments().1.iter().map(|segment| segment.file).collect();
+    cache.load_deferred_records()?;
     cache.load_tail_keys()?;
-    append_tail_segments(&mut manifest, cache, log);
+    let mut manifest = extend_manifest(cache, deferred_files.into_iter().chain(log.iter_tail_files()));
 
     let mut changed = ChangedKeys::default();
     let live_positions = cache.resolve_tail(|key, old_versions, new_versions| {
         update_counts(&mut manifest, key, old_versions, -1);
         update_counts(&mut manifest, key, &new_versions, 1);
-        let start = changed.key_bytes.len();
-        changed.key_bytes.extend_from_slice(key.as_bytes());
-        changed.entries.push((start..changed.key_bytes.len(), new_versions));
-        changed.system_key_count += usize::from(TableKind::for_key(key) == TableKind::SystemKeys);
+        changed.push(key, new_versions);
     })?;
-    let (system_entries, user_entries) = changed.entries.split_at_mut(changed.system_key_count);
-    cache.load_payloads(system_entries.iter_mut().flat_map(|(_, versions)| versions))?;
-
-    let change_count = (system_entries.len() + user_entries.len()) as u64;
+    let change_count = changed.entries.len() as u64;
     let retained_count = if job == Job::Erase { 0 } else { count_retained_runs(&manifest.runs, change_count) };
-    let merged_runs = manifest.runs.split_off(retained_count);
-    let mut writer = RunWriter {
-        output: FileWriter::create(cache.files.get_directory(), FileKind::Index)?,
-        encoder: VersionEncoder::default(),
-        merged_runs: &merged_runs,
-        is_oldest: retained_count == 0,
-        entry_count: 0,
-    };
-    let small_block_bytes = options.block_bytes / USER_TO_SYSTEM_BLOCK_RATIO;
-    let actor_table = writer.write_actor_table(cache, retained_count, small_block_bytes)?;
-    let files = &mut cache.files;
-    let mut write_keys = |kind, entries: &[(Range<usize>, Versions)], table| {
-        let entries = entries.iter().map(|(range, versions)| (&changed.key_bytes[range.clone()], &versions[..]));
-        writer.write_key_table(files, kind, entries, table)
-    };
-    let tables = [
-        actor_table,
-        write_keys(TableKind::SystemKeys, system_entries, TableWriter::new(small_block_bytes, Compression::Disabled))?,
-        write_keys(TableKind::UserKeys, user_entries, TableWriter::new(options.block_bytes, job.get_compression()))?,
-    ];
-    let RunWriter { mut output, encoder, entry_count, .. } = writer;
-    let actor_dictionary = output.write_block(&encoder.dictionary, Compression::Disabled)?;
-    let live_positions = output.write_block(&encode_positions(&live_positions), Compression::Disabled)?;
-    output.flush()?;
-    let (file, last_position) = (output.get_extent(), log.head.position);
-    let mut run =
-        Run { file, last_position, entry_count, tables, actor_dictionary, live_positions, purgeable_tombstones: None };
+    manifest.runs.truncate(retained_count);
+    let live_positions = encode_positions(&live_positions);
+    let (mut output, mut run) =
+        write_run(cache, changed, &live_positions, retained_count, options, job.get_compression())?;
 
+    let files = &mut cache.files;
     manifest.tombstone_ages.record_head(
-        last_position,
+        run.last_position,
         get_unix_time_s(files.get_directory()),
         options.max_tombstone_age,
     );
@@ -104,8 +109,51 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
     Ok(manifest)
 }
 
-fn append_tail_segments(manifest: &mut Manifest, cache: &LogCache, log: &LogState) {
-    for file in log.iter_tail_files() {
+/// Writes a run that replaces the runs of `cache` after the first `retained_count`. More blocks may follow it.
+fn write_run(
+    cache: &mut LogCache,
+    mut changed: ChangedKeys,
+    live_positions: &[u8],
+    retained_count: usize,
+    options: &StorageOptions,
+    compression: Compression,
+) -> Result<(FileWriter, Run)> {
+    let (system_entries, user_entries) = changed.entries.split_at_mut(changed.system_key_count);
+    cache.load_payloads(system_entries.iter_mut().flat_map(|(_, versions)| versions))?;
+    let merged_runs = cache.manifest.runs[retained_count..].to_vec();
+    let mut writer = RunWriter {
+        output: FileWriter::create(cache.files.get_directory(), FileKind::Index)?,
+        encoder: VersionEncoder::default(),
+        merged_runs: &merged_runs,
+        is_oldest: retained_count == 0,
+        entry_count: 0,
+    };
+    let small_block_bytes = options.block_bytes / USER_TO_SYSTEM_BLOCK_RATIO;
+    let actor_table = writer.write_actor_table(cache, retained_count, small_block_bytes)?;
+    let mut write_keys = |kind, entries: &[(Range<usize>, Versions)], table| {
+        let entries = entries.iter().map(|(range, versions)| (&changed.key_bytes[range.clone()], &versions[..]));
+        writer.write_key_table(&mut cache.files, kind, entries, table)
+    };
+    let tables = [
+        actor_table,
+        write_keys(TableKind::SystemKeys, system_entries, TableWriter::new(small_block_bytes, Compression::Disabled))?,
+        write_keys(TableKind::UserKeys, user_entries, TableWriter::new(options.block_bytes, compression))?,
+    ];
+    let RunWriter { mut output, encoder, entry_count, .. } = writer;
+    let actor_dictionary = output.write_block(&encoder.dictionary, Compression::Disabled)?;
+    let live_positions = output.write_block(live_positions, Compression::Disabled)?;
+    output.flush()?;
+    let (file, last_position) = (output.get_extent(), cache.head.position);
+    let run =
+        Run { file, last_position, entry_count, tables, actor_dictionary, live_positions, purgeable_tombstones: None };
+    Ok((output, run))
+}
+
+/// Returns the manifest of `cache` with a segment for each of `files`, which hold its tail.
+fn extend_manifest(cache: &LogCache, files: impl Iterator<Item = FileExtent>) -> Manifest {
+    let mut manifest = cache.manifest.clone();
+    (manifest.epochs, manifest.compaction_horizon) = (cache.epochs.clone(), cache.compaction_horizon);
+    for file in files {
         let mut segment = Segment::new(file);
         for record in &cache.tail {
             if let Some(location) = record.location.filter(|location| location.file == file.id) {
@@ -117,6 +165,7 @@ fn append_tail_segments(manifest: &mut Manifest, cache: &LogCache, log: &LogStat
             manifest.segments.push(segment);
         }
     }
+    manifest
 }
 
 /// Adds (`sign` 1) or removes (`sign` -1) the live versions of one key.

@@ -4,11 +4,12 @@
 //! job durable and deletes the files that it replaced. Appends and reads continue throughout.
 
 mod compaction;
+mod deferral;
 mod indexing;
 mod policy;
 mod tombstones;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 pub use self::policy::{is_indexing_due, is_indexing_postponable};
 use crate::{
@@ -28,7 +29,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Job {
-    /// Indexes the tail and compacts the segments that the policy selects.
+    /// Indexes the tail and compacts the segments that the policy selects, or defers the user keys and compacts nothing.
     Index,
     /// Also removes every superseded value from the files.
     Erase,
@@ -79,6 +80,15 @@ impl Node {
             open_truncated(&file.id.get_path(&directory), file.length)?;
         }
         let mut cache = LogCache::load(directory, log)?;
+        cache.load_tail_keys()?;
+        if !household.are_user_keys_read.swap(false, Relaxed)
+            && job == Job::Index
+            && let Some(deferred) = deferral::defer_tail(&cache.manifest, &cache.tail, &self.options)
+        {
+            let manifest = indexing::index_system_keys(&mut cache, log, &self.options, deferred)?;
+            let new_file = manifest.runs.last().map(|run| run.file);
+            return self.install_manifest(household, &manifest, new_file.as_slice(), log.tail.len());
+        }
         let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
         let mut files = cache.files;
         let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file).into_iter().collect();
@@ -119,7 +129,7 @@ impl Node {
         let written = &mut household.state.lock().written;
         written.manifest = Some(manifest_file);
         written.indexed_bytes = manifest_file.length + manifest.iter_files().map(|file| file.length).sum::<u64>();
-        written.indexed_key_count = manifest.item_count + manifest.tombstone_count;
+        written.indexed_key_count = manifest.item_count + manifest.tombstone_count + manifest.deferred.write_count;
         written.tail.drain(..indexed_tail_count);
         Ok(())
     }

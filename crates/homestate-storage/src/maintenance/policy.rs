@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A segment with a larger superseded share is rewritten whatever the size of the household.
-const MAX_SUPERSEDED_SHARE: f64 = 0.5;
+pub const MAX_SUPERSEDED_SHARE: f64 = 0.5;
 /// Above this ratio of file bytes to uncompressed live bytes, more segments are rewritten.
 const MAX_SPACE_AMPLIFICATION: f64 = 1.1;
 /// A segment with a smaller superseded share is not worth rewriting for space.
@@ -91,7 +91,7 @@ pub fn select_segments(manifest: &Manifest, options: &StorageOptions, erases_all
 fn select_for_space(manifest: &Manifest, options: &StorageOptions, is_selected: &mut [bool]) {
     let segments = &manifest.segments;
     let live_bytes: u64 = segments.iter().map(|segment| segment.live_bytes).sum();
-    let allowed_bytes = live_bytes as f64 * MAX_SPACE_AMPLIFICATION + options.get_small_file_bytes() as f64 / 4.0;
+    let allowed_bytes = get_allowed_bytes(live_bytes, options);
     let mut stored_bytes = manifest.iter_files().map(|file| file.length).sum::<u64>() as f64;
     let mut indexes: Vec<usize> = (0..segments.len()).collect();
     indexes.sort_by(|&left, &right| {
@@ -105,6 +105,11 @@ fn select_for_space(manifest: &Manifest, options: &StorageOptions, is_selected: 
             stored_bytes -= segments[index].file.length as f64 * share;
         }
     }
+}
+
+/// Returns the size of the files above which a household with `live_bytes`, uncompressed, is compacted.
+pub fn get_allowed_bytes(live_bytes: u64, options: &StorageOptions) -> f64 {
+    live_bytes as f64 * MAX_SPACE_AMPLIFICATION + options.get_small_file_bytes() as f64 / 4.0
 }
 
 fn get_live_file_bytes(segment: &Segment) -> f64 {

@@ -7,9 +7,15 @@ use homestate_core::{
     token::is_under_prefix,
 };
 
-use super::{LogCache, log_cache::Columns, overlay::KeyFilter};
+use super::{
+    LogCache,
+    log_cache::Columns,
+    overlay::KeyFilter,
+    read_ahead::{MAX_HOUSEHOLD_BYTES, ReadAhead, get_item_bytes},
+};
 use crate::{
     Result, StorageError,
+    blocking::call_blocking,
     format::table::BlockCaching,
     index::versions::{Payload, StoredVersion, Versions, is_absent},
 };
@@ -27,14 +33,61 @@ impl LogCache {
     }
 
     pub(super) fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {
+        let mut items = self.list_versions(prefix, after_key, limit, usize::MAX)?;
+        if is_system_key(prefix) {
+            self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
+        } else {
+            self.load_page_payloads(prefix, after_key, &mut items, limit)?;
+        }
+        Ok(items.into_iter().map(|(key, versions)| build_item(key, versions)).collect())
+    }
+
+    /// Loads the payloads of a page of user items, and of the following items if it is not the first of a sequence.
+    fn load_page_payloads(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        items: &mut Vec<(String, Versions)>,
+        limit: usize,
+    ) -> Result<()> {
+        self.read_ahead.copy_payloads(items);
+        let is_sequential = after_key.is_some_and(|key| self.read_ahead.contains_key(key));
+        let Some((last_key, _)) = items.last().filter(|_| items.len() == limit) else {
+            self.read_ahead = ReadAhead::default();
+            return self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions));
+        };
+        if self.read_ahead.contains_key(last_key) {
+            return self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions));
+        }
+        let window_bytes = std::mem::take(&mut self.read_ahead).get_next_window_bytes();
+        let household_bytes: u64 = self.manifest.segments.iter().map(|segment| segment.raw_bytes).sum();
+        if is_sequential && household_bytes <= MAX_HOUSEHOLD_BYTES {
+            let following_items = self.list_versions(prefix, Some(last_key), usize::MAX, window_bytes)?;
+            items.extend(following_items);
+        }
+        let missing = items.iter_mut().flat_map(|(_, versions)| versions).filter(|stored| stored.payload.is_none());
+        call_blocking(self.files.run_blocking, || self.read_payloads(missing.collect(), !is_sequential))?;
+        self.read_ahead = ReadAhead::new(items);
+        items.truncate(limit);
+        Ok(())
+    }
+
+    /// Lists items without loading payloads, until there are `limit` or they would take `max_bytes` with them.
+    fn list_versions(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<(String, Versions)>> {
         let start = after_key.map_or(prefix, |after_key| after_key.max(prefix));
         let filter = KeyFilter::Prefix { prefix, start };
         let caching = if is_system_key(prefix) { BlockCaching::Enabled } else { BlockCaching::Disabled };
         let (all_changes, mut cursor, files) = self.open_keys(filter, caching)?;
         let mut changes = filter.iter_matches(&all_changes).peekable();
         cursor.seek(files, start.as_bytes())?;
-        let mut items = Vec::new();
-        while items.len() < limit {
+        let (mut items, mut byte_count) = (Vec::new(), 0);
+        while items.len() < limit && byte_count < max_bytes {
             let indexed_key = cursor.get_key().filter(|key| is_under_prefix(key, prefix));
             let change = changes.next_if(|(key, _)| indexed_key.is_none_or(|indexed| key.as_slice() <= indexed));
             let Some(key) = change.map(|(key, _)| key.as_slice()).or(indexed_key) else { break };
@@ -48,12 +101,11 @@ impl LogCache {
                 change.apply_to(&mut versions);
             }
             if !is_absent(&versions) && Some(key.as_str()) != after_key {
+                byte_count += get_item_bytes(&key, &versions);
                 items.push((key, versions));
             }
         }
-        drop(changes);
-        self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
-        Ok(items.into_iter().map(|(key, versions)| build_item(key, versions)).collect())
+        Ok(items)
     }
 
     /// Gives each of `versions` its payload, decompressing each record at most once.
@@ -65,17 +117,21 @@ impl LogCache {
                 None => missing.push(stored),
             }
         }
-        missing.sort_unstable_by_key(|stored| stored.position);
+        self.read_payloads(missing, true)
+    }
+
+    fn read_payloads(&mut self, mut missing: Vec<&mut StoredVersion>, is_cached: bool) -> Result<()> {
+        missing.sort_by_cached_key(|stored| stored.position);
         let mut remaining = &mut missing[..];
         while !remaining.is_empty() {
-            let loaded_count = self.load_record_payloads(remaining)?;
+            let loaded_count = self.load_record_payloads(remaining, is_cached)?;
             remaining = &mut remaining[loaded_count..];
         }
         Ok(())
     }
 
     /// Loads the payloads of the leading `versions` that are in one record, and returns their number.
-    fn load_record_payloads(&mut self, versions: &mut [&mut StoredVersion]) -> Result<usize> {
+    fn load_record_payloads(&mut self, versions: &mut [&mut StoredVersion], is_cached: bool) -> Result<usize> {
         let first_position = versions[0].position;
         let mut loaded_count = 0;
         let mut is_compressed = false;
@@ -107,7 +163,7 @@ impl LogCache {
             let cause = format_args!("no record holds the live write at position {first_position}");
             return Err(StorageError::build_corrupt(self.files.get_directory(), cause));
         }
-        for stored in versions[..loaded_count].iter().filter(|_| is_compressed) {
+        for stored in versions[..loaded_count].iter().filter(|_| is_compressed && is_cached) {
             self.decoded_bytes += 2 * size_of::<Payload>() + stored.value_length as usize;
             self.payloads.extend(stored.payload.as_deref().map(|payload| (stored.position, payload.clone())));
         }

@@ -1,18 +1,19 @@
 //! Works out which writes are live, for the index builder and for a staged catch-up.
 
-use std::ops::Range;
-
 use homestate_core::{ActorId, Position, Version, log::LiveWrite, system::is_system_key};
 use roaring::RoaringTreemap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::LogCache;
+use super::{LogCache, log_cache::Columns, sorted_tail::SortedTail};
 use crate::{
     Result,
-    format::{frame::LazyRecord, manifest::TableKind, table::BlockCaching},
+    format::{
+        manifest::{Segment, TableKind},
+        table::BlockCaching,
+    },
     index::{
         IndexCursor, read_live_positions,
-        versions::{StoredVersion, Versions, WriteSummary},
+        versions::{StoredVersion, Versions},
     },
 };
 
@@ -26,28 +27,45 @@ impl LogCache {
     /// Calls `visit`, in key order, for each key that the tail writes, with its live versions
     /// before and after the tail. Returns the live positions after the tail.
     pub fn resolve_tail(&mut self, mut visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<RoaringTreemap> {
+        self.load_deferred_records()?;
+        let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::new());
+        self.resolve_keys(true, |key, old_versions, new_versions| {
+            removed_positions.extend(old_versions.iter().map(|stored| stored.position));
+            added_positions.extend(new_versions.iter().map(|stored| stored.position));
+            visit(key, old_versions, new_versions);
+        })?;
+        let indexed_positions = read_live_positions(&mut self.files, &self.manifest.runs)?;
+        Ok((indexed_positions - build_bitmap(removed_positions)) | build_bitmap(added_positions))
+    }
+
+    /// As [`Self::resolve_tail`], for the system keys alone.
+    pub fn resolve_system_keys(&mut self, visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<()> {
+        self.resolve_keys(false, visit)
+    }
+
+    fn resolve_keys(
+        &mut self,
+        has_user_keys: bool,
+        mut visit: impl FnMut(&str, &[StoredVersion], Versions),
+    ) -> Result<()> {
         self.load_tail_keys()?;
         let (files, runs) = (&mut self.files, &self.manifest.runs);
-        let tail = SortedTail::new(&self.tail);
+        let tail = SortedTail::new(&self.tail, has_user_keys);
         let mut system_cursor = IndexCursor::open(files, runs, TableKind::SystemKeys, BlockCaching::Disabled)?;
-        let mut user_cursor = IndexCursor::open(files, runs, TableKind::UserKeys, BlockCaching::Disabled)?;
-        let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::with_capacity(tail.writes.len()));
-        for writes in tail.writes.chunk_by(|left, right| left.key_prefix == right.key_prefix && left.key == right.key) {
-            let key = writes[0].key;
+        let user_runs = if has_user_keys { &runs[..] } else { &[] };
+        let mut user_cursor = IndexCursor::open(files, user_runs, TableKind::UserKeys, BlockCaching::Disabled)?;
+        for writes in tail.iter_keys() {
+            let key = writes.clone().next().expect("a key has a write").key;
             let cursor = if is_system_key(key) { &mut system_cursor } else { &mut user_cursor };
             cursor.find_key(files, key.as_bytes())?;
             let old_versions = cursor.read_versions(files)?;
             let mut new_versions = if old_versions.is_empty() { Versions::new() } else { old_versions.clone() };
             for write in writes {
-                let supersedes =
-                    &tail.superseded[write.superseded_range.start as usize..write.superseded_range.end as usize];
-                write.summary.apply_to(supersedes, &mut new_versions, |_| ());
+                write.summary.apply_to(tail.get_superseded(write), &mut new_versions, |_| ());
             }
-            removed_positions.extend(old_versions.iter().map(|stored| stored.position));
-            added_positions.extend(new_versions.iter().map(|stored| stored.position));
             visit(key, &old_versions, new_versions);
         }
-        Ok((read_live_positions(files, runs)? - build_bitmap(removed_positions)) | build_bitmap(added_positions))
+        Ok(())
     }
 
     pub(super) fn find_purgeable_tombstones(&mut self, limit: usize) -> Result<Vec<LiveWrite>> {
@@ -56,6 +74,7 @@ impl LogCache {
             None => self.read_purgeable_tombstones()?,
         };
         if !tombstones.is_empty() {
+            self.load_deferred_records()?;
             self.load_tail_keys()?;
             let keys: FxHashSet<_> = tombstones.iter().map(|tombstone| tombstone.key.as_bytes()).collect();
             let entries = self.tail.iter().flat_map(|record| record.find_entries(|_, key| keys.contains(key)));
@@ -66,7 +85,7 @@ impl LogCache {
     }
 
     fn read_purgeable_tombstones(&mut self) -> Result<Vec<LiveWrite>> {
-        let last_run = self.manifest.runs.last();
+        let last_run = self.manifest.get_complete_runs().last();
         let Some((file, block)) = last_run.and_then(|run| Some((run.file.id, run.purgeable_tombstones?))) else {
             return Ok(Vec::new());
         };
@@ -76,16 +95,16 @@ impl LogCache {
     }
 
     /// Estimates the superseded share of the stored bytes after `after`: from the index's counts for
-    /// the segments, and from a sample for the tail.
+    /// the indexed segments, and from a sample for the deferred ones and the tail.
     pub(super) fn is_mostly_superseded(&mut self, after: Position, min_write_count: u64) -> Result<bool> {
         if self.head.position.saturating_sub(after) < min_write_count {
             return Ok(false);
         }
-        let tail_records = &self.tail[self.find_tail_index(after)..];
-        let mut total_bytes = tail_records.iter().map(LazyRecord::get_column_bytes).sum::<u64>() as f64;
-        let mut superseded_bytes = total_bytes * self.sample_superseding_share(after)?;
+        let indexed_position = self.manifest.split_segments().0.last().map_or(0, Segment::get_last_position);
+        let (mut total_bytes, superseding_share) = self.sample_superseding_share(after.max(indexed_position))?;
+        let mut superseded_bytes = total_bytes * superseding_share;
         if let Some((first_index, mut span_index)) = self.manifest.find_span(after + 1) {
-            for segment in &self.manifest.segments[first_index..] {
+            for segment in self.manifest.split_segments().0.iter().skip(first_index) {
                 let byte_count =
                     (segment.file.length - segment.get_span_range(std::mem::take(&mut span_index)).start) as f64;
                 total_bytes += byte_count;
@@ -97,20 +116,27 @@ impl LogCache {
         Ok(superseded_bytes > total_bytes * max_share)
     }
 
-    /// Returns the share of the tail's writes after `after` that supersede another one of them.
-    fn sample_superseding_share(&mut self, after: Position) -> Result<f64> {
-        let first_index = self.find_tail_index(after);
-        let records = &mut self.tail[first_index..];
+    /// Returns the stored bytes of the records after `after`, and the share of their writes that supersede another one
+    /// of them.
+    fn sample_superseding_share(&mut self, after: Position) -> Result<(f64, f64)> {
+        let segments = &self.manifest.segments[self.manifest.find_segment(after + 1)..];
+        let record_count = segments.iter().map(|segment| segment.record_count as usize).sum::<usize>()
+            + (self.tail.len() - self.find_tail_index(after));
+        let record_step = record_count.div_ceil(SAMPLED_RECORD_COUNT).max(1);
+        let position_step =
+            (self.head.position.saturating_sub(after) / (record_step * SAMPLED_WRITE_COUNT) as u64).max(1);
         let mut first_sequences = FxHashMap::<ActorId, u64>::default();
-        for range in records.iter().flat_map(|record| record.versions.get_actors()) {
-            first_sequences.entry(range.actor).or_insert(range.first_sequence);
-        }
-        let record_step = records.len().div_ceil(SAMPLED_RECORD_COUNT).max(1);
-        let write_count: usize = records.iter().map(|record| record.versions.get_write_count()).sum();
-        let position_step = (write_count / record_step / SAMPLED_WRITE_COUNT).max(1) as u64;
-        let (mut sample_count, mut superseding_count) = (0u32, 0u32);
-        for record in records.iter_mut().step_by(record_step) {
-            record.load_keys(&mut self.files)?;
+        let (mut record_index, mut byte_count, mut sample_count, mut superseding_count) = (0, 0, 0u32, 0u32);
+        self.visit_records(after, Columns::Keys, |record, files| {
+            for range in record.versions.get_actors() {
+                first_sequences.entry(range.actor).or_insert(range.first_sequence);
+            }
+            byte_count += record.get_column_bytes();
+            record_index += 1;
+            if (record_index - 1) % record_step != 0 {
+                return Ok(true);
+            }
+            record.load_keys(files)?;
             let mut next_position = record.positions.get_first().next_multiple_of(position_step);
             let is_sampled = move |position, _: &[u8]| {
                 let is_due = position >= next_position;
@@ -124,58 +150,10 @@ impl LogCache {
                 sample_count += 1;
                 superseding_count += u32::from(entry.header.supersedes.iter().any(is_in_range));
             }
-        }
-        Ok(f64::from(superseding_count) / f64::from(sample_count.max(1)))
+            Ok(true)
+        })?;
+        Ok((byte_count as f64, f64::from(superseding_count) / f64::from(sample_count.max(1))))
     }
-}
-
-/// The tail's writes, ordered by key and then by position.
-struct SortedTail<'a> {
-    writes: Vec<TailWrite<'a>>,
-    superseded: Vec<Version>,
-}
-
-#[derive(Clone)]
-struct TailWrite<'a> {
-    /// The first 16 bytes of the key, which decide most comparisons without following a pointer.
-    key_prefix: [u64; 2],
-    key: &'a str,
-    summary: WriteSummary,
-    superseded_range: Range<u32>,
-}
-
-impl<'a> SortedTail<'a> {
-    fn new(records: &'a [LazyRecord]) -> Self {
-        let mut writes = Vec::with_capacity(records.iter().map(|record| record.versions.get_write_count()).sum());
-        let mut superseded = Vec::new();
-        for record in records {
-            for (position, entry) in record.find_entries(|_, _| true) {
-                let (key, start) = (entry.header.key, superseded.len() as u32);
-                superseded.extend_from_slice(&entry.header.supersedes);
-                let (summary, superseded_range) = (WriteSummary::new(position, &entry), start..superseded.len() as u32);
-                writes.push(TailWrite { key_prefix: get_key_prefix(key), key, summary, superseded_range });
-            }
-        }
-        // Integers sort without branches. Only writes with equal prefixes then compare their keys.
-        let mut order: Vec<(_, u32)> = writes.iter().map(|write| write.key_prefix).zip(0..).collect();
-        order.sort_unstable_by_key(|([high, low], _)| u128::from(*high) << 64 | u128::from(*low));
-        let mut sorted: Vec<_> = order.iter().map(|(_, index)| writes[*index as usize].clone()).collect();
-        for group in sorted.chunk_by_mut(|left, right| left.key_prefix == right.key_prefix) {
-            group.sort_unstable_by_key(|write| write.summary.position);
-            group.sort_by_key(|write| write.key);
-        }
-        Self { writes: sorted, superseded }
-    }
-}
-
-fn get_key_prefix(key: &str) -> [u64; 2] {
-    let prefix = key.as_bytes().first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 16];
-        padded[..key.len()].copy_from_slice(key.as_bytes());
-        padded
-    });
-    let prefix = u128::from_be_bytes(prefix);
-    [(prefix >> 64) as u64, prefix as u64]
 }
 
 fn build_bitmap(mut positions: Vec<Position>) -> RoaringTreemap {

@@ -8,7 +8,7 @@ use homestate_core::{
 use homestate_fs::Location;
 use rustc_hash::FxHashMap;
 
-use super::overlay::Overlay;
+use super::{overlay::Overlay, read_ahead::ReadAhead};
 use crate::{
     Result,
     format::{
@@ -16,7 +16,7 @@ use crate::{
         catalog::LogState,
         file::{FileExtent, FileSet},
         frame::{Frame, FrameReader, LazyFrame, LazyRecord},
-        manifest::{Manifest, TableKind},
+        manifest::{Deferred, Manifest, Segment, TableKind},
         table::BlockCaching,
     },
     index::{IndexCursor, encode_actor_key, versions::Payload},
@@ -50,6 +50,9 @@ pub struct LogCache {
     /// How far the tail files were read: file index, offset, and frames before it.
     tail_read_cursor: (usize, u64, u64),
 
+    /// Whether [`Self::load_deferred_records`] was called, and whether it found any. The reader resets it.
+    pub(super) user_key_read: Option<bool>,
+    pub(super) read_ahead: ReadAhead,
     pub(super) system_overlay: Overlay,
     pub(super) user_overlay: Overlay,
     pub(super) purgeable_tombstones: Option<Vec<LiveWrite>>,
@@ -76,6 +79,8 @@ impl LogCache {
             tail_frame_count: 0,
             tail_bytes: 0,
             tail_read_cursor: (0, FILE_HEADER_BYTES, 0),
+            user_key_read: None,
+            read_ahead: ReadAhead::default(),
             system_overlay: Overlay::default(),
             user_overlay: Overlay::default(),
             purgeable_tombstones: None,
@@ -101,6 +106,30 @@ impl LogCache {
             }
             self.tail_read_cursor = (file_index, tail.file.length.max(FILE_HEADER_BYTES), frame_count);
         }
+        Ok(())
+    }
+
+    /// Moves the deferred segments from the manifest to the start of the tail, so that the runs that remain and the
+    /// tail have every user key.
+    pub fn load_deferred_records(&mut self) -> Result<()> {
+        let has_deferred = self.manifest.deferred.run_count > 0;
+        *self.user_key_read.get_or_insert_default() |= has_deferred;
+        if !has_deferred {
+            return Ok(());
+        }
+        let run_count = self.manifest.get_complete_runs().len();
+        let (actors, mut records) = (self.list_actors(run_count)?, Vec::new());
+        let (indexed_segments, deferred_segments) = self.manifest.split_segments();
+        for Segment { file, .. } in deferred_segments {
+            records.extend(FrameReader::new(file.id, FILE_HEADER_BYTES..file.length).read_records(&mut self.files)?);
+        }
+        self.manifest.segments.truncate(indexed_segments.len());
+        self.manifest.runs.truncate(run_count);
+        self.manifest.deferred = Deferred::default();
+        self.tail_actors.extend(actors.into_iter().map(|entry| (entry.actor, entry)));
+        self.tail_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
+        self.tail.splice(..0, records);
+        (self.system_overlay, self.user_overlay, self.spans) = Default::default();
         Ok(())
     }
 
@@ -139,6 +168,7 @@ impl LogCache {
             + self.system_overlay.get_memory_bytes()
             + self.user_overlay.get_memory_bytes()
             + self.files.get_read_bytes()
+            + self.read_ahead.memory_bytes
             + self.decoded_bytes;
         (bytes, self.files.get_descriptor_count())
     }

@@ -4,8 +4,10 @@ mod items;
 mod liveness;
 mod log_cache;
 mod overlay;
+mod read_ahead;
+mod sorted_tail;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use homestate_core::{
     ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
@@ -22,7 +24,10 @@ use roaring::RoaringTreemap;
 
 use self::log_cache::Columns;
 pub(crate) use self::log_cache::LogCache;
-use crate::{Result, StorageError, blocking::call_blocking, cache::CacheSlot, household::Household, storage::Node};
+use crate::{
+    Result, StorageError, blocking::call_blocking, cache::CacheSlot, household::Household, maintenance::Job,
+    storage::Node,
+};
 
 /// Refers to one household on this node. It is cheap to clone and to keep: it holds no cache.
 ///
@@ -118,7 +123,14 @@ impl HouseholdReader<'_> {
     fn read<T>(&mut self, operation: impl FnOnce(&mut LogCache) -> Result<T>) -> homestate_core::Result<T> {
         let log = self.slot.log.as_mut().expect("lock loads the cache before it returns a reader");
         log.trim_transient();
-        operation(log).map_err(|error| self.handle.node.report_error(self.handle.get_id(), error).into())
+        let (result, HouseholdHandle { node, household }) = (operation(log), self.handle);
+        if let Some(has_deferred) = log.user_key_read.take() {
+            household.are_user_keys_read.store(true, Relaxed);
+            if has_deferred {
+                node.signals.queue_job(household, Job::Index);
+            }
+        }
+        result.map_err(|error| node.report_error(household.id, error).into())
     }
 }
 

@@ -77,7 +77,12 @@ impl LogCache {
     ) -> Result<(Cow<'_, KeyChanges>, IndexCursor, &mut FileSet)> {
         let (KeyFilter::Key(name) | KeyFilter::Prefix { prefix: name, .. }) = filter;
         let kind = TableKind::for_key(name);
-        self.update_overlay(kind)?;
+        if kind == TableKind::UserKeys {
+            self.load_deferred_records()?;
+        }
+        // A scan for a page would collect most of the keys, which is as much work as folding them.
+        let is_page = matches!(filter, KeyFilter::Prefix { prefix, start } if prefix.is_empty() || start != prefix);
+        self.update_overlay(kind, !is_page)?;
         let files = &mut self.files;
         let cursor = IndexCursor::open(files, &self.manifest.runs, kind, caching)?;
         let overlay = if kind == TableKind::SystemKeys { &mut self.system_overlay } else { &mut self.user_overlay };
@@ -97,12 +102,12 @@ impl LogCache {
         Ok((Cow::Owned(changes), cursor, files))
     }
 
-    /// Extends the overlay of `kind` over the whole tail, unless a scan is cheaper.
-    fn update_overlay(&mut self, kind: TableKind) -> Result<()> {
+    /// Extends the overlay of `kind` over the whole tail, unless `may_scan` and a scan is cheaper.
+    fn update_overlay(&mut self, kind: TableKind, may_scan: bool) -> Result<()> {
         let is_system = kind == TableKind::SystemKeys;
         let overlay = if is_system { &mut self.system_overlay } else { &mut self.user_overlay };
         let records = &mut self.tail[overlay.record_count..];
-        if !is_system {
+        if !is_system && may_scan {
             let write_count: usize = records.iter().map(|record| record.versions.get_write_count()).sum();
             overlay.scan_cost += records.len() * SCAN_COST_PER_RECORD + write_count * SCAN_COST_PER_WRITE;
             if overlay.scan_cost < write_count * FOLD_COST_PER_WRITE {

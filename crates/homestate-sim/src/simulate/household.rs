@@ -257,6 +257,7 @@ impl Household {
             self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);
         }
         self.check_servers(cloud)?;
+        self.service.check_repeated_writes(&self.devices[0].store)?;
         let outcomes = self.check_outcomes(cloud.was_restored());
         let result = self.history.check()?;
         outcomes.map(|()| result)

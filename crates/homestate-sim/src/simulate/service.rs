@@ -7,9 +7,9 @@
 
 use std::fmt;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use homestate::{
-    DeviceId, Item, ReadToken, Role,
+    DeviceId, Item, ReadToken, Role, Store,
     action::{Action, ActionState, Executor, Spend},
 };
 use homestate_check::history::{self, CLOUD_SERVICE, Operation, Replica, Selector, WriteOutcome};
@@ -60,18 +60,33 @@ struct ServiceOperation {
 }
 
 #[derive(Default)]
-pub struct Service(Vec<ServiceOperation>);
+pub struct Service {
+    operations: Vec<ServiceOperation>,
+    /// The writes that were answered by a later cluster than the first that they were sent to.
+    repeated_writes: Vec<history::Write>,
+}
 
 impl fmt::Debug for Service {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let responses = self.0.iter().map(|operation| operation.answer.as_ref().map(|answer| &answer.response));
+        let responses =
+            self.operations.iter().map(|operation| operation.answer.as_ref().map(|answer| &answer.response));
         write!(formatter, "service operations: {:?}", responses.collect::<Vec<_>>())
     }
 }
 
 impl Service {
     pub fn is_idle(&self) -> bool {
-        self.0.is_empty()
+        self.operations.is_empty()
+    }
+
+    /// Whatever a removed device has received, the final state has each write at most once.
+    pub fn check_repeated_writes(&self, store: &Store) -> Result<()> {
+        for write in &self.repeated_writes {
+            let item = store.get(&write.key)?.item;
+            let count = item.iter_values().filter(|value| Some(hash_value(value)) == write.value).count();
+            ensure!(count <= 1, "the cloud service's repeated write exists {count} times in {item:?}");
+        }
+        Ok(())
     }
 
     pub fn start_operation(
@@ -82,10 +97,10 @@ impl Service {
         random: &mut SmallRng,
         history: &mut History,
     ) -> Result<()> {
-        if self.0.len() < MAX_OPERATION_COUNT {
+        if self.operations.len() < MAX_OPERATION_COUNT {
             let request = OperatorRequest::send(household, Request::Contract(contract::Request::GetOutbox), cloud);
             let task = Task::Read { key: workload.choose_key(random) };
-            self.0.push(ServiceOperation {
+            self.operations.push(ServiceOperation {
                 task,
                 start_ns: history.read_clock_ns(),
                 generation: cloud.cluster.generation,
@@ -104,9 +119,9 @@ impl Service {
         random: &mut SmallRng,
         history: &mut History,
     ) -> Result<()> {
-        for mut operation in std::mem::take(&mut self.0) {
+        for mut operation in std::mem::take(&mut self.operations) {
             let Some(answer) = operation.poll_durable_answer(household, cloud, history)? else {
-                self.0.push(operation);
+                self.operations.push(operation);
                 continue;
             };
             let (start_ns, end_ns) = (operation.start_ns, answer.time_ns);
@@ -141,7 +156,7 @@ impl Service {
                         (Task::Action(id), Request::Contract(contract::Request::SubmitAction(action)))
                     };
                     let request = OperatorRequest::send_to(None, Role::Member, household, request, cloud);
-                    self.0.push(ServiceOperation {
+                    self.operations.push(ServiceOperation {
                         task,
                         start_ns,
                         generation: cloud.cluster.generation,
@@ -152,6 +167,7 @@ impl Service {
                 (Task::Write(write), Response::Written(versions), _) => {
                     history.count_event("service.write");
                     // A device whose removal a restore has lost can receive an attempt, and then makes no report.
+                    self.repeated_writes.extend((operation.generation < answer.generation).then(|| write.clone()));
                     let has_removal = !history.outcomes.removed_devices.is_empty();
                     for _ in (operation.generation..answer.generation).filter(|_| has_removal) {
                         let (writes, outcome) = (vec![write.clone()], WriteOutcome::Indeterminate);

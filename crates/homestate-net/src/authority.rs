@@ -108,6 +108,11 @@ impl DeviceIssuer {
         &self.trust_root
     }
 
+    /// Returns the private key, from which the keys of session tickets are derived.
+    pub(crate) fn get_secret(&self) -> &[u8] {
+        &self.private_key.0
+    }
+
     /// Verifies a DER signing request and issues a DER certificate at Unix time `now_s`.
     pub fn issue_device_certificate(
         &self,

@@ -67,7 +67,7 @@ impl Anchor {
 
 /// A P-256 private key in PKCS #8. It is generated on the device and never leaves it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DeviceKey(#[serde(with = "base64_bytes")] Vec<u8>);
+pub struct DeviceKey(#[serde(with = "base64_bytes")] pub(crate) Vec<u8>);
 
 impl DeviceKey {
     pub fn generate() -> Result<Self> {

@@ -85,7 +85,7 @@ pub(crate) fn get_fixed_time() -> UnixTime {
     UnixTime::since_unix_epoch(Duration::from_secs(FIXED_TIME_S as u64))
 }
 
-fn is_current(certificate: &[u8], clock: &ExpiryClock) -> bool {
+pub(crate) fn is_current(certificate: &[u8], clock: &ExpiryClock) -> bool {
     parse_certificate(certificate).is_ok_and(|fields| clock().is_none_or(|now_s| now_s <= fields.expires_at_s))
 }
 

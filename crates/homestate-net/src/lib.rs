@@ -16,8 +16,6 @@ mod invite;
 mod output_queue;
 mod preview;
 mod protocol;
-mod socket;
-mod stream;
 mod tls;
 mod verifier;
 
@@ -31,5 +29,6 @@ pub use homestate_core::shared_bytes;
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
 pub use protocol::{Priority, Protocol};
-pub use stream::TlsStream;
-pub use tls::{Accepted, Acceptor, ClientHello, Connected, Connector, build_https_client_config, build_https_config};
+pub use tls::{
+    Accepted, Acceptor, ClientHello, Connected, Connector, TlsStream, build_https_client_config, build_https_config,
+};

@@ -60,7 +60,7 @@ fn build_acceptor(
     clock: &ExpiryClock,
 ) -> homestate_net::Result<Acceptor> {
     let credentials = Credentials { trust_root: issuer.trust_root().clone(), ..secrets.credentials.clone() };
-    Acceptor::for_node_with_clock(&credentials, clock.clone())
+    Ok(Acceptor::for_node_with_clock(&credentials, clock.clone())?.with_resumption(issuer))
 }
 
 impl Node {

@@ -27,6 +27,8 @@ pub struct Options {
     pub keepalive_interval: Duration,
     /// The longest delay between connection attempts.
     pub max_backoff: Duration,
+    /// Reconnects with a session ticket, which is kept in memory only. With `false`, each handshake is a full one.
+    pub resume_tls_sessions: bool,
 }
 
 impl Default for Options {
@@ -42,6 +44,7 @@ impl Default for Options {
             request_timeout: Duration::from_secs(30),
             keepalive_interval: Duration::from_secs(60),
             max_backoff: Duration::from_secs(15),
+            resume_tls_sessions: true,
         }
     }
 }

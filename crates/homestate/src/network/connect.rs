@@ -6,7 +6,8 @@ use std::sync::{
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use homestate_net::{Connector, Priority, Protocol};
+use homestate_net::{Connector, Credentials, Priority, Protocol};
+use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep_until};
 use tokio_util::io::InspectReader;
 
@@ -37,6 +38,22 @@ impl From<Error> for Failure {
     }
 }
 
+/// The connector for the current credentials, which holds their session ticket. A renewal replaces both.
+#[derive(Default)]
+pub(super) struct CachedConnector(Mutex<Option<(Credentials, Connector)>>);
+
+impl Context {
+    fn get_connector(&self) -> homestate_net::Result<Connector> {
+        let (credentials, mut cached) = (self.enrollment.lock().credentials.clone(), self.connector.0.lock());
+        if let Some((_, connector)) = cached.as_ref().filter(|(cached, _)| *cached == credentials) {
+            return Ok(connector.clone());
+        }
+        let connector = Connector::for_node(&credentials, Protocol::Sync)?;
+        let connector = if self.options.resume_tls_sessions { connector.with_resumption() } else { connector };
+        Ok(cached.insert((credentials, connector)).1.clone())
+    }
+}
+
 /// Sets `has_answered` at the node's first byte.
 pub(super) async fn connect_node(
     context: Arc<Context>,
@@ -50,8 +67,7 @@ pub(super) async fn connect_node(
     let dial_time = start.elapsed();
     context.routing.lock().record_dial(dial_time);
     let handshake = async {
-        // Loading the key costs a point multiplication, which an offline device's attempts should not pay.
-        let connector = Connector::for_node(&context.enrollment.lock().credentials, Protocol::Sync)?;
+        let connector = context.get_connector()?;
         let record_input = move |input: &[u8]| has_answered.store(!input.is_empty(), Relaxed);
         let stream: BoxedStream = Box::new(InspectReader::new(stream, record_input));
         connector

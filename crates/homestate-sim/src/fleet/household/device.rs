@@ -26,7 +26,7 @@ use crate::fleet::{
     link::{Link, LinkState, dialer::LinkDialer},
     measure::DeviceLog,
     plan::DevicePlan,
-    workload::FaultKind,
+    workload::{DeviceKind, FaultKind},
 };
 
 /// A loaded machine may take long over setup's requests. The phase timeouts bound the run.
@@ -71,6 +71,8 @@ impl Household {
             request_timeout: REQUEST_TIMEOUT,
             // Each recorded write names its read by its token.
             max_remembered_reads: 0,
+            // A ticket ends with its process, and only a hub's process is sure to outlast an outage.
+            resume_tls_sessions: plan.kind == DeviceKind::Hub,
             ..Options::default()
         };
         let directory = self.context.device_directory.join(format!("{}-{index}", self.plan.index));

@@ -1,0 +1,142 @@
+//! The client side of a handshake.
+
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+
+use homestate_core::membership::DeviceRecord;
+use rustls::{
+    ClientConfig,
+    client::{Resumption, UnbufferedClientConnection, WebPkiServerVerifier, danger::ServerCertVerifier},
+    pki_types::ServerName,
+    version::TLS13,
+};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+
+use super::{
+    FixedTime, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, parse_household, parse_negotiated_version,
+    parse_remote_identity, session::Connection,
+};
+use crate::{
+    Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
+    device_verifier::{DeviceVerifier, Rule},
+    identity::{NODE_SERVER_NAME, format_household_server_name},
+    protocol::BACKGROUND_ALPN,
+    verifier::FixedNameVerifier,
+};
+
+/// rustls divides this by eight to get the number of server names for which it keeps tickets.
+const MAX_TICKET_COUNT: usize = 64;
+
+/// The client side of one protocol. Build it once; clones are cheap.
+#[derive(Clone)]
+pub struct Connector {
+    config: Arc<ClientConfig>,
+    protocol: Protocol,
+    /// Sent as SNI. The name in a peer's certificate is not, because it would reveal the household id.
+    server_name: Option<ServerName<'static>>,
+    revoked_nodes: BTreeSet<u64>,
+}
+
+pub struct Connected<S> {
+    pub stream: TlsStream<S>,
+    /// The negotiated version of the protocol.
+    pub version: u16,
+    pub identity: Identity,
+}
+
+impl Connector {
+    /// From a device (`Sync`, or `Enroll` for renewal) or a node (`Proxy`, `Raft`) to any node.
+    pub fn for_node(credentials: &Credentials, protocol: Protocol) -> Result<Self> {
+        Self::new(&credentials.trust_root, None, Some(credentials), protocol, NODE_SERVER_NAME.to_owned())
+    }
+
+    /// From a device that has only an invite to any node.
+    pub fn for_enrollment(trust_root: &TrustRoot) -> Result<Self> {
+        Self::new(trust_root, None, None, Protocol::Enroll, NODE_SERVER_NAME.to_owned())
+    }
+
+    /// From a device to another device of its household. `devices` is the household's device list.
+    pub fn for_peer(credentials: &Credentials, devices: Vec<DeviceRecord>) -> Result<Self> {
+        let household = parse_household(credentials)?;
+        let (rule, server_name) = (Rule::Peer(household, devices), format_household_server_name(household));
+        Self::new(&credentials.trust_root, Some(rule), Some(credentials), Protocol::Sync, server_name)
+    }
+
+    /// Without `peer_rule` the server must be a node.
+    fn new(
+        trust_root: &TrustRoot,
+        peer_rule: Option<Rule>,
+        credentials: Option<&Credentials>,
+        protocol: Protocol,
+        name: String,
+    ) -> Result<Self> {
+        let server_name = ServerName::try_from(name).map_err(|error| Error::InvalidCredentials(error.to_string()))?;
+        let verifier: Arc<dyn ServerCertVerifier> = match peer_rule {
+            Some(rule) => DeviceVerifier::new(trust_root, rule)?,
+            None => {
+                WebPkiServerVerifier::builder_with_provider(Arc::new(trust_root.nodes.build_store()), PROVIDER.clone())
+                    .build()
+                    .map_err(|error| Error::InvalidCredentials(error.to_string()))?
+            }
+        };
+        let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(FixedNameVerifier { verifier, expected_name: server_name }));
+        let mut config = match credentials.map(Credentials::to_rustls) {
+            Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = protocol.list_alpn_names(protocol.get_versions());
+        config.max_fragment_size = (protocol == Protocol::Sync).then_some(MAX_DEVICE_RECORD_BYTES);
+        config.resumption = Resumption::disabled();
+        Ok(Self {
+            config: Arc::new(config),
+            protocol,
+            server_name: None,
+            revoked_nodes: trust_root.revoked_nodes.clone(),
+        })
+    }
+
+    /// Sends the host of `address` as SNI if it is a name, so that a load balancer can route by it.
+    /// The certificate is verified as without it.
+    pub fn with_server_name(mut self, address: &str) -> Self {
+        self.server_name = crate::parse_host(address).ok().and_then(|host| ServerName::try_from(host.to_owned()).ok());
+        self
+    }
+
+    /// Keeps a node's session ticket in memory for the next connection of this connector or a clone. A ticket
+    /// is used once. It is valid at any node, but only with the same SNI.
+    pub fn with_resumption(mut self) -> Self {
+        Arc::make_mut(&mut self.config).resumption = Resumption::in_memory_sessions(MAX_TICKET_COUNT);
+        self
+    }
+
+    /// Offers `versions` instead of those of this release.
+    pub fn with_versions(mut self, versions: RangeInclusive<u16>) -> Self {
+        Arc::make_mut(&mut self.config).alpn_protocols = self.protocol.list_alpn_names(versions);
+        self
+    }
+
+    pub fn with_priority(mut self, priority: Priority) -> Self {
+        let config = Arc::make_mut(&mut self.config);
+        config.alpn_protocols.retain(|name| name != BACKGROUND_ALPN);
+        config.alpn_protocols.extend((priority == Priority::Background).then(|| BACKGROUND_ALPN.to_vec()));
+        self
+    }
+
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
+        // TLS sends no SNI for an IP address.
+        let server_name = self.server_name.clone().unwrap_or_else(|| std::net::Ipv4Addr::UNSPECIFIED.into());
+        let connection = Connection::Client(UnbufferedClientConnection::new(self.config.clone(), server_name)?);
+        let mut stream = TlsStream::new(stream, connection, &mut [], 0);
+        stream.run_handshake().await?;
+        stream.flush().await?;
+        let state = stream.get_state();
+        let version = parse_negotiated_version(state, self.protocol)?;
+        let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
+        if matches!(identity, Identity::Node(node) if self.revoked_nodes.contains(&node)) {
+            return Err(Error::UntrustedCertificate(format!("{identity} was removed from the cluster")));
+        }
+        Ok(Connected { stream, version, identity })
+    }
+}

@@ -123,6 +123,7 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
         }
     };
     node.metrics.handshakes.inc();
+    node.metrics.resumed_handshakes.inc_by(accepted.stream.is_resumed().into());
     match (accepted.protocol, accepted.identity.clone()) {
         (Protocol::Sync, Some(Identity::Device(identity))) => {
             let connection = Connection::from_device(&node, identity.clone(), trust.issuer_number, accepted.stream);

@@ -25,6 +25,7 @@ pub(crate) struct Metrics {
     pub proxied_sessions: Counter,
     pub restarted_sessions: Counter,
     pub handshakes: Counter,
+    pub resumed_handshakes: Counter,
     pub handshake_failures: Counter,
     pub overload_refusals: Counter,
     pub household_failures: Counter,
@@ -53,6 +54,7 @@ impl Metrics {
             proxied_sessions: register_counter("proxied_sessions", "Device sessions relayed to another node"),
             restarted_sessions: register_counter("restarted_sessions", "Sessions that outlived a leader"),
             handshakes: register_counter("handshakes", "TLS handshakes completed on the device port"),
+            resumed_handshakes: register_counter("resumed_handshakes", "Handshakes that used a session ticket"),
             handshake_failures: register_counter(
                 "handshake_failures",
                 "TLS handshakes that failed, timed out or were shed",

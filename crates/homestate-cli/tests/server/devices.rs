@@ -317,6 +317,23 @@ async fn a_removed_device_cannot_sync_with_cloud_or_hub_but_can_export() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_session_ticket_does_not_admit_a_removed_device() {
+    let household = Household::create().await;
+    let ((hub, _), (phone, _)) = (household.join("hub").await, household.join("phone").await);
+    let count_resumptions = async || {
+        let nodes = household.cluster.processes.list_processes().nodes;
+        let counts = nodes.iter().map(|node| household.cluster.read_metric(node.id, "resumed_handshakes_total"));
+        futures::future::join_all(counts).await.into_iter().sum::<u64>()
+    };
+    phone.sync().await.unwrap();
+    hub.remove_device(phone.get_device_id()).await.unwrap();
+    hub.close().await;
+    let initial_count = count_resumptions().await;
+    assert!(matches!(phone.sync().await, Err(Error::Closed(CloseReason::DeviceRemoved))));
+    assert!(count_resumptions().await > initial_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_watch_syncs_through_its_phone_and_then_through_both_at_once() {
     let household = Household::create().await;
     let ((phone, _), (watch, _)) = (household.join("phone").await, household.join("watch").await);

@@ -103,9 +103,3 @@ pub fn run_blocking<T>(operation: impl FnOnce() -> T) -> T {
         _ => operation(),
     }
 }
-
-/// For a wait that is expected to cost the other tasks less than two wakeups would. As [`run_blocking`] if a task is
-/// queued. Otherwise the executor waits too, until `operation` returns or the monitor replaces the thread.
-pub fn run_briefly_blocking<T>(operation: impl FnOnce() -> T) -> T {
-    if threads::has_queued_task() { run_blocking(operation) } else { operation() }
-}

@@ -204,8 +204,3 @@ pub(crate) fn detach_current_thread() {
         }
     }
 }
-
-/// True on a thread of no executor.
-pub(crate) fn has_queued_task() -> bool {
-    EXECUTOR.with(|executor| executor.get().is_none_or(|shared| shared.state.lock().schedule.has_task()))
-}

@@ -16,7 +16,6 @@ use tokio::{
 use super::{
     Config,
     batching::BatchTimer,
-    group_commit::run_writes,
     shared::Shared,
     transport::Transport,
     wal::{DEFAULT_SEGMENT_BYTES, Wal},
@@ -24,7 +23,7 @@ use super::{
 };
 use crate::{
     Error, NodeId, Result, StateMachine,
-    node::{Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult, WalOperation},
+    node::{Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
 };
 
 /// Received packets that wait for the node. When it is full, the sockets are not read.
@@ -47,10 +46,10 @@ struct EventLoop {
     executor: Executor,
     transport: Transport,
     batch_timer: BatchTimer,
+    /// Before `workers`, so that a worker which is retrying sees the channel close.
     events: mpsc::UnboundedReceiver<Event>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply>>>,
     next_request_id: RequestId,
-    writes: mpsc::UnboundedSender<Vec<WalOperation>>,
     workers: Workers,
 }
 
@@ -93,10 +92,8 @@ pub(super) fn start(
     let _reactor = config.executor.enter();
     let listener = tokio::net::TcpListener::from_std(config.listener).map_err(convert_error)?;
     let (sender, events) = mpsc::unbounded_channel();
-    let (writes, write_receiver) = mpsc::unbounded_channel();
     let event_loop = EventLoop {
-        writes,
-        workers: Workers::start(&state_machine, &sender)?,
+        workers: Workers::start(wal, &state_machine, &shared, &sender)?,
         node,
         shared: shared.clone(),
         state_machine,
@@ -110,14 +107,12 @@ pub(super) fn start(
     let guard = StopGuard(shared.clone());
     let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
     let listening = event_loop.transport.start_listening(listener, packet_sender);
-    let writing = config.executor.spawn_collector(run_writes(wal, shared.clone(), write_receiver, sender.clone()));
     let run = async move {
         let _guard = guard;
         // These are dropped before the guard, even in a panic.
-        let (mut event_loop, listening, writing) = (event_loop, listening, writing);
+        let (mut event_loop, listening) = (event_loop, listening);
         event_loop.run(packets, tick_interval).await;
         listening.cancel().await;
-        writing.cancel().await;
         event_loop.executor.set_cycle(Duration::ZERO);
         run_blocking(|| drop(event_loop));
     };
@@ -191,7 +186,7 @@ impl EventLoop {
             match output {
                 Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
                 Output::Reconnect(node) => self.transport.reconnect(node),
-                Output::Write(operations) => drop(self.writes.send(operations)),
+                Output::Write(operations) => drop(self.workers.writes.send(operations)),
                 Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
                 Output::Apply { shard, entries } => {
                     self.batch_timer.count_entries(entries.len());

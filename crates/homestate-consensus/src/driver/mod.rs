@@ -2,13 +2,13 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | The caller's executor | The node, its WAL and all peer sockets, ahead of other tasks, so that these delay no heartbeat |
+//! | The caller's executor | The node and all peer sockets, ahead of other tasks, so that these delay no heartbeat |
+//! | `raft-wal` | Group commit |
 //! | `raft-snapshot`, `raft-checkpoint` | Blocking calls to the state machine |
 
 mod batching;
 mod config;
 mod event_loop;
-mod group_commit;
 mod handle;
 mod scheduling;
 mod shared;

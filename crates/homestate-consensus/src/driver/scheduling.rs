@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+/// The shortest slice that Linux accepts.
+pub(super) const RAFT_TIME_SLICE: Duration = Duration::from_micros(100);
+
 /// Sets the time slice of the calling thread, and of the threads that it starts afterwards.
 #[cfg(target_os = "linux")]
 pub fn set_time_slice(slice: Duration) {

@@ -1,25 +1,42 @@
-//! The two threads that make blocking calls to the state machine.
+//! The threads that block: one for the WAL, and two for the state machine.
 
 use std::{
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::event_loop::Event;
+use super::{
+    event_loop::Event,
+    scheduling::{RAFT_TIME_SLICE, set_time_slice},
+    shared::Shared,
+    wal::Wal,
+};
 use crate::{
     Error, Result, StateMachine,
-    node::{Task, TaskRunner},
+    node::{Task, TaskRunner, WalOperation},
 };
 
-/// The channels need no bound: the node has one checkpoint and one task per transfer outstanding.
+/// The time without writes after which the WAL deletes its surplus files.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
+/// Freed entries leave the files this long after a start, and then at every `ERASE_INTERVAL`.
+const FIRST_ERASE_DELAY: Duration = Duration::from_secs(600);
+const ERASE_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The channels need no bound: the node has one write, one checkpoint and one task per transfer outstanding.
 /// Dropping this waits for the threads.
 pub(super) struct Workers {
+    pub writes: mpsc::Sender<Vec<WalOperation>>,
     checkpoints: mpsc::Sender<Task>,
     tasks: mpsc::Sender<Task>,
     /// Last, so that the channels close first.
-    _threads: [Worker; 2],
+    _threads: [Worker; 3],
 }
 
 struct Worker(Option<JoinHandle<()>>);
@@ -32,7 +49,7 @@ impl Drop for Worker {
 }
 
 /// Stops the node when a worker exits, which is early only after a panic or a fatal error.
-pub(super) struct ExitGuard(pub UnboundedSender<Event>);
+struct ExitGuard(UnboundedSender<Event>);
 
 impl Drop for ExitGuard {
     fn drop(&mut self) {
@@ -56,7 +73,12 @@ fn spawn_worker<T: Send + 'static>(
 }
 
 impl Workers {
-    pub fn start(state_machine: &Arc<dyn StateMachine>, events: &UnboundedSender<Event>) -> Result<Self> {
+    pub fn start(
+        wal: Wal,
+        state_machine: &Arc<dyn StateMachine>,
+        shared: &Arc<Shared>,
+        events: &UnboundedSender<Event>,
+    ) -> Result<Self> {
         let spawn_task_worker = |name| {
             let state_machine = state_machine.clone();
             spawn_worker(name, events, move |tasks, events| {
@@ -66,12 +88,70 @@ impl Workers {
                 }
             })
         };
+        let shared = shared.clone();
+        let wal = spawn_worker("raft-wal", events, move |writes, events| run_writes(wal, &shared, writes, events))?;
         let checkpoints = spawn_task_worker("raft-checkpoint")?;
         let tasks = spawn_task_worker("raft-snapshot")?;
-        Ok(Self { checkpoints: checkpoints.0, tasks: tasks.0, _threads: [checkpoints.1, tasks.1] })
+        Ok(Self {
+            writes: wal.0,
+            checkpoints: checkpoints.0,
+            tasks: tasks.0,
+            _threads: [wal.1, checkpoints.1, tasks.1],
+        })
     }
 
     pub fn submit_task(&self, task: Task) {
         let _ = if task == Task::Checkpoint { self.checkpoints.send(task) } else { self.tasks.send(task) };
     }
+}
+
+fn run_writes(
+    mut wal: Wal,
+    shared: &Shared,
+    writes: mpsc::Receiver<Vec<WalOperation>>,
+    events: &UnboundedSender<Event>,
+) {
+    set_time_slice(RAFT_TIME_SLICE);
+    let (mut is_idle, mut erase_time) = (false, Instant::now() + FIRST_ERASE_DELAY);
+    loop {
+        let received = match (wal.has_surplus_files(), is_idle) {
+            (false, _) => writes.recv_timeout(erase_time.saturating_duration_since(Instant::now())),
+            (true, false) => writes.recv_timeout(IDLE_DELAY),
+            (true, true) => writes.recv_timeout(Duration::ZERO),
+        };
+        is_idle = received.is_err();
+        match received {
+            Ok(operations) => write_until_durable(&mut wal, &operations, shared, events),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        let result = if Instant::now() >= erase_time {
+            erase_time = Instant::now() + ERASE_INTERVAL;
+            wal.start_erasure()
+        } else {
+            wal.reclaim_space(is_idle)
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot reclaim WAL space");
+            is_idle = false;
+        }
+    }
+}
+
+fn write_until_durable(wal: &mut Wal, operations: &[WalOperation], shared: &Shared, events: &UnboundedSender<Event>) {
+    let mut has_failed = false;
+    while let Err(error) = wal.write_operations(operations) {
+        if !std::mem::replace(&mut has_failed, true) {
+            tracing::error!(%error, "cannot write the WAL; retrying");
+        }
+        if events.is_closed() {
+            return;
+        }
+        thread::sleep(WRITE_RETRY_INTERVAL);
+    }
+    let sync_delay = shared.faults.read().sync_delay;
+    if !sync_delay.is_zero() {
+        thread::sleep(sync_delay);
+    }
+    let _ = events.send(Event::WriteCompleted);
 }

@@ -100,6 +100,11 @@ pub trait Replica: LogSource {
 
     fn discard_staged(&mut self) -> Result<()>;
 
+    /// Returns what [`Self::write_pinned_ends`] last stored. It is only a cache.
+    fn read_pinned_ends(&mut self) -> Result<crate::sync::PinnedEnds>;
+
+    fn write_pinned_ends(&mut self, pinned: &crate::sync::PinnedEnds) -> Result<()>;
+
     /// Makes the staged catch-up visible and moves the head and the compaction horizon to
     /// `end.head`, which is above the head and equal to the end of what is staged.
     ///

@@ -21,6 +21,7 @@ const INDEX_DOCUMENT: &str = "partial";
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Entry {
     part_count: u32,
+    byte_count: usize,
     stored_at_ms: i64,
 }
 
@@ -70,16 +71,18 @@ pub(crate) fn store_progress(
 ) -> Result<()> {
     let Some(progress) = session.take_progress() else { return Ok(()) };
     let mut index = read_index(transaction)?;
-    let mut part_count = index.remove(&counterpart).map_or(0, |entry| entry.part_count);
+    let (mut part_count, mut byte_count) =
+        index.remove(&counterpart).map_or((0, 0), |entry| (entry.part_count, entry.byte_count));
     if !progress.is_interrupted || progress.part.as_ref().is_some_and(|part| part.offset == 0) {
         delete_parts(transaction, counterpart, std::mem::take(&mut part_count))?;
+        byte_count = 0;
     }
     if progress.is_interrupted {
-        if let Some(part) = progress.part.filter(|part| !part.bytes.is_empty()) {
+        if let Some(part) = progress.part.filter(|part| !part.bytes.is_empty() && !part.is_outdated(byte_count)) {
             transaction.write_document(&build_part_name(counterpart, part_count), &part)?;
-            part_count += 1;
+            (part_count, byte_count) = (part_count + 1, part.get_end());
         }
-        index.insert(counterpart, Entry { part_count, stored_at_ms: now_ms });
+        index.insert(counterpart, Entry { part_count, byte_count, stored_at_ms: now_ms });
     }
     transaction.write_document(INDEX_DOCUMENT, &index)
 }

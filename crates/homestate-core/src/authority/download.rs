@@ -12,9 +12,12 @@ use crate::{
         packing::is_link_slow,
         resumption::RemotePartial,
     },
+    system,
     view::ItemView,
     wire::{EarlyLedger, Hello, Message},
 };
+
+const PINNED_ENDS_KEY: &str = "\0pinned-ends";
 
 #[derive(Debug)]
 pub(super) struct Download {
@@ -56,6 +59,17 @@ impl Download {
         let has_backlog = self.log_sender.get_sent_position() < committed_head || upload_bytes >= MIN_FRAGMENTED_BYTES;
         self.fragment_sender.as_ref().is_some_and(|sender| has_backlog || !sender.is_idle())
     }
+}
+
+/// Lets a device resume the end of its catch-up on any leader. Other sessions cost no lookup.
+pub(super) fn pin_catch_up_end(overlay: &mut Overlay<'_>, log_sender: &mut LogSender, hello: &Hello) -> Result<()> {
+    if log_sender.needs_pinned_end(hello) {
+        let mut pinned = system::read_value(overlay, PINNED_ENDS_KEY, |first, _| first)?.unwrap_or_default();
+        if log_sender.pin_end(overlay.log, hello, &mut pinned)? {
+            overlay.replace_private_item(PINNED_ENDS_KEY, Some(system::encode_value(&pinned)?))?;
+        }
+    }
+    Ok(())
 }
 
 /// Sends the ledgers that the round has changed to each session that will receive the round late. A

@@ -94,13 +94,17 @@ impl PartialUploads {
 
     fn add_preview(&mut self, device: DeviceId, &Fragment { offset, ref bytes, .. }: &Fragment, now_ms: i64) {
         let stored_bytes = self.stored.get(&device).map_or(0, |stored| stored.byte_count);
+        let received_bytes = self.unstored.get(&device).map_or(stored_bytes, |unstored| unstored.part.get_end());
+        let part = Part { offset, bytes: bytes.to_vec() };
+        if part.is_outdated(received_bytes) {
+            return;
+        }
         match self.unstored.get_mut(&device) {
             Some(UnstoredPart { part, .. }) if (part.offset as usize..=part.get_end()).contains(&(offset as usize)) => {
                 part.bytes.truncate((offset - part.offset) as usize);
                 part.bytes.extend_from_slice(bytes);
             }
             _ if offset as usize <= stored_bytes => {
-                let part = Part { offset, bytes: bytes.to_vec() };
                 self.unstored.insert(device, UnstoredPart { part, due_at_ms: Some(now_ms + STORE_DELAY_MS) });
             }
             // Another session has replaced the bytes before it.

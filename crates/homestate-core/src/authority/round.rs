@@ -2,7 +2,7 @@
 
 use super::{
     Household,
-    download::Download,
+    download::{Download, pin_catch_up_end},
     ingest,
     overlay::Overlay,
     reupload::upload::{Upload, discard_uploads},
@@ -179,6 +179,7 @@ impl<'a> Evaluator<'a> {
         if hello.reupload.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
             log_sender.omit_superseded(self.overlay.log)?;
         }
+        pin_catch_up_end(&mut self.overlay, &mut log_sender, &hello)?;
         let download = Download::new(log_sender, &hello);
         if let Some(actors) = hello.reupload {
             let fork = hello.knowledge.cursor.position;

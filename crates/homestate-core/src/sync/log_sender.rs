@@ -4,6 +4,7 @@
 //! chunks are therefore marked for staging, and the catch-up ends with the live positions.
 
 use super::{
+    PinnedEnds,
     chunk_builder::{LiveFilter, Selection, build_content},
     resumption::{Extent, PartialMessage},
 };
@@ -25,6 +26,8 @@ struct Staging {
     /// The receiver's visible cursor.
     visible_position: Position,
     live_filter: Option<LiveFilter>,
+    /// If present, the catch-up ends with this, and not at the head of the log.
+    pinned_end: Option<CatchUpEnd>,
 }
 
 #[derive(Debug)]
@@ -67,6 +70,34 @@ impl LogSender {
         Ok(sender)
     }
 
+    /// Reports whether the receiver's last session ended within the `CatchUpEnd` of the catch-up that this resumes.
+    pub fn needs_pinned_end(&self, hello: &Hello) -> bool {
+        hello.partial.is_some_and(|partial| partial.extent == Extent::Fixed)
+            && hello.reupload.is_none()
+            && hello.staged.is_some_and(|staged| staged.through.position == self.sent_position)
+            && self.staging.is_some()
+    }
+
+    /// Makes the catch-up end with the message in `pinned` that the receiver has begun, or else with a new one.
+    /// Returns whether `pinned` has changed. Call it before the log changes.
+    pub fn pin_end(
+        &mut self,
+        log: &mut (impl LogSource + ?Sized),
+        hello: &Hello,
+        pinned: &mut PinnedEnds,
+    ) -> Result<bool> {
+        let (Some(staging), Some(staged)) = (&mut self.staging, hello.staged) else { return Ok(false) };
+        let is_begun =
+            |end: &&CatchUpEnd| end.head == staged.through && staged.required_head.position <= end.head.position;
+        staging.pinned_end = pinned.iter_ends(staging.visible_position).find(is_begun).cloned();
+        if staging.pinned_end.is_some() {
+            return Ok(false);
+        }
+        let end = build_catch_up_end(log, staging.visible_position)?;
+        pinned.insert_end(staging.visible_position, staging.pinned_end.insert(end).clone());
+        Ok(true)
+    }
+
     pub fn get_sent_position(&self) -> Position {
         self.sent_position
     }
@@ -87,14 +118,14 @@ impl LogSender {
         }
     }
 
-    /// Sends the rest of the log as a staged catch-up.
+    /// Sends the rest of the log as a staged catch-up that ends at its head.
     pub fn start_staging(&mut self) {
-        self.get_or_start_staging();
+        self.get_or_start_staging().pinned_end = None;
     }
 
     fn get_or_start_staging(&mut self) -> &mut Staging {
         let visible_position = self.sent_position;
-        self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, live_filter: None }))
+        self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, live_filter: None, pinned_end: None }))
     }
 
     /// Sends the rest of the log as a staged catch-up without the writes that are superseded now.
@@ -114,13 +145,21 @@ impl LogSender {
         log: &mut (impl LogSource + ?Sized),
         partial: Option<&PartialMessage>,
     ) -> Result<Option<Message>> {
-        let head = log.get_head()?;
+        let mut head = log.get_head()?;
+        if let Some(staging) = &mut self.staging
+            && let Some(end) = &staging.pinned_end
+        {
+            // Since the end was built, a compaction may have dropped an unsent write that it lists as live.
+            if self.sent_position < end.head.position && self.sent_position < log.get_compaction_horizon()? {
+                staging.pinned_end = None;
+            } else {
+                head = end.head;
+            }
+        }
         if self.sent_position >= head.position {
             let Some(staging) = self.staging.take() else { return Ok(None) };
-            let mut actors = log.get_actor_changes(staging.visible_position)?;
-            actors.retain(|entry| entry.device != DeviceId::PRIVATE);
-            let live_positions = encode_positions(&log.get_live_positions()?);
-            return Ok(Some(Message::CatchUpEnd(CatchUpEnd { head, live_positions, actors })));
+            let end = staging.pinned_end.map_or_else(|| build_catch_up_end(log, staging.visible_position), Ok)?;
+            return Ok(Some(Message::CatchUpEnd(end)));
         }
         if self.sent_position < log.get_compaction_horizon()? {
             self.start_staging();
@@ -160,6 +199,7 @@ impl LogSender {
         let stored_records = log.read_records(after, MAX_CHUNK_BYTES)?;
         let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());
+        let last_position = last_position.min(head.position);
         let through = end.or(has_initial_head.then_some(self.initial_head)).unwrap_or(last_position).min(last_position);
         let live_filter = self.staging.as_ref().and_then(|staging| staging.live_filter.as_ref());
         let mut selection = Selection { after, through, held: &self.held, live_filter };
@@ -177,4 +217,10 @@ impl LogSender {
             assignments,
         })
     }
+}
+
+fn build_catch_up_end(log: &mut (impl LogSource + ?Sized), visible_position: Position) -> Result<CatchUpEnd> {
+    let mut actors = log.get_actor_changes(visible_position)?;
+    actors.retain(|entry| entry.device != DeviceId::PRIVATE);
+    Ok(CatchUpEnd { head: log.get_head()?, live_positions: encode_positions(&log.get_live_positions()?), actors })
 }

@@ -9,13 +9,17 @@ pub(crate) mod fragments;
 mod log_receiver;
 mod log_sender;
 pub(crate) mod packing;
+mod pinned_ends;
 pub mod resumption;
 mod session;
 mod uploader;
 mod window;
 
 pub(crate) use self::log_sender::LogSender;
-pub use self::session::{Event, Progress, Session, SessionKind, Statistics};
+pub use self::{
+    pinned_ends::PinnedEnds,
+    session::{Event, Progress, Session, SessionKind, Statistics},
+};
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};
 
 /// Checks that `view` has the predecessor of each actor's first write in `batch`.

@@ -82,6 +82,12 @@ impl Part {
         self.offset as usize + self.bytes.len()
     }
 
+    /// Reports whether the part is within the `stored_bytes` of its message. A session that ended silently
+    /// delivers its last bytes when it times out, and they must not replace what later sessions have added.
+    pub fn is_outdated(&self, stored_bytes: usize) -> bool {
+        self.offset > 0 && self.get_end() <= stored_bytes
+    }
+
     /// Applies `parts` in order, and skips those that would leave a gap.
     pub(crate) fn assemble(parts: impl IntoIterator<Item = Self>) -> Vec<u8> {
         let mut assembled = Vec::new();

@@ -430,7 +430,13 @@ impl Session {
         let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
         let welcome = Welcome { features: hello.features.negotiate(), head, seen, ..Welcome::default() };
         self.control_messages.push_back(Message::Welcome(welcome));
-        self.log_sender = Some(LogSender::new(replica, hello)?);
+        let log_sender = self.log_sender.insert(LogSender::new(replica, hello)?);
+        if log_sender.needs_pinned_end(hello) {
+            let mut pinned = replica.read_pinned_ends()?;
+            if log_sender.pin_end(replica, hello, &mut pinned)? {
+                replica.write_pinned_ends(&pinned)?;
+            }
+        }
         self.remote_partial = RemotePartial::new(hello.partial);
         self.acknowledge(hello.knowledge.unpositioned.iter());
         Ok(())

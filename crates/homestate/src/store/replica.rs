@@ -8,6 +8,7 @@ use homestate_core::{
     knowledge::{EpochHistory, VersionVector},
     log::{ActorEntry, LogSource, Replica},
     record::Record,
+    sync::PinnedEnds,
     system,
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},
@@ -23,6 +24,8 @@ use super::{
     records::{self, RecordBuilder},
 };
 use crate::Result;
+
+const PINNED_ENDS_DOCUMENT: &str = "pinned-ends";
 
 impl LogSource for StoreTransaction<'_> {
     fn get_head(&mut self) -> core::Result<Cursor> {
@@ -140,6 +143,14 @@ impl Replica for StoreTransaction<'_> {
             }
             Ok(())
         })?)
+    }
+
+    fn read_pinned_ends(&mut self) -> core::Result<PinnedEnds> {
+        Ok(self.read_document(PINNED_ENDS_DOCUMENT)?.unwrap_or_default())
+    }
+
+    fn write_pinned_ends(&mut self, pinned: &PinnedEnds) -> core::Result<()> {
+        Ok(self.write_document(PINNED_ENDS_DOCUMENT, pinned)?)
     }
 
     fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> core::Result<()> {

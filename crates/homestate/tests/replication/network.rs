@@ -38,6 +38,7 @@ pub struct Connection {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Coverage {
     pub staged_chunk_count: u64,
+    pub catch_up_end_count: u64,
     pub peer_catch_up_count: u64,
     pub resumed_catch_up_count: u64,
     pub assignment_count: u64,
@@ -58,6 +59,9 @@ pub struct Network {
     pub stores: Vec<Store>,
     pub connections: Vec<Connection>,
     pub coverage: Coverage,
+    /// The last preview of a frame that is cut off goes to `withheld_preview`, as if the link had become silent.
+    pub withholds_last_preview: bool,
+    pub withheld_preview: Option<Message>,
     authority: Authority,
     last_id: u64,
 }
@@ -68,9 +72,18 @@ pub fn build_principal(index: usize) -> Principal {
 
 impl Network {
     pub fn new(store_count: usize) -> Self {
-        let (log, stores, connections, coverage) = Default::default();
-        let mut network =
-            Self { log, stores, connections, coverage, authority: Authority::new(EpochId(1)), last_id: 1 };
+        let (log, stores, connections, coverage, withholds_last_preview, withheld_preview) = Default::default();
+        let authority = Authority::new(EpochId(1));
+        let mut network = Self {
+            log,
+            stores,
+            connections,
+            coverage,
+            withholds_last_preview,
+            withheld_preview,
+            authority,
+            last_id: 1,
+        };
         let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
         let request = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: Vec::new() };
         network.authority.open_session(0, Principal::for_cloud(Role::Owner));
@@ -142,6 +155,15 @@ impl Network {
         self.authority.close_session(self.connections.remove(connection_index).session);
     }
 
+    /// Ends a `connection` that only its remote end still had open, after that has received `last_preview`.
+    pub fn time_out(&mut self, mut connection: Connection, last_preview: Message) {
+        connection.endpoints[1].inbox.push_back(last_preview);
+        self.connections.push(connection);
+        let connection_index = self.connections.len() - 1;
+        self.run_step(connection_index, 1, usize::MAX).unwrap();
+        self.disconnect(connection_index);
+    }
+
     pub fn disconnect_matching(&mut self, is_match: impl Fn([Option<usize>; 2]) -> bool) {
         for index in (0..self.connections.len()).rev() {
             if is_match(self.get_replicas(index)) {
@@ -211,7 +233,8 @@ impl Network {
             if byte_count == frame.len() {
                 inbox.push_back(message);
             } else if frame.len() >= MIN_PREVIEWED_BYTES {
-                inbox.extend(build_preview(&frame[..byte_count], previewed_bytes));
+                let preview = build_preview(&frame[..byte_count], previewed_bytes);
+                if self.withholds_last_preview { self.withheld_preview = preview } else { inbox.extend(preview) }
             }
         }
         Ok(has_moved)
@@ -261,7 +284,10 @@ impl Coverage {
             }
             Message::Fragment(Fragment { kind: FragmentKind::Windowed { .. }, .. }) => self.fragment_count += 1,
             Message::Fragment(Fragment { kind: FragmentKind::Remainder { .. }, .. }) => self.remainder_count += 1,
-            Message::CatchUpEnd(_) => self.peer_catch_up_count += u64::from(is_peer),
+            Message::CatchUpEnd(_) => {
+                self.catch_up_end_count += 1;
+                self.peer_catch_up_count += u64::from(is_peer);
+            }
             Message::Hello(hello) => self.resumed_catch_up_count += u64::from(hello.staged.is_some()),
             _ => {}
         }

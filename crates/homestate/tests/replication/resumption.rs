@@ -156,3 +156,68 @@ fn prefix_of_another_message_is_discarded() {
     assert_eq!(list_values(&network.stores[1]), [("kept".to_owned(), vec![generate_value(2, 100_000).into()])]);
     assert_eq!(network.log.list_items("\0partial", None, 1).unwrap(), []);
 }
+
+#[test]
+fn last_bytes_of_a_silently_ended_session_do_not_undo_later_progress() {
+    for peer in [None, Some(1)] {
+        let mut network = Network::new(2);
+        BACKLOGS[0](&network.stores[0]);
+        let connection = network.connect(0, peer);
+        network.connections[connection].remaining_bytes = [SESSION_BYTES; 2];
+        network.withholds_last_preview = true;
+        while network.run_step(connection, 0, usize::MAX).unwrap()
+            | network.run_step(connection, 1, usize::MAX).unwrap()
+        {}
+        let mut abandoned = Some(network.connections.remove(connection));
+        let last_preview = network.withheld_preview.take().unwrap();
+        network.withholds_last_preview = false;
+        let delivered_bytes = run_short_sessions(&mut network, 0, peer, |network, session_index| {
+            if let Some(connection) = abandoned.take_if(|_| session_index == 30) {
+                network.time_out(connection, last_preview.clone());
+            }
+        });
+        assert!(abandoned.is_none());
+        assert_no_repetition(delivered_bytes, 1 << 20);
+    }
+}
+
+#[test]
+fn catch_up_end_that_exceeds_a_session_resumes_while_the_log_changes() {
+    const KEY_COUNT: u64 = 20_000;
+    let build_write = |index: u64, value: u64| Write::put(format!("note/{index:05}"), value.to_string());
+    for (peer, compaction_interval) in [(None, u64::MAX), (None, 3), (Some(1), u64::MAX), (Some(1), 3)] {
+        let mut network = Network::new(2);
+        // Every other write is superseded, so the bitmap has one bit per position.
+        for (value, step) in [(0, 1), (1, 2)] {
+            let writes: Vec<Write> = (0..KEY_COUNT).step_by(step).map(|index| build_write(index, value)).collect();
+            network.stores[1].save_transaction(&writes).unwrap();
+            network.sync_cloud(1);
+        }
+        let is_staged = |network: &Network| network.stores[0].get_status().unwrap().staged_position.is_some();
+        let mut session_count = 0;
+        while session_count == 0 || is_staged(&network) {
+            session_count += 1;
+            assert!(session_count < 200, "the catch-up from {peer:?} does not end");
+            let (connection, initial_count) = (network.connect(0, peer), network.coverage.catch_up_end_count);
+            let is_near_end = network.stores[0].get_status().unwrap().staged_position >= Some(KEY_COUNT * 3 / 2);
+            network.connections[connection].remaining_bytes = [if is_near_end { 1500 } else { usize::MAX }; 2];
+            while network.run_step(connection, 0, usize::MAX).unwrap()
+                | network.run_step(connection, 1, usize::MAX).unwrap()
+                && (is_near_end || network.coverage.catch_up_end_count == initial_count)
+            {}
+            network.restart_cloud(None);
+            network.disconnect_matching(|_| true);
+            network.stores[1].save_write(build_write(session_count * 2 + 1, 2)).unwrap();
+            network.sync_cloud(1);
+            if session_count % compaction_interval == 0 {
+                network.log.compact().unwrap();
+                network.stores[1].compact().unwrap();
+            }
+        }
+        assert!(session_count > 5, "{session_count}");
+        let values = list_values(&network.stores[0]);
+        assert!(values.len() as u64 == KEY_COUNT && values.iter().all(|(_, values)| values.len() == 1));
+        network.try_sync(0, peer).unwrap();
+        assert!(list_values(&network.stores[0]) == list_values(&network.stores[1]));
+    }
+}

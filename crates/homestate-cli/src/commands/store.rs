@@ -130,7 +130,10 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
     );
     let mut output = Output::new(&report, text);
     if let Some(lost) = &report.lost {
-        eprintln!("warning: the store was damaged, and its repair lost {lost}");
+        let has_lost_writes = lost.write_count > 0;
+        let severity = if has_lost_writes { "error" } else { "warning" };
+        eprintln!("{severity}: the store was damaged, and its repair lost {lost}");
+        output.exit_code = has_lost_writes.into();
     }
     if let Some(error) = &report.error {
         eprintln!("error: {error}");

@@ -135,7 +135,8 @@ impl LocalBackend {
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
-                let status = block_in_place(|| self.device.report_outcome(&request_id, report))?;
+                let status =
+                    block_in_place(|| self.device.report_outcome_as(self.caller.clone(), &request_id, report))?;
                 self.try_sync().await;
                 return Ok(status.into());
             }
@@ -304,10 +305,21 @@ impl LocalBackend {
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        if !request.offline && !self.is_cloud_disabled {
-            return Ok(self.device.run_action(request.action, timeout).await?);
+        let keys: Vec<String> = request.action.writes.iter().map(|write| write.key.clone()).collect();
+        let status = if !request.offline && !self.is_cloud_disabled {
+            self.device.run_action_as(self.caller.clone(), request.action, timeout).await?
+        } else {
+            self.device.run_action_offline_as(self.caller.clone(), request.action).await?
+        };
+        if let Some(caller) = &self.caller {
+            for (key, version) in keys.iter().zip(&status.write_versions) {
+                // The write of a retried action may have been superseded since.
+                if block_in_place(|| self.device.get(key))?.item.get_version_ids().contains(version) {
+                    caller.record_write(key, *version);
+                }
+            }
         }
-        Ok(self.device.run_action_offline(request.action).await?)
+        Ok(status)
     }
 
     async fn cancel_action(&self, request_id: &str) -> Result<ActionStatus, Failure> {

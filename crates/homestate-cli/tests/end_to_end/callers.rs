@@ -30,3 +30,25 @@ fn one_callers_read_never_changes_anothers_write() {
     let unnamed = anonymous.with_header("homestate-caller", "");
     assert_eq!(unnamed.fetch("POST", "get", json!({ "key": "a" })).0, 400);
 }
+
+#[test]
+fn the_writes_of_a_callers_action_and_report_keep_what_it_has_not_read() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&[]);
+    let planner = HttpClient::for_daemon(&daemon).with_header("homestate-caller", "planner");
+    for key in ["seat", "receipt"] {
+        planner.post("get", json!({ "key": key }));
+        laptop.call(&["put", key, "unseen"]);
+    }
+    for request_id in ["draft", "planned"] {
+        let writes = json!([{ "key": "seat", "value": request_id }]);
+        let action = json!({ "request_id": request_id, "kind": "book", "writes": writes });
+        assert_eq!(planner.post("action/submit", json!({ "action": action }))["state"], "committed");
+    }
+    let report = json!({ "outcome": "succeeded", "writes": [{ "key": "receipt", "value": "planned" }] });
+    planner.post("action/report", json!({ "request_id": "planned", "report": report }));
+    for key in ["seat", "receipt"] {
+        assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
+    }
+}

@@ -69,7 +69,8 @@ fn a_destroyed_write_is_reported_and_the_others_are_uploaded() {
     let verification = laptop.run(&["verify"]).expect_json(1);
     assert_eq!((&verification["repair"], list_lost_keys(&verification["lost"])), (&json!("download"), vec!["limit"]));
     let sync = laptop.run(&["sync", "--exec", RECORDING_HANDLER]);
-    assert!(sync.stderr.contains("damaged") && list_lost_keys(&sync.expect_json(0)["lost"]) == ["limit"], "{sync:?}");
+    assert!(sync.stderr.contains("damaged") && list_lost_keys(&sync.expect_json(1)["lost"]) == ["limit"], "{sync:?}");
+    laptop.call(&["sync"]);
     assert_eq!(list_lost_keys(&laptop.call(&["verify"])["lost"]), ["limit"]);
     let status = laptop.call(&["status"]);
     assert_eq!(

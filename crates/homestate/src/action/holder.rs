@@ -201,6 +201,10 @@ impl Holder {
         self.location.0.clone()
     }
 
+    pub fn is_guard_damaged(&self) -> bool {
+        self.is_restored && self.replaced.as_ref().is_some_and(|replaced| replaced.is_guard_damaged)
+    }
+
     /// Explains why the store runs no local or escrow action until its next sync, if that is so.
     pub fn describe_restore(&self) -> Option<&'static str> {
         self.is_restored.then_some(match &self.replaced {

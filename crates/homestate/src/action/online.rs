@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{EffectHandler, StartedEffect, coordinator::Coordinator};
 use crate::{
-    Device, Result, Store,
+    Caller, Device, Result, Store,
     network::{Context, run_blocking},
 };
 
@@ -94,6 +94,16 @@ impl Device {
     /// Submits `action`, connects if it needs the gate, and waits for its effect. It returns a held
     /// status if the gate holds the action or does not answer within `time_limit`.
     pub async fn run_action(&self, action: Action, time_limit: Duration) -> Result<ActionStatus> {
+        self.run_action_as(None, action, time_limit).await
+    }
+
+    /// As [`Self::run_action`], with the `caller` of [`Store::submit_action_as`].
+    pub async fn run_action_as(
+        &self,
+        caller: Option<Arc<Caller>>,
+        action: Action,
+        time_limit: Duration,
+    ) -> Result<ActionStatus> {
         let started_at = Instant::now();
         let get_remaining_time = || time_limit.saturating_sub(started_at.elapsed());
         let preview = self.explain_action(&action)?;
@@ -112,7 +122,7 @@ impl Device {
             let _ = timeout(time_limit.min(CONNECT_TIMEOUT), states.wait_for(|state| state.is_connected())).await;
         }
         let (device, submitted) = (self.clone(), action.clone());
-        let mut status = run_blocking(move || device.submit_action(submitted)).await?;
+        let mut status = run_blocking(move || device.submit_action_as(caller, submitted)).await?;
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
             connection.get_or_insert_with(|| self.hold_connection());
             status = self.sync_action(&action, get_remaining_time()).await?;
@@ -134,8 +144,13 @@ impl Device {
 
     /// Submits `action` without connecting or waiting for the gate, and waits for its effect.
     pub async fn run_action_offline(&self, action: Action) -> Result<ActionStatus> {
+        self.run_action_offline_as(None, action).await
+    }
+
+    /// As [`Self::run_action_offline`], with the `caller` of [`Store::submit_action_as`].
+    pub async fn run_action_offline_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
         let (device, submitted) = (self.clone(), action.clone());
-        run_blocking(move || device.submit_action(submitted)).await?;
+        run_blocking(move || device.submit_action_as(caller, submitted)).await?;
         self.wait_for_effect(&action.request_id).await;
         self.explain_action(&action)
     }

@@ -16,7 +16,7 @@ use super::{
     progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
     submission::track_submission,
 };
-use crate::{Error, Result, Store};
+use crate::{Caller, Error, Result, Store};
 
 const TRANSFERS_DOCUMENT: &str = "transfers";
 const MAX_TRANSFER_ID_COUNT: usize = 1024;
@@ -90,7 +90,18 @@ impl Store {
     /// Records the outcome of a committed action, and applies the report's writes with it. The
     /// authority returns the difference to the budget when the report reaches it.
     pub fn report_outcome(&self, request_id: &str, report: Report) -> Result<ActionStatus> {
+        self.report_outcome_as(None, request_id, report)
+    }
+
+    /// As [`Self::report_outcome`]. The writes supersede what `caller` last read, or what this handle did if it is `None`.
+    pub fn report_outcome_as(
+        &self,
+        caller: Option<Arc<Caller>>,
+        request_id: &str,
+        report: Report,
+    ) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
+            caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let (id, record) = resolve_decided_action(step, entries, request_id)?;
             let status =
                 contract::report_outcome(step.transaction, step.principal, &id, record, report)?.get_status(&id);

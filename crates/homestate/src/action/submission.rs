@@ -1,5 +1,7 @@
 //! Submitting an action: the duplicate lookup, the decision on the local copy, and the entry of one that must wait.
 
+use std::sync::Arc;
+
 use homestate_core::{
     contract::{
         self, Action, ActionId, ActionState, ActionStatus, Cause, Commit, Decision, Executor, Fingerprint,
@@ -14,7 +16,7 @@ use super::{
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
 };
-use crate::{Error, Result, Store};
+use crate::{Caller, Error, Result, Store};
 
 const MAX_UNFINISHED_ACTIONS: usize = 10_000;
 const MAX_UNFINISHED_BYTES: usize = 64 << 20;
@@ -50,8 +52,15 @@ impl Store {
     /// Commits or refuses `action` on the local copy if its contract allows that, and otherwise holds
     /// it for the gate. Submitting the same action again returns its status.
     pub fn submit_action(&self, action: Action) -> Result<ActionStatus> {
+        self.submit_action_as(None, action)
+    }
+
+    /// As [`Self::submit_action`]. A write of a key that the action does not declare supersedes what `caller` last
+    /// read, or what this handle did if it is `None`.
+    pub fn submit_action_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
         let action = &action;
         let status = self.actions.lock().run_step(self, |step, entries| {
+            caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let (submission, decision) = match evaluate_action(step, entries, action)? {
                 Evaluation::Known(status) => return Ok(*status),
                 Evaluation::Untracked(submission, status) => {

@@ -166,9 +166,15 @@ fn a_flipped_bit_in_the_database_loses_nothing() {
         flip_bit(&mut database[start..start + if seed % 4 < 2 { 112 } else { 4096 }], random);
         let (repair, losses) = scenario.check_files(&files, true);
         assert!(losses.is_empty() && repair != Some(Repair::Download), "{repair:?}: {losses}");
+        // A flip may go unreported only in a page that the WAL or the open has replaced.
+        if repair.is_none() {
+            let directory = write_files(&files);
+            scenario.open_network(directory.path()).stores[LAPTOP].verify().unwrap();
+            let page = start..start + 4096;
+            assert!(read_files(directory.path())[DATABASE].get(page.clone()) != files[DATABASE].get(page));
+        }
         repair_count += u32::from(repair.is_some());
     });
-    // The others are in pages that the WAL or the open has replaced.
     assert!(repair_count >= 700, "{repair_count}");
 }
 

@@ -2,11 +2,11 @@
 //!
 //! `HOMESTATE_SEED` runs one seed and prints its operations. `HOMESTATE_SEED_COUNT` runs more seeds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use homestate::{
-    CloseReason, DeviceId, Error, Item, PageRequest, ReadToken, Store, Version, Write,
+    Caller, CloseReason, DeviceId, Error, Item, PageRequest, ReadToken, Store, Version, Write,
     core::{self, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key},
 };
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
@@ -28,6 +28,8 @@ struct Faults {
     restores_cloud: bool,
     /// Every value is large enough for fragments and elision.
     has_bulk_values: bool,
+    /// Each replica has a caller whose reads are remembered, and whose writes have no token.
+    has_callers: bool,
 }
 
 /// What the test remembers about one replica.
@@ -38,6 +40,9 @@ struct Observer {
     /// The values as a subscriber knows them, which re-reads only the keys that it is told of.
     subscriber_values: BTreeMap<String, Vec<Bytes>>,
     subscriber_token: ReadToken,
+    caller: Arc<Caller>,
+    /// What the reference model showed at the caller's last read of each key, or else its last write since.
+    caller_reads: BTreeMap<String, Vec<Version>>,
 }
 
 fn collect_values(items: &[Item]) -> BTreeMap<String, Vec<Bytes>> {
@@ -52,6 +57,8 @@ impl Observer {
             reads: Vec::new(),
             subscriber_values: collect_values(&page.items),
             subscriber_token: page.token,
+            caller: Arc::new(Caller::new(1000)),
+            caller_reads: BTreeMap::new(),
         }
     }
 
@@ -122,6 +129,8 @@ impl History {
         let index = self.random.random_range(0..replica_count);
         let peer = (index + self.random.random_range(1..replica_count)) % replica_count;
         match self.random.random_range(0..100) {
+            0..8 if self.faults.has_callers => self.read_as_caller(index),
+            8..16 if self.faults.has_callers => self.write_as_caller(index),
             0..22 => self.save_transaction(index),
             22..26 => self.read_item(index),
             26..36 => {
@@ -224,6 +233,39 @@ impl History {
         self.trace(format_args!("read {key} on {index}"));
         let read = (self.network.stores[index].get(&key).unwrap().token, self.get_live_versions(index, &key));
         self.observers[index].reads.push(read);
+    }
+
+    /// Gets a key, or lists the keys that start with it.
+    fn read_as_caller(&mut self, index: usize) {
+        let (name, is_listing) = (self.draw_key(), self.random.random_bool(0.4));
+        self.trace(format_args!("the caller of {index} reads {name}, as a prefix: {is_listing}"));
+        let store = &self.network.stores[index];
+        let token = if is_listing { store.list(&name).unwrap().token } else { store.get(&name).unwrap().token };
+        self.observers[index].caller.record_read(&token);
+        let keys = (0..self.key_count).map(|number| format!("key/{number}"));
+        for key in keys.filter(|key| *key == name || (is_listing && key.starts_with(&name))) {
+            let versions = self.get_live_versions(index, &key);
+            self.observers[index].caller_reads.insert(key, versions);
+        }
+    }
+
+    fn write_as_caller(&mut self, index: usize) {
+        let key = self.draw_key();
+        let Some(supersedes) = self.observers[index].caller_reads.remove(&key) else { return };
+        let value = self.random.random_bool(0.65).then(|| Bytes::from(self.random.next_u64().to_string()));
+        let (store, observer) = (&self.network.stores[index], &mut self.observers[index]);
+        let writes = [Write { key: key.clone(), value: value.clone(), replaces: None }];
+        let saved = store.write(|transaction| {
+            transaction.set_caller(observer.caller.clone());
+            transaction.save_transaction(&writes)
+        });
+        let version = saved.unwrap()[0];
+        observer.caller.record_write(&key, version);
+        observer.caller_reads.insert(key.clone(), vec![version]);
+        let (device, dependencies) = (store.get_principal().device, store.get_version_summary().unwrap().visible);
+        self.trace(format_args!("the caller of {index} writes {key} = {version}, supersedes {supersedes:?}"));
+        self.reference.writes.insert(version, ReferenceWrite { key, device, value, supersedes, dependencies });
+        self.check_replica(index);
     }
 
     /// Draws a write, and computes from the reference model what it must supersede.
@@ -362,15 +404,20 @@ fn a_restored_cloud_gets_back_what_it_lost() {
 
 #[test]
 fn all_faults_together_match_the_reference() {
-    let results =
-        run_seeds(Faults { purges: true, restores_stores: true, restores_cloud: true, has_bulk_values: false });
+    let results = run_seeds(Faults { purges: true, restores_stores: true, restores_cloud: true, ..Faults::default() });
     assert!(results.iter().any(|(coverage, marker_count)| coverage.rewind_count > 0 && *marker_count > 0));
 }
 
 #[test]
 fn fragments_and_elided_values_match_the_reference() {
-    let results =
-        run_seeds(Faults { purges: true, restores_stores: true, restores_cloud: true, has_bulk_values: true });
+    let faults = Faults { purges: true, restores_stores: true, restores_cloud: true, ..Faults::default() };
+    let results = run_seeds(Faults { has_bulk_values: true, ..faults });
     assert!(results.iter().any(|(coverage, _)| coverage.fragment_count > 0));
     assert!(results.iter().any(|(coverage, _)| coverage.elided_value_count > 0));
+}
+
+#[test]
+fn writes_of_callers_with_remembered_reads_match_the_reference() {
+    let results = run_seeds(Faults { has_callers: true, restores_stores: true, ..Faults::default() });
+    assert!(results.iter().any(|(coverage, _)| coverage.staged_chunk_count > 0));
 }

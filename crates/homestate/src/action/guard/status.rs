@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use homestate_core::{contract::Spend, escrow};
 
-use crate::{Result, Store};
+use crate::{Error, Result, Store};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GuardStatus {
@@ -12,6 +12,8 @@ pub struct GuardStatus {
     pub directory: Option<PathBuf>,
     /// Why the store runs no local or escrow action now.
     pub problem: Option<String>,
+    /// The `problem` is that stored bytes fail their checks.
+    pub is_damaged: bool,
     /// What this device's earlier holders have. It counts against the device's target until a copy of
     /// the store releases it or an owner writes it off.
     pub stranded_shares: Vec<Spend>,
@@ -22,7 +24,8 @@ impl Store {
         let mut coordinator = self.actions.lock();
         if let Err(error) = coordinator.load_state(self) {
             let problem = Some(format!("actions are suspended: {error}"));
-            return Ok(GuardStatus { directory: None, problem, stranded_shares: Vec::new() });
+            let is_damaged = matches!(error, Error::Damaged(_));
+            return Ok(GuardStatus { directory: None, problem, is_damaged, stranded_shares: Vec::new() });
         }
         coordinator.run_query(self, |step, _| {
             let describe = |cause| format!("{cause}, so no local or escrow action runs until the next sync");
@@ -30,6 +33,7 @@ impl Store {
             Ok(GuardStatus {
                 directory: step.holder.get_guard_directory(),
                 problem: step.holder.describe_restore().map(describe),
+                is_damaged: step.holder.is_guard_damaged(),
                 stranded_shares: escrow::list_stranded_shares(step.transaction, device, holder)?,
             })
         })

@@ -60,7 +60,8 @@ impl Store {
     pub fn verify(&self) -> Result<Verification> {
         let mut verification = self.verify_pages()?;
         if verification.repair != Some(Repair::Download) {
-            verification.guard_damage = self.get_guard_status()?.problem.filter(|problem| problem.contains("damaged"));
+            let guard = self.get_guard_status()?;
+            verification.guard_damage = guard.problem.filter(|_| guard.is_damaged);
         }
         Ok(verification)
     }

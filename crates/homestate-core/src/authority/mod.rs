@@ -17,6 +17,7 @@ mod download;
 mod generation;
 mod held;
 mod ingest;
+mod item_cache;
 mod maintenance;
 mod overlay;
 mod partial_uploads;
@@ -32,6 +33,7 @@ pub use self::{generation::begin_generation, reupload::is_reupload_running};
 use self::{
     held::HeldActions,
     ingest::MarkerRules,
+    item_cache::ItemCache,
     overlay::Overlay,
     partial_uploads::PartialUploads,
     reupload::Repair,
@@ -111,6 +113,7 @@ pub struct Authority {
     sessions: BTreeMap<SessionId, Session>,
     /// Loaded by the first round.
     household: Option<Household>,
+    item_cache: ItemCache,
     repair: Option<Box<Repair>>,
     is_evaluation_requested: bool,
     /// The head that the log has once the round in flight has committed.
@@ -129,6 +132,7 @@ impl Authority {
             epoch,
             sessions: BTreeMap::new(),
             household: None,
+            item_cache: ItemCache::default(),
             repair: None,
             is_evaluation_requested: false,
             expected_head: None,
@@ -226,6 +230,7 @@ impl Authority {
         }
         self.now_ms = now_ms;
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
+        overlay.set_item_cache(std::mem::take(&mut self.item_cache));
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
         }
@@ -284,6 +289,7 @@ impl Authority {
         if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
         }
+        self.item_cache = overlay.take_item_cache()?;
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());
         // A `Welcome` states only committed facts, which hold even if this leader has been deposed.
         if append.is_none() && has_only_hellos && self.sessions.values().all(Session::has_at_most_welcome) {

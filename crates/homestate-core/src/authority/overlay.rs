@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::shared_scan::SharedScan;
+use super::{item_cache::ItemCache, shared_scan::SharedScan};
 use crate::{
     ActorId, Cursor, DeviceId, EpochId, Knowledge, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader, find_entries},
@@ -55,6 +55,7 @@ pub(super) struct Overlay<'a> {
     pub purge_horizon: Position,
     /// The values of the system writes that this round has ingested, so that no read decompresses an upload again.
     pub system_values: FxHashMap<Version, Bytes>,
+    item_cache: ItemCache,
     epoch: EpochId,
     committed_head: Cursor,
     records: Vec<Record>,
@@ -75,6 +76,7 @@ impl<'a> Overlay<'a> {
             shared_scan: None,
             purge_horizon: 0,
             system_values: FxHashMap::default(),
+            item_cache: ItemCache::default(),
             epoch,
             committed_head,
             records: Vec::new(),
@@ -83,6 +85,19 @@ impl<'a> Overlay<'a> {
             sequences: FxHashMap::default(),
             device: DeviceId::CLOUD,
         })
+    }
+
+    /// Adopts the cache of an earlier round, if the log still ends where that round did. Call it before any write.
+    pub fn set_item_cache(&mut self, cache: ItemCache) {
+        if cache.head == self.committed_head {
+            self.item_cache = cache;
+        }
+    }
+
+    /// Returns the cache for the round that follows this one. Call it after the last write.
+    pub fn take_item_cache(&mut self) -> Result<ItemCache> {
+        self.item_cache.head = self.get_knowledge()?.cursor;
+        Ok(std::mem::take(&mut self.item_cache))
     }
 
     pub fn get_head_position(&self) -> Position {
@@ -114,6 +129,7 @@ impl<'a> Overlay<'a> {
         self.device = device;
         let result = step(self);
         if result.is_err() {
+            self.item_cache.clear();
             for write in self.writes.drain(write_count..).rev() {
                 self.sequences.insert(write.version.actor, write.version.sequence - 1);
             }
@@ -159,6 +175,11 @@ impl<'a> Overlay<'a> {
     /// Appends a validated batch of writes that the log does not have.
     pub fn append_batch(&mut self, batch: Batch) {
         self.seal_writes();
+        if batch.keys.has_system_key() {
+            for entry in find_entries(&batch.versions, &batch.keys, |key| !is_under_prefix(key, "")) {
+                self.item_cache.take_item(entry.header.key);
+            }
+        }
         self.sequences.extend(batch.versions.iter_last_versions().map(|version| (version.actor, version.sequence)));
         self.push_record(batch);
     }
@@ -188,7 +209,13 @@ impl<'a> Overlay<'a> {
     ) -> Result<Version> {
         let version = Version { actor, sequence: self.get_highest_sequence(actor)? + 1 };
         self.sequences.insert(actor, version.sequence);
-        self.writes.push(PendingWrite { version, device, operation, key, value, basis, ends_transaction: false });
+        let write = PendingWrite { version, device, operation, key, value, basis, ends_transaction: false };
+        if let Some(Item { key, mut versions }) = self.item_cache.take_item(&write.key) {
+            let position = Some(self.get_head_position() + 1);
+            write.get_header(self.now_ms).apply_to(&mut versions, position, || Ok(write.value.clone()))?;
+            self.item_cache.insert_item(Item::new(key, versions));
+        }
+        self.writes.push(write);
         Ok(version)
     }
 
@@ -211,7 +238,8 @@ impl<'a> Overlay<'a> {
         }
     }
 
-    fn apply_pending(&self, Item { key, mut versions }: Item) -> Result<Item> {
+    fn load_item(&mut self, key: &str) -> Result<Item> {
+        let Item { key, mut versions } = self.log.get_item(key)?;
         for record in &self.records {
             record.apply_to_item(&key, &mut versions, &self.system_values)?;
         }
@@ -253,8 +281,15 @@ impl ItemView for Overlay<'_> {
     }
 
     fn get_item(&mut self, key: &str) -> Result<Item> {
-        let item = self.log.get_item(key)?;
-        self.apply_pending(item)
+        if let Some(cached) = self.item_cache.get_item(key).cloned() {
+            debug_assert_eq!(Ok(&cached), self.load_item(key).as_ref(), "the cached item differs from the log's");
+            return Ok(cached);
+        }
+        let item = self.load_item(key)?;
+        if ItemCache::is_cacheable(key) {
+            self.item_cache.insert_item(item.clone());
+        }
+        Ok(item)
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {

@@ -24,6 +24,10 @@ use crate::{
 /// Verifying a household of any size costs about as much as this many bytes.
 const MIN_COST_BYTES: u64 = 64 << 10;
 const PASS_INTERVAL: Duration = Duration::from_secs(20);
+/// During a burst of writes, such as a storm of reconnects, the rate is divided by up to this much.
+const MAX_SLOWDOWN_FACTOR: usize = 8;
+/// A node has a burst while more than this fraction (1/n) of its write buffer is in use.
+const BURST_BUFFER_DIVISOR: usize = 8;
 
 impl Storage {
     /// Verifies every file now, on the calling thread. [`Self::list_damaged_households`] has the result.
@@ -36,9 +40,11 @@ impl Node {
     pub(crate) fn run_scrub_thread(&self) {
         let get_delay = |byte_count: u64| byte_count as f64 / self.options.scrub_bytes_per_second.max(1) as f64;
         let wait = |delay: Duration| self.signals.wait_until_stopping(Instant::now() + delay);
-        while self.scrub_files(|byte_count| !wait(Duration::from_secs_f64(get_delay(byte_count))))
-            && !wait(PASS_INTERVAL)
-        {}
+        let has_burst = || self.signals.get_buffered_bytes() > self.options.write_buffer_bytes / BURST_BUFFER_DIVISOR;
+        let pace = |byte_count| {
+            iter_delays(Duration::from_secs_f64(get_delay(byte_count)), has_burst).all(|delay| !wait(delay))
+        };
+        while self.scrub_files(pace) && !wait(PASS_INTERVAL) {}
     }
 
     /// Calls `pace` with the cost of each household, and returns `false` as soon as that does.
@@ -71,6 +77,11 @@ impl Node {
     }
 }
 
+/// Yields `delay` once, and again for as long as `has_burst` holds, up to [`MAX_SLOWDOWN_FACTOR`] times.
+fn iter_delays(delay: Duration, mut has_burst: impl FnMut() -> bool) -> impl Iterator<Item = Duration> {
+    std::iter::once(delay).chain(std::iter::repeat_n(delay, MAX_SLOWDOWN_FACTOR - 1).take_while(move |_| has_burst()))
+}
+
 /// Reads every checksummed byte that `log` refers to.
 pub fn verify_files(directory: &Location, log: &LogState) -> Result<()> {
     let mut files = FileSet::new(directory.to_owned());
@@ -95,4 +106,18 @@ pub fn verify_files(directory: &Location, log: &LogState) -> Result<()> {
         blocks.into_iter().try_for_each(|block| files.read_block(run.file.id, block).map(drop))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn burst_slows_the_scrub_and_never_stops_it() {
+        let count_delays = |burst_length: usize| {
+            let mut burst = 0..burst_length;
+            iter_delays(Duration::ZERO, || burst.next().is_some()).count()
+        };
+        assert_eq!([0, 2, usize::MAX].map(count_delays), [1, 3, MAX_SLOWDOWN_FACTOR]);
+    }
 }

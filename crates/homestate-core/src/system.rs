@@ -20,6 +20,9 @@ pub const PURGE_HORIZON_KEY: &str = "\0purge";
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub(crate) const REPAIR_HORIZON_KEY: &str = "\0repair";
 
+/// Holds an action's record, or a ledger with a few accounts, without a reallocation.
+const TYPICAL_VALUE_BYTES: usize = 256;
+
 /// A type that is stored as the value of a system item.
 ///
 /// `postcard` has no optional fields, so any change to the type, or to a type in it, needs a new
@@ -45,7 +48,9 @@ pub fn is_system_key(key: &str) -> bool {
 }
 
 pub fn encode_value<T: SystemValue>(value: &T) -> Result<Bytes> {
-    Ok(postcard::to_extend(value, vec![T::FORMAT_VERSION])?.into())
+    let mut bytes = Vec::with_capacity(TYPICAL_VALUE_BYTES);
+    bytes.push(T::FORMAT_VERSION);
+    Ok(postcard::to_io(value, bytes)?.into())
 }
 
 pub fn decode_value<T: SystemValue>(bytes: &[u8]) -> Result<T> {

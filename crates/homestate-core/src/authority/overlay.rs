@@ -49,7 +49,7 @@ impl PendingWrite {
 pub(super) struct Overlay<'a> {
     pub log: &'a mut dyn HouseholdLog,
     pub now_ms: i64,
-    /// Answers the scans of `log` that it includes.
+    /// Answers the scans that it includes.
     pub shared_scan: Option<SharedScan>,
     /// A put through [`Transaction::write`] from below this position may get a marker, as an uploaded one does.
     pub purge_horizon: Position,
@@ -226,7 +226,8 @@ impl<'a> Overlay<'a> {
     }
 
     fn seal_writes(&mut self) {
-        let mut builder = BatchBuilder::default();
+        let value_bytes: usize = self.writes.iter().map(|write| write.value.len()).sum();
+        let mut builder = BatchBuilder::with_value_capacity(value_bytes.min(MAX_BATCH_RAW_BYTES));
         for write in std::mem::take(&mut self.writes) {
             builder.push(&write.get_header(self.now_ms), &write.value);
             if write.ends_transaction && builder.get_raw_bytes() >= MAX_BATCH_RAW_BYTES {
@@ -311,11 +312,12 @@ impl ItemView for Overlay<'_> {
         selectors: &SelectorSet<'_>,
         visit: &mut dyn FnMut(&str, Version),
     ) -> Result<()> {
-        let is_replayed = self.shared_scan.as_ref().is_some_and(|scan| scan.replay(after, selectors, visit));
-        if !is_replayed && after < self.committed_head.position {
+        let after = self.shared_scan.as_ref().map_or(after, |scan| scan.replay(after, selectors, visit));
+        if after < self.committed_head.position {
             self.log.scan_changes(after, selectors, visit)?;
         }
-        self.records.iter().for_each(|record| record.scan_changes(after, selectors, visit));
+        let records = self.records.iter().filter(|record| record.positions.get_last() > after);
+        records.for_each(|record| record.scan_changes(after, selectors, visit));
         for (position, write) in (self.record_head + 1..).zip(&self.writes) {
             if position > after && write.operation != Operation::Retire && selectors.matches(write.key.as_bytes()) {
                 visit(&write.key, write.version);

@@ -1,4 +1,4 @@
-//! One scan of the committed log for all the actions that a device held.
+//! One scan of the log for all the actions that a device held.
 //!
 //! An offline device's reads all have the same cursor, and weeks of writes may follow it. Scanning
 //! them once per action would multiply the cost by the number of held actions.
@@ -13,6 +13,8 @@ use crate::{
 
 pub(super) struct SharedScan {
     after: Position,
+    /// The end of the log at the time of the scan.
+    through: Position,
     keys: Vec<Vec<u8>>,
     prefixes: Vec<String>,
     changes: Vec<(String, Version)>,
@@ -34,7 +36,8 @@ impl SharedScan {
         let Some(after) = groups.peek().map(|(knowledge, _)| knowledge.cursor.position) else { return Ok(None) };
         let groups: Vec<&Vec<Read>> =
             groups.filter(|(knowledge, _)| knowledge.cursor.position == after).map(|(_, reads)| reads).collect();
-        if groups.len() < 2 || after >= log.get_knowledge()?.cursor.position {
+        let through = log.get_knowledge()?.cursor.position;
+        if groups.len() < 2 || after >= through {
             return Ok(None);
         }
         let selectors = SelectorSet::for_reads(groups.into_iter().flatten());
@@ -43,11 +46,16 @@ impl SharedScan {
         let mut keys: Vec<_> = selectors.keys.iter().map(|key| key.to_vec()).collect();
         keys.sort_unstable();
         let prefixes = selectors.prefixes.iter().map(|prefix| (*prefix).to_owned()).collect();
-        Ok(Some(Self { after, keys, prefixes, changes }))
+        Ok(Some(Self { after, through, keys, prefixes, changes }))
     }
 
-    /// Implements [`ItemView::scan_changes`] and returns `true` if this scan included that one.
-    pub fn replay(&self, after: Position, selectors: &SelectorSet<'_>, visit: &mut dyn FnMut(&str, Version)) -> bool {
+    /// Does the part of [`ItemView::scan_changes`] that this scan included, and returns the position after which the rest is.
+    pub fn replay(
+        &self,
+        after: Position,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version),
+    ) -> Position {
         let is_included = after == self.after
             && selectors.keys.iter().all(|key| self.keys.binary_search_by(|other| other[..].cmp(key)).is_ok())
             && selectors.prefixes.iter().all(|prefix| self.prefixes.iter().any(|other| other == prefix));
@@ -55,6 +63,6 @@ impl SharedScan {
             let changes = self.changes.iter().filter(|(key, _)| selectors.matches(key.as_bytes()));
             changes.for_each(|(key, version)| visit(key, *version));
         }
-        is_included
+        if is_included { self.through } else { after }
     }
 }

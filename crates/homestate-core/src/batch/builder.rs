@@ -16,6 +16,10 @@ pub struct BatchBuilder {
 }
 
 impl BatchBuilder {
+    pub fn with_value_capacity(byte_count: usize) -> Self {
+        Self { values: Vec::with_capacity(byte_count), ..Self::default() }
+    }
+
     /// Appends a write. `value` is empty unless it is a put.
     ///
     /// # Panics

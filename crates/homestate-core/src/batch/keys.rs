@@ -26,6 +26,19 @@ pub struct KeyColumn {
     rows: Bytes,
 }
 
+/// Sums over the rows of a [`KeyColumn`]. The size of a write is that of its key and its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyTotals {
+    pub key_bytes: u64,
+    pub max_write_bytes: u64,
+    pub delete_count: u64,
+    /// The versions that the deletes supersede.
+    pub deleted_version_count: u64,
+    /// The versions that the other writes supersede, and the sum of the sizes of their successors.
+    pub replaced_version_count: u64,
+    pub replacement_bytes: u64,
+}
+
 impl KeyColumn {
     pub fn get_row_count(&self) -> usize {
         self.row_count as usize
@@ -43,6 +56,26 @@ impl KeyColumn {
     /// times faster than decoding the rows.
     pub fn may_contain(&self, prefix: &str) -> bool {
         (self.has_system_key || !is_system_key(prefix)) && memchr::memmem::find(&self.rows, prefix.as_bytes()).is_some()
+    }
+
+    /// It decodes no detail, and so is several times faster than a pass over the entries.
+    pub fn compute_totals(&self) -> KeyTotals {
+        let (mut totals, mut decoder) = (KeyTotals::default(), self.decode());
+        while let Some(Row { key, detail, value_range, .. }) = decoder.find_row(&mut |_| true) {
+            let write_bytes = (key.len() + value_range.len()) as u64;
+            // The flags and each integer end with a byte below 0x80. Two integers precede the pairs for the versions.
+            let superseded_count = detail.iter().filter(|byte| **byte < 0x80).count().saturating_sub(3) as u64 / 2;
+            totals.key_bytes += key.len() as u64;
+            totals.max_write_bytes = totals.max_write_bytes.max(write_bytes);
+            if detail.first().is_some_and(|flags| flags & OPERATION_MASK == Operation::Delete as u8) {
+                totals.delete_count += 1;
+                totals.deleted_version_count += superseded_count;
+            } else {
+                totals.replaced_version_count += superseded_count;
+                totals.replacement_bytes += superseded_count * write_bytes;
+            }
+        }
+        totals
     }
 
     pub(crate) fn replace_rows(&mut self, rows: Bytes) -> Bytes {
@@ -168,5 +201,40 @@ impl KeyEncoder {
 
     pub fn finish(self) -> KeyColumn {
         KeyColumn { rows: self.rows.into(), ..self.column }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_count_the_superseded_versions_of_each_operation() {
+        let mut encoder = KeyEncoder::default();
+        let rows =
+            [(Operation::Put, 0, 500), (Operation::Put, 2, 30), (Operation::Delete, 3, 0), (Operation::Retire, 1, 0)];
+        for (operation, superseded_count, value_length) in rows {
+            let build_version = |number: u64| Version { actor: ActorId(number), sequence: 1 << (7 * number) };
+            let header = WriteHeader {
+                version: build_version(0),
+                device: DeviceId(1),
+                operation,
+                key: "key",
+                supersedes: (0..superseded_count).map(build_version).collect(),
+                read_position: superseded_count * 100_000,
+                timestamp_ms: -(value_length as i64),
+                ends_transaction: false,
+            };
+            encoder.push(&header, value_length);
+        }
+        let expected = KeyTotals {
+            key_bytes: 12,
+            max_write_bytes: 503,
+            delete_count: 1,
+            deleted_version_count: 3,
+            replaced_version_count: 3,
+            replacement_bytes: 2 * 33 + 3,
+        };
+        assert_eq!(encoder.finish().compute_totals(), expected);
     }
 }

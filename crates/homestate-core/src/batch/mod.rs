@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 
 pub use self::{
     builder::BatchBuilder,
-    keys::KeyColumn,
+    keys::{KeyColumn, KeyTotals},
     values::ValueColumn,
     versions::{ActorRange, VersionColumn},
 };

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use homestate_core::{
     Position,
-    batch::{self, Batch, Entry, KeyColumn, ValueColumn, VersionColumn},
+    batch::{self, Batch, Entry, KeyColumn, KeyTotals, ValueColumn, VersionColumn},
     knowledge::Epoch,
     log::ActorEntry,
     record::{Positions, Record},
@@ -26,8 +26,10 @@ use crate::Result;
 const PREFIX_BYTES: usize = 24;
 const MIN_READ_BYTES: usize = 4 << 10;
 const SMALL_FRAME_READ_BYTES: usize = 64 << 10;
+/// A record with this many writes has their totals in its header, so that deferring it reads no key column.
+const MIN_TOTALED_WRITE_COUNT: usize = 32;
 /// The approximate memory of a decoded frame, apart from its columns.
-pub const FRAME_MEMORY_BYTES: usize = 448;
+pub const FRAME_MEMORY_BYTES: usize = 512;
 
 /// What a log knows beyond its records.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,8 +48,18 @@ pub enum Frame {
 
 #[derive(Serialize, Deserialize)]
 enum Header<P, V, M> {
-    Record { positions: P, versions: V, has_system_key: bool, raw_value_bytes: u32 },
+    Record(RecordHeader<P, V>),
     Metadata(M),
+    /// Since version 2 of the catalog.
+    TotaledRecord(RecordHeader<P, V>, KeyTotals),
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordHeader<P, V> {
+    positions: P,
+    versions: V,
+    has_system_key: bool,
+    raw_value_bytes: u32,
 }
 
 impl Frame {
@@ -69,7 +81,11 @@ impl Frame {
         let (header, batch) = match self {
             Self::Record(Record { positions, batch }) => {
                 let (has_system_key, raw_value_bytes) = (batch.keys.has_system_key(), batch.values.get_raw_length());
-                (Header::Record { positions, versions: &batch.versions, has_system_key, raw_value_bytes }, Some(batch))
+                let header = RecordHeader { positions, versions: &batch.versions, has_system_key, raw_value_bytes };
+                match batch.get_write_count() >= MIN_TOTALED_WRITE_COUNT {
+                    true => (Header::TotaledRecord(header, batch.keys.compute_totals()), Some(batch)),
+                    false => (Header::Record(header), Some(batch)),
+                }
             }
             Self::Metadata(metadata) => (Header::Metadata(metadata), None),
         };
@@ -117,6 +133,7 @@ pub struct LazyRecord {
     /// `None` if the record came from memory, in which case both columns are present.
     pub location: Option<Location>,
     raw_value_bytes: u32,
+    totals: Option<KeyTotals>,
     keys: Option<KeyColumn>,
     values: Option<ValueColumn>,
 }
@@ -129,6 +146,7 @@ impl From<Record> for LazyRecord {
             has_system_key: batch.keys.has_system_key(),
             location: None,
             raw_value_bytes: batch.values.get_raw_length(),
+            totals: None,
             keys: Some(batch.keys),
             values: Some(batch.values),
         }
@@ -186,15 +204,22 @@ impl LazyRecord {
         })
     }
 
-    /// Returns the sum of [`get_write_bytes`] over the writes. The keys must be loaded.
+    /// Reads the keys only if the header has no totals.
+    pub fn load_totals(&mut self, files: &mut FileSet) -> Result<KeyTotals> {
+        if self.totals.is_none() {
+            self.load_keys(files)?;
+        }
+        Ok(self.get_totals())
+    }
+
+    /// Returns the sum of [`get_write_bytes`] over the writes. The keys or the totals must be loaded.
     pub fn get_raw_bytes(&self) -> u64 {
-        let mut byte_count = u64::from(self.raw_value_bytes);
-        let count_key = |key: &[u8]| {
-            byte_count += get_write_bytes(key.len(), 0);
-            false
-        };
-        batch::find_entries(&self.versions, self.get_keys(), count_key).for_each(drop);
-        byte_count
+        let overhead_bytes = self.versions.get_write_count() as u64 * get_write_bytes(0, 0);
+        self.get_totals().key_bytes + u64::from(self.raw_value_bytes) + overhead_bytes
+    }
+
+    fn get_totals(&self) -> KeyTotals {
+        self.totals.unwrap_or_else(|| self.get_keys().compute_totals())
     }
 
     /// Returns the stored size of the key and value columns.
@@ -276,9 +301,12 @@ impl FrameReader {
         let header_block = Block { offset: self.offset, length: keys_start as u32, checksum };
         files.verify_block(self.file, header_block, &self.buffer[4..keys_start])?;
         let header = postcard::from_bytes(&self.buffer[PREFIX_BYTES..keys_start]);
-        let frame = match header.map_err(|error| files.build_corrupt(self.file, error))? {
+        let header = header.map_err(|error| files.build_corrupt(self.file, error))?;
+        let totals = if let Header::TotaledRecord(_, totals) = header { Some(totals) } else { None };
+        let frame = match header {
             Header::Metadata(metadata) => LazyFrame::Metadata(metadata),
-            Header::Record { positions, versions, has_system_key, raw_value_bytes } => {
+            Header::Record(header) | Header::TotaledRecord(header, _) => {
+                let RecordHeader { positions, versions, has_system_key, raw_value_bytes } = header;
                 let build_block =
                     |start, length, checksum| Block { offset: self.offset + start as u64, length, checksum };
                 let location = Location {
@@ -292,6 +320,7 @@ impl FrameReader {
                     has_system_key,
                     location: Some(location),
                     raw_value_bytes,
+                    totals,
                     keys: None,
                     values: None,
                 };

@@ -4,30 +4,26 @@
 //! positions or of the surplus tombstones needs the result, and a compaction. So a replica on which none of these is
 //! due indexes only the actors and the system keys, which are what the gate reads.
 
-use homestate_core::batch::Operation;
-
 use super::policy::{MAX_SUPERSEDED_SHARE, get_allowed_bytes};
 use crate::{
-    StorageOptions,
-    format::{
-        frame::LazyRecord,
-        manifest::{Deferred, Manifest, get_write_bytes},
-    },
+    Result, StorageOptions,
+    format::{file::FileSet, frame::LazyRecord, manifest::Deferred},
+    reader::LogCache,
 };
 
 /// The deferred writes and bytes are bounded by this many tails, because the first read of a user key scans them.
 const MAX_DEFERRED_TAIL_COUNT: u64 = 8;
 
-/// Returns the deferred part of `manifest` with `tail` added, or `None` if the user keys must be indexed now. The keys
-/// of `tail` must be loaded.
-pub fn defer_tail(manifest: &Manifest, tail: &[LazyRecord], options: &StorageOptions) -> Option<Deferred> {
+/// Returns the deferred part of the manifest with the tail added, or `None` if the user keys must be indexed now.
+pub fn defer_tail(cache: &mut LogCache, options: &StorageOptions) -> Result<Option<Deferred>> {
+    let LogCache { manifest, tail, files, .. } = cache;
     let (indexed_segments, deferred_segments) = manifest.split_segments();
     let record_count = deferred_segments.iter().map(|segment| segment.record_count).sum::<u64>() + tail.len() as u64;
     if record_count >= options.max_tail_records {
-        return None;
+        return Ok(None);
     }
     let indexed_live_bytes: u64 = indexed_segments.iter().map(|segment| segment.live_bytes).sum();
-    let deferred = count_writes(manifest.deferred, tail, indexed_live_bytes / manifest.item_count.max(1));
+    let deferred = count_writes(manifest.deferred, tail, files, indexed_live_bytes / manifest.item_count.max(1))?;
 
     let tail_bytes: u64 = tail.iter().map(LazyRecord::get_column_bytes).sum();
     let deferred_bytes = deferred_segments.iter().map(|segment| segment.file.length).sum::<u64>() + tail_bytes;
@@ -40,24 +36,25 @@ pub fn defer_tail(manifest: &Manifest, tail: &[LazyRecord], options: &StorageOpt
             && stored_bytes as f64 > get_allowed_bytes(raw_bytes.saturating_sub(deferred.superseded_bytes), options));
     let may_need_purge = manifest.tombstone_count + deferred.delete_count
         > options.retained_tombstone_count.min(options.max_tombstone_count);
-    (is_bounded && !may_need_compaction && !may_need_purge).then_some(deferred)
+    Ok((is_bounded && !may_need_compaction && !may_need_purge).then_some(deferred))
 }
 
 /// The size of a superseded write is unknown without a lookup. It is taken to be at least that of an average item, and
 /// that of its successor or, after a delete, of the largest write so far.
-fn count_writes(mut deferred: Deferred, tail: &[LazyRecord], mean_item_bytes: u64) -> Deferred {
-    for (_, entry) in tail.iter().flat_map(|record| record.find_entries(|_, _| true)) {
-        let write_bytes = get_write_bytes(entry.header.key.len(), entry.value_range.len());
-        deferred.max_write_bytes = deferred.max_write_bytes.max(write_bytes);
-        let superseded_bytes = match entry.header.operation {
-            Operation::Put => write_bytes.max(mean_item_bytes),
-            Operation::Delete => deferred.max_write_bytes.max(mean_item_bytes),
-            Operation::Retire => 2 * write_bytes,
-        };
-        deferred.superseded_bytes += superseded_bytes * entry.header.supersedes.len() as u64;
-        deferred.delete_count += u64::from(entry.header.operation == Operation::Delete);
-        deferred.write_count += 1;
-        deferred.raw_bytes += write_bytes;
+fn count_writes(
+    mut deferred: Deferred,
+    tail: &mut [LazyRecord],
+    files: &mut FileSet,
+    mean_item_bytes: u64,
+) -> Result<Deferred> {
+    for record in tail {
+        let totals = record.load_totals(files)?;
+        deferred.max_write_bytes = deferred.max_write_bytes.max(totals.max_write_bytes);
+        deferred.superseded_bytes += totals.replacement_bytes.max(totals.replaced_version_count * mean_item_bytes)
+            + totals.deleted_version_count * deferred.max_write_bytes.max(mean_item_bytes);
+        deferred.delete_count += totals.delete_count;
+        deferred.write_count += record.versions.get_write_count() as u64;
+        deferred.raw_bytes += record.get_raw_bytes();
     }
-    deferred
+    Ok(deferred)
 }

@@ -48,7 +48,7 @@ impl ChangedKeys {
     }
 }
 
-/// Returns the manifest of `log` with its tail as deferred segments. `cache` was loaded from `log`, with its keys.
+/// Returns the manifest of `log` with its tail as deferred segments. `cache` was loaded from `log`, with its totals.
 pub fn index_system_keys(
     cache: &mut LogCache,
     log: &LogState,

@@ -80,10 +80,9 @@ impl Node {
             open_truncated(&file.id.get_path(&directory), file.length)?;
         }
         let mut cache = LogCache::load(directory, log)?;
-        cache.load_tail_keys()?;
         if !household.are_user_keys_read.swap(false, Relaxed)
             && job == Job::Index
-            && let Some(deferred) = deferral::defer_tail(&cache.manifest, &cache.tail, &self.options)
+            && let Some(deferred) = deferral::defer_tail(&mut cache, &self.options)?
         {
             let manifest = indexing::index_system_keys(&mut cache, log, &self.options, deferred)?;
             let new_file = manifest.runs.last().map(|run| run.file);

@@ -48,8 +48,10 @@ impl LogCache {
         has_user_keys: bool,
         mut visit: impl FnMut(&str, &[StoredVersion], Versions),
     ) -> Result<()> {
-        self.load_tail_keys()?;
         let (files, runs) = (&mut self.files, &self.manifest.runs);
+        for record in self.tail.iter_mut().filter(|record| has_user_keys || record.has_system_key) {
+            record.load_keys(files)?;
+        }
         let tail = SortedTail::new(&self.tail, has_user_keys);
         let mut system_cursor = IndexCursor::open(files, runs, TableKind::SystemKeys, BlockCaching::Disabled)?;
         let user_runs = if has_user_keys { &runs[..] } else { &[] };

@@ -23,7 +23,7 @@ pub struct TailWrite<'a> {
 }
 
 impl<'a> SortedTail<'a> {
-    /// The keys of `records` must be loaded.
+    /// The keys of `records` must be loaded. Without `has_user_keys`, only those of the records with system keys.
     pub fn new(records: &'a [LazyRecord], has_user_keys: bool) -> Self {
         let write_count = records.iter().map(|record| record.versions.get_write_count()).sum();
         let (mut writes, mut superseded) =

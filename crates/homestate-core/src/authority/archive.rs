@@ -97,7 +97,11 @@ impl Session {
 
     pub fn pop_reply(&mut self, progress: ArchiveProgress) -> Option<Message> {
         let is_withheld = self.is_withheld(progress);
-        self.outbox.pop_front_if(|reply| !is_withheld || matches!(reply, Message::AwaitingArchive))
+        let reply = self.outbox.pop_front_if(|reply| !is_withheld || matches!(reply, Message::AwaitingArchive));
+        if self.outbox.is_empty() {
+            self.outbox.shrink_to_fit();
+        }
+        reply
     }
 }
 

@@ -139,7 +139,16 @@ impl Session {
 
     /// Releases the replies of the round that has committed.
     pub fn confirm_replies(&mut self) {
-        self.outbox.extend(std::mem::take(&mut self.unconfirmed_replies));
+        let replies = std::mem::take(&mut self.unconfirmed_replies);
+        if self.outbox.is_empty() {
+            self.outbox = replies.into()
+        } else {
+            self.outbox.extend(replies)
+        }
+        // Most sessions are idle. Room for one message spares a lone request its allocation.
+        if self.inbox.is_empty() {
+            self.inbox.shrink_to(1);
+        }
         self.is_downloading = self.awaited_request_count == 0 && self.reupload.is_none() && self.download.is_some();
     }
 }

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use homestate_core::wire::Message;
+use homestate_core::{Position, wire::Message};
 use parking_lot::{Condvar, Mutex};
 
 /// A log chunk of the full size fills it.
@@ -33,6 +33,16 @@ struct Queue {
     byte_count: usize,
     /// The task that stopped reading because the inbox was full.
     reader: Option<Waker>,
+    /// From the last `Welcome`.
+    remote_head: Position,
+    /// The last bulk message was a log chunk that reached `remote_head`, so no other is likely to follow at once.
+    is_caught_up: bool,
+}
+
+impl Queue {
+    fn is_awaiting_message(&self) -> bool {
+        self.messages.is_empty() && !self.is_caught_up
+    }
 }
 
 impl Inbox {
@@ -49,6 +59,11 @@ impl Inbox {
 
     pub fn push_message(&self, message: Message, frame_bytes: usize) {
         let (mut queue, byte_count) = (self.queue.lock(), frame_bytes + size_of::<Message>());
+        match &message {
+            Message::Welcome(welcome) => (queue.remote_head, queue.is_caught_up) = (welcome.head, false),
+            Message::Log(chunk) => queue.is_caught_up = chunk.through.position >= queue.remote_head,
+            other => queue.is_caught_up &= other.get_bulk_bytes() == 0,
+        }
         queue.byte_count += byte_count;
         queue.messages.push_back((message, byte_count));
         self.message_added.notify_one();
@@ -60,18 +75,20 @@ impl Inbox {
 
     /// Removes all messages. Also returns whether they filled the inbox.
     pub fn take_messages(&self) -> (Vec<Message>, bool) {
-        let Queue { messages, byte_count, .. } = std::mem::take(&mut *self.queue.lock());
+        let mut queue = self.queue.lock();
+        let (messages, byte_count) = (std::mem::take(&mut queue.messages), std::mem::take(&mut queue.byte_count));
+        queue.reader = None;
         (messages.into_iter().map(|(message, _)| message).collect(), byte_count >= CAPACITY_BYTES)
     }
 
     /// Removes the messages that arrive without a pause, until a response, which must not wait for
-    /// those after it. The iterator blocks.
+    /// those after it. The iterator blocks, unless the log has arrived to its end.
     pub fn take_following_messages(&self) -> impl Iterator<Item = Message> {
         let (mut taken_bytes, deadline) = (0, Instant::now() + MAX_FOLLOWING_DURATION);
         std::iter::from_fn(move || {
             let mut queue = (taken_bytes < MAX_FOLLOWING_BYTES).then(|| self.queue.lock())?;
             let deadline = deadline.min(Instant::now() + MESSAGE_TIMEOUT);
-            self.message_added.wait_while_until(&mut queue, |queue| queue.messages.is_empty(), deadline);
+            self.message_added.wait_while_until(&mut queue, |queue| queue.is_awaiting_message(), deadline);
             let (message, byte_count) =
                 queue.messages.pop_front_if(|(message, _)| !matches!(message, Message::Response { .. }))?;
             (queue.byte_count, taken_bytes) = (queue.byte_count - byte_count, taken_bytes + byte_count);
@@ -100,5 +117,24 @@ mod tests {
         (0..4).for_each(|_| inbox.push_message(Message::BacklogEnd, MAX_FOLLOWING_BYTES / 3));
         assert_eq!(inbox.take_following_messages().count(), 3);
         assert!(!inbox.is_empty());
+    }
+
+    #[test]
+    fn a_step_waits_for_no_chunk_after_the_head() {
+        let inbox = Inbox::default();
+        let (features, generation, seen, partial) = Default::default();
+        let welcome = Message::Welcome(homestate_core::wire::Welcome { features, generation, head: 9, seen, partial });
+        let build_chunk = |position| {
+            let (after, epochs, records, assignments, required_head) = Default::default();
+            let through = homestate_core::Cursor { position, ..after };
+            Message::Log(homestate_core::wire::LogChunk { through, after, epochs, records, assignments, required_head })
+        };
+        let messages = [welcome.clone(), build_chunk(8), build_chunk(9), Message::BacklogEnd, welcome];
+        let is_awaiting = messages.map(|message| {
+            inbox.push_message(message, 0);
+            inbox.take_messages();
+            inbox.queue.lock().is_awaiting_message()
+        });
+        assert_eq!(is_awaiting, [true, true, false, false, true]);
     }
 }

@@ -7,6 +7,10 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use homestate::{
+    Device, Options, Role,
+    action::{Action, FileGuard, MemoryGuard, RollbackGuard},
+};
 use homestate_core::{DeviceId, contract::ActionState, item::PreparedWrite, request::Request, wire::Message};
 use homestate_net::Credentials;
 use serde_json::json;
@@ -100,6 +104,38 @@ async fn measure_gate_commits() {
         latencies[count / 2],
         latencies[count * 99 / 100]
     );
+}
+
+/// Compares the rollback guard's file, which is synced before each new action is sent, with a guard in memory.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn measure_guard_latency() {
+    const ACTION_COUNT: usize = 1000;
+    let cluster = Cluster::start().await;
+    for is_file in [true, false].repeat(3) {
+        let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);
+        let guard: Arc<dyn RollbackGuard> = if is_file {
+            Arc::new(FileGuard::new(root.path().join("guards")))
+        } else {
+            Arc::new(MemoryGuard::default())
+        };
+        let invite = cluster.admin.create_invite(household, "gisela", Role::Owner).await.unwrap();
+        let options = Options { guard, ..Options::default() };
+        let device = Device::join(root.path().join("store"), "hub", &invite, options).await.unwrap();
+        device.start_background_sync();
+        device.sync().await.unwrap();
+        let mut latencies = Vec::new();
+        for request_id in (0..ACTION_COUNT).map(|index| index.to_string()) {
+            let started_at = Instant::now();
+            device.submit_action(Action::new(&request_id, "book")).unwrap();
+            assert_eq!(device.wait_for_decision(&request_id).await.unwrap().state, ActionState::Committed);
+            latencies.push(started_at.elapsed());
+        }
+        device.close().await;
+        latencies.sort_unstable();
+        let (median, tail) = (latencies[ACTION_COUNT / 2], latencies[ACTION_COUNT * 99 / 100]);
+        println!("guard in {}: p50 {median:.2?}, p99 {tail:.2?}", if is_file { "a file" } else { "memory" });
+    }
 }
 
 /// A household of 4,000 writes, which a new device downloads in about 500 KB.

@@ -283,7 +283,7 @@ impl ItemView for Overlay<'_> {
 
     fn get_item(&mut self, key: &str) -> Result<Item> {
         if let Some(cached) = self.item_cache.get_item(key).cloned() {
-            debug_assert_eq!(Ok(&cached), self.load_item(key).as_ref(), "the cached item differs from the log's");
+            debug_assert_eq!(cached, self.load_item(key)?, "the cached item differs from the log's");
             return Ok(cached);
         }
         let item = self.load_item(key)?;

@@ -11,7 +11,8 @@
 //! | A task computes for milliseconds | The monitor thread |
 //!
 //! Sockets and timers are Tokio's. A single-threaded runtime serves as the *reactor*, which any idle thread polls.
-//! `schedule` has the policy, and `threads` carries it out.
+//! A task must not call `tokio::spawn` unless it has entered another runtime: the new task would delay the reactor.
+//! `schedule` has the policy, and `threads` carries it out. See `journal/threads.md`.
 
 mod alarm;
 mod schedule;
@@ -45,7 +46,7 @@ impl Executor {
         self.spawn_in(Queue::Live, future)
     }
 
-    /// As [`spawn`](Self::spawn), ahead of all other tasks. For a few tasks with short steps.
+    /// As [`spawn`](Self::spawn), ahead of the other tasks. For a few tasks with short steps.
     pub fn spawn_critical<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
         self.spawn_in(Queue::Critical, future)
     }

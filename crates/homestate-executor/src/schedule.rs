@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A busy thread polls the sockets this often, and a collector waits at most this long for live ones.
+/// A busy thread polls the sockets this often, and a collector waits at most this long for other tasks.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// A bulk step follows the live tasks that were queued up to this much later.
 const BULK_DELAY: Duration = Duration::from_millis(2);
@@ -99,11 +99,13 @@ impl<T> Schedule<T> {
 
     fn select_queue(&self, now: Instant) -> Option<Queue> {
         let live_time = self.get_queue_time(Queue::Live);
-        let is_collector_due = |time| live_time.is_none() || now >= time + POLL_INTERVAL.max(self.cycle);
+        let collector_time = self.get_queue_time(Queue::Collector);
         let is_bulk_due = |time| live_time.is_none_or(|live_time| live_time > time + BULK_DELAY);
-        if self.get_queue_time(Queue::Critical).is_some() {
+        if collector_time.is_some_and(|time| now >= time + POLL_INTERVAL.max(self.cycle)) {
+            Some(Queue::Collector)
+        } else if self.get_queue_time(Queue::Critical).is_some() {
             Some(Queue::Critical)
-        } else if self.get_queue_time(Queue::Collector).is_some_and(is_collector_due) {
+        } else if collector_time.is_some() && live_time.is_none() {
             Some(Queue::Collector)
         } else if self.get_queue_time(Queue::Bulk).is_some_and(is_bulk_due) {
             Some(Queue::Bulk)
@@ -218,6 +220,14 @@ mod tests {
         let now = start + 2 * BULK_DELAY;
         schedule.push_task(Live, Live, now);
         assert_actions(&mut schedule, now, &[POLL, run(Collector), run(Live), POLL, run(Bulk), run(Live)]);
+    }
+
+    #[test]
+    fn critical_tasks_do_not_starve_a_collector() {
+        let start = Instant::now();
+        let (mut schedule, _) = build_schedule(1, &[Critical, Critical, Collector], start);
+        assert_actions(&mut schedule, start, &[run(Critical)]);
+        assert_actions(&mut schedule, start + POLL_INTERVAL, &[POLL, run(Collector), run(Critical)]);
     }
 
     #[test]

@@ -76,11 +76,7 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
-        {
-            // An effect's task is spawned on the current runtime.
-            let _runtime = self.node.runtime.enter();
-            crate::outbox::observe_activation(&self.node, self.household);
-        }
+        crate::outbox::observe_activation(&self.node, self.household);
         let Err(error) = poll_fn(|context| self.poll_steps(context)).await else { return };
         if !matches!(error, HostError::Node(NodeError::Unavailable(_))) {
             tracing::error!(household = %self.household, %error, "closing the household's sessions");

@@ -83,7 +83,6 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn observe_append(&self, append: &Append) {
-        let _runtime = self.node.runtime.enter();
         crate::outbox::observe_append(self.node, self.household, append);
     }
 

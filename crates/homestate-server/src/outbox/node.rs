@@ -68,6 +68,8 @@ impl OutboxAuthority for NodeAuthority {
 }
 
 fn dispatch_effects(node: &Arc<Node>, household: HouseholdId) {
+    // The caller may be on the data path, where webhooks do not run.
+    let _runtime = node.runtime.enter();
     node.outbox.dispatch_effects(Arc::new(NodeAuthority(node.clone())), household);
 }
 

@@ -122,7 +122,7 @@ macro_rules! define_responses {
 define_operations! {
     Get "get" Get -> Item, DeviceAndCloud, "Read one key. An absent key has no versions and still has a token.";
     Get "list" List -> ItemPage, DeviceAndCloud, "Read the items under a prefix, one page at a time.";
-    Get "conflicts" ListConflicts -> ItemPage, Device, "Read the items that have concurrent versions.";
+    Get "conflicts" ListConflicts -> ItemPage, Device, "Read the items that have concurrent versions, one page at a time.";
     Get "unsynced" ListUnsynced -> UnsyncedItems, Device, "Read the items that have a write which is not yet in the cloud.";
     Get "changes" Changes -> ChangePage, DeviceAndCloud, "Read the items that changed after a cursor.";
     Post "put" Put -> Written, DeviceAndCloud, "Write one key.";

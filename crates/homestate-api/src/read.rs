@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, ops::Bound};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
 use homestate_core::{
     item, limits,
     system::get_purge_horizon,
@@ -19,10 +20,6 @@ use crate::{Error, Item, Result};
 
 const DEFAULT_PAGE_ITEMS: usize = 1_000;
 pub const MAX_PAGE_ITEMS: usize = 10_000;
-/// A page ends after the item with which its values reach this size.
-pub const MAX_PAGE_VALUE_BYTES: usize = 4 << 20;
-/// The items requested from the view at once, which bounds memory if values are large.
-const FETCH_ITEMS: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +36,37 @@ pub struct List {
     pub limit: Option<usize>,
     /// `next_page` of the previous page.
     pub page: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListConflicts {
+    /// The most items in the page: 1 to 10,000, by default 1,000.
+    pub limit: Option<usize>,
+    /// `next_page` of the previous page.
+    pub page: Option<String>,
+}
+
+impl ListConflicts {
+    /// `list` takes the last key of the previous page and the limit. It returns the conflicts, the token of its read,
+    /// and their last key if more follow.
+    pub fn read_page(
+        &self,
+        list: impl FnOnce(Option<String>, usize) -> Result<(Vec<item::Item>, ReadToken, Option<String>)>,
+    ) -> Result<ItemPage> {
+        let (first_token, after_key) = self.page.as_deref().map(decode_page).transpose()?.unzip();
+        let (items, token, last_key) = list(after_key, resolve_limit(self.limit)?)?;
+        if first_token
+            .as_ref()
+            .is_some_and(|first| (first.read.coverage, first.point.origin) != (Coverage::Conflicts, token.point.origin))
+        {
+            return Err(build_page_error());
+        }
+        let items = items.into_iter().map(|item| Item::new(item, token.point.clone())).collect();
+        let token = first_token.unwrap_or(token);
+        let next_page = last_key.map(|key| encode_page(&token, &key));
+        Ok(ItemPage { items, token: next_page.is_none().then_some(token), next_page })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -90,11 +118,14 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
         Some(text) => decode_page(text).map(|(token, key)| (token, Some(key)))?,
     };
     validate_token_prefix(&token, &request.prefix)?;
+    if token.read.coverage == Coverage::Conflicts {
+        return Err(build_page_error());
+    }
     token.point.check_origin(view)?;
     loop {
-        let fetch_count = FETCH_ITEMS.min(page.limit - page.items.len() + 1);
-        let items = view.list_items(&request.prefix, after_key.as_deref(), fetch_count)?;
-        let is_exhausted = items.len() < fetch_count;
+        // One item more than fits shows whether another page follows.
+        let fetch_count = if page.get_last_key_if_full().is_some() { 1 } else { page.limit - page.items.len() + 1 };
+        let (items, is_exhausted) = view.fetch_items(&request.prefix, after_key.as_deref(), fetch_count)?;
         for item in items {
             if let Some(last_key) = page.get_last_key_if_full() {
                 let next_page = Some(encode_page(&token, last_key));

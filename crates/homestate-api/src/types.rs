@@ -36,7 +36,6 @@ macro_rules! define_requests {
 }
 
 define_requests! {
-    pub struct ListConflicts {}
     pub struct ListUnsynced {}
     pub struct GetStatus {}
     pub struct Compact {}

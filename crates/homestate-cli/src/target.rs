@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
 use futures::StreamExt;
-use homestate_api::{Backend, FinishEffect, ItemPage, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects};
-use homestate_core::DeviceId;
+use homestate_api::{Backend, FinishEffect, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects};
+use homestate_core::{DeviceId, token::ReadToken};
 use tokio::task::JoinSet;
 
 use crate::{
@@ -138,15 +138,14 @@ impl Target {
         }
     }
 
-    /// Reads every page. The result has the token of the whole prefix.
-    pub async fn list_all_items(&self, prefix: &str) -> Result<ItemPage> {
-        let (mut items, mut page) = (Vec::new(), None);
+    /// Reads every page, and returns the token of the whole prefix.
+    pub async fn read_prefix_token(&self, prefix: &str) -> Result<Option<ReadToken>> {
+        let mut page = None;
         loop {
             let response = self.call(List { prefix: prefix.to_owned(), limit: Some(MAX_PAGE_ITEMS), page }).await?;
-            items.extend(response.items);
             page = response.next_page;
             if page.is_none() {
-                return Ok(ItemPage { items, token: response.token, next_page: None });
+                return Ok(response.token);
             }
         }
     }

@@ -10,6 +10,8 @@ pub const WRITE_OVERHEAD_BYTES: usize = 16;
 pub const MAX_READS_PER_ACTION: usize = 10_000;
 pub const MAX_DEVICES_PER_HOUSEHOLD: usize = 64;
 pub const MAX_NAME_BYTES: usize = 256;
+/// A page ends after the item with which its values reach this size.
+pub const MAX_PAGE_VALUE_BYTES: usize = 4 << 20;
 /// Bounds the decompressed values of one batch: one full transaction after a full batch.
 pub const MAX_BATCH_VALUE_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Bounds one encoded [`crate::wire::Message`].

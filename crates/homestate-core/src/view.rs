@@ -7,6 +7,9 @@ use crate::{
     token::{JournalRange, ReadPoint, SelectorSet},
 };
 
+/// Bounds the memory of [`ItemView::fetch_items`] on a view that does not know its values' sizes.
+const DEFAULT_FETCH_ITEMS: usize = 256;
+
 /// A consistent view of one household's items, on a device or at the authority.
 pub trait ItemView {
     /// Returns the writes that this view shows. At the authority every write has a position.
@@ -24,6 +27,15 @@ pub trait ItemView {
     /// Returns, in key order, the first `limit` items under `prefix` that are not absent and whose
     /// key is greater than `after_key`. System keys match only a system prefix.
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>>;
+
+    /// As [`Self::list_items`], for a caller that pages: it may return fewer items, to bound their memory. Also returns
+    /// whether no item follows them.
+    fn fetch_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<(Vec<Item>, bool)> {
+        let limit = limit.min(DEFAULT_FETCH_ITEMS);
+        let items = self.list_items(prefix, after_key, limit)?;
+        let is_exhausted = items.len() < limit;
+        Ok((items, is_exhausted))
+    }
 
     /// Calls `visit` for the puts and deletes that match `selectors` and have a position greater
     /// than `after` or none. Superseded writes may be omitted. The cost follows the writes after

@@ -8,7 +8,7 @@ use futures::{
 };
 use homestate::{Options, PageRequest, action::FileGuard};
 use homestate_core::{
-    contract::{Outcome, Report},
+    contract::{ActionId, Outcome, Report},
     escrow::BudgetDefinition,
 };
 use parking_lot::Mutex;
@@ -125,6 +125,17 @@ impl Device {
 
     pub fn list_conflicts(&self) -> Result<ItemList> {
         Ok(self.get_handle()?.list_conflicts("", &PageRequest::default())?.into())
+    }
+
+    /// Returns up to `limit` items after `after_key`, and about 4 MiB of values. It is empty after the last item. Only
+    /// the first page's token covers the prefix.
+    pub fn list_item_page(&self, prefix: String, after_key: Option<String>, limit: u32) -> Result<ItemList> {
+        Ok(self.get_handle()?.list_page(&prefix, &PageRequest { after_key, limit: Some(limit as usize) })?.into())
+    }
+
+    /// As `list_item_page`, for the items in conflict.
+    pub fn list_conflict_page(&self, after_key: Option<String>, limit: u32) -> Result<ItemList> {
+        Ok(self.get_handle()?.list_conflicts("", &PageRequest { after_key, limit: Some(limit as usize) })?.into())
     }
 
     /// Saves a put or a delete durably, and returns its version.
@@ -252,6 +263,13 @@ impl Device {
 
     pub fn list_actions(&self) -> Result<Vec<ActionStatus>> {
         Ok(self.get_handle()?.list_actions()?.into_iter().map(Into::into).collect())
+    }
+
+    /// Returns up to `limit` of the actions that follow `after`, the last one of the previous page.
+    pub fn list_action_page(&self, after: Option<ActionStatus>, limit: u32) -> Result<Vec<ActionStatus>> {
+        let after = after.map(|status| status.device.parse().map(|device| ActionId::new(&status.request_id, device)));
+        let statuses = self.get_handle()?.list_actions_page(after.transpose()?.as_ref(), limit as usize)?;
+        Ok(statuses.into_iter().map(Into::into).collect())
     }
 
     /// An action that was already sent stays held until the next sync.

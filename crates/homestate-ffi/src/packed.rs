@@ -23,6 +23,16 @@ impl Device {
         pack_record(&self.list_items(prefix)?)
     }
 
+    /// `list_item_page` as MessagePack.
+    pub fn list_packed_item_page(&self, prefix: String, after_key: Option<String>, limit: u32) -> Result<Vec<u8>> {
+        pack_record(&self.list_item_page(prefix, after_key, limit)?)
+    }
+
+    /// `list_conflict_page` as MessagePack.
+    pub fn list_packed_conflict_page(&self, after_key: Option<String>, limit: u32) -> Result<Vec<u8>> {
+        pack_record(&self.list_conflict_page(after_key, limit)?)
+    }
+
     /// `list_conflicts` as MessagePack.
     pub fn list_packed_conflicts(&self) -> Result<Vec<u8>> {
         pack_record(&self.list_conflicts()?)

@@ -64,7 +64,7 @@ pub enum DeviceCommand {
 pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output> {
     match command {
         DeviceCommand::Join(join) => store::run_join(join.arguments, &join.directory).await,
-        DeviceCommand::Item(command) => item::run_command(command).await,
+        DeviceCommand::Item(command) => item::run_command(command, is_json).await,
         DeviceCommand::Import(import) => transfer::run_import(import.arguments, &import.directory).await,
         DeviceCommand::Export(directory) => transfer::run_export(&Target::open(&directory)?).await,
         DeviceCommand::Sync(sync) => store::run_sync(sync.arguments, &Target::open(&sync.directory)?).await,

@@ -53,6 +53,12 @@ pub fn run_command(command: Command, is_json: bool) -> Result<Output> {
 }
 
 fn run_on_runtime(command: impl Future<Output = Result<Output>>) -> Result<Output> {
+    // Requests move between threads, and each thread's arena would keep the memory of its largest page.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: the call takes no pointers.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 2);
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let result = runtime.block_on(async {
         // With a handler, a write past the file size limit is an error and does not kill the process.

@@ -1,15 +1,17 @@
 //! `import` and `export`, in the JSON Lines format of the device library.
 
 use std::{
-    io::{self, BufReader, BufWriter, Read, Write},
+    io::{self, BufReader, BufWriter, Read, Seek, Write},
     path::PathBuf,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
+use futures::TryStreamExt;
+use tempfile::SpooledTempFile;
 
 use crate::{
-    input,
+    input::{self, CHUNK_BYTES},
     output::Output,
     progress::ProgressLine,
     target::{DirectoryArgs, Target},
@@ -25,27 +27,30 @@ pub struct ImportArgs {
     file: PathBuf,
 }
 
-struct ProgressReader<'a> {
-    remaining: &'a [u8],
-    total_bytes: usize,
+struct ProgressReader {
+    spool: SpooledTempFile,
+    total_bytes: u64,
     progress: ProgressLine,
 }
 
-impl Read for ProgressReader<'_> {
+impl Read for ProgressReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.progress.update(&format!("Importing: {}%", 100 - 100 * self.remaining.len() / self.total_bytes.max(1)));
-        self.remaining.read(buffer)
+        self.progress.update(&format!("Importing: {}%", 100 * self.spool.stream_position()? / self.total_bytes.max(1)));
+        self.spool.read(buffer)
     }
 }
 
 pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Result<Output> {
-    let text = input::read_text(&arguments.file)?;
+    // The store is opened only afterwards, because the input may come from a command that has it open.
+    let mut spool = input::create_spool(directory.get_path());
+    input::copy_text(&arguments.file, &mut spool)?;
+    let total_bytes = spool.stream_position()?;
+    spool.rewind()?;
     let result = match &Target::open(directory)? {
-        Target::Daemon(client) => client.import_lines(text).await,
+        Target::Daemon(client) => client.import_lines(spool).await,
         Target::Local(backend) => {
-            let reader =
-                ProgressReader { remaining: text.as_bytes(), total_bytes: text.len(), progress: ProgressLine::start() };
-            backend.import_lines(BufReader::with_capacity(1 << 16, reader))
+            let reader = ProgressReader { spool, total_bytes, progress: ProgressLine::start() };
+            backend.import_lines(BufReader::with_capacity(CHUNK_BYTES, reader))
         }
     };
     let imported = result.with_context(|| format!("cannot import {}", input::describe_path(&arguments.file)))?;
@@ -53,9 +58,14 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
 }
 
 pub async fn run_export(target: &Target) -> Result<Output> {
-    let mut output = BufWriter::with_capacity(1 << 16, io::stdout());
+    let mut output = BufWriter::with_capacity(CHUNK_BYTES, io::stdout());
     match target {
-        Target::Daemon(client) => output.write_all(&client.export_lines().await?)?,
+        Target::Daemon(client) => {
+            let mut chunks = client.export_lines().await?;
+            while let Some(chunk) = chunks.try_next().await? {
+                output.write_all(&chunk)?;
+            }
+        }
         Target::Local(backend) => drop(backend.get_device().export(&mut output).map_err(|error| match error {
             homestate::Error::Io(error) => anyhow::Error::from(error),
             other => other.into(),

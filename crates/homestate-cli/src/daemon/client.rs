@@ -1,12 +1,13 @@
 //! The client through which commands reach a running daemon.
 
-use std::time::Duration;
+use std::{io::Read, time::Duration};
 
+use axum::body::Body;
 use bytes::Bytes;
 use eventsource_stream::Eventsource;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use homestate_api::{Error, ErrorCode, Imported, Operation, PendingEffect, Result, StreamEffects};
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::{Method, Request, body::Incoming, header};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::Endpoint;
+use crate::input::CHUNK_BYTES;
 
 /// A request may take any time, but a running daemon answers a probe at once. A stopped one still accepts connections.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,7 +25,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct DaemonClient {
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<HttpConnector, Body>,
     base_url: String,
     authorization: String,
     pid: u32,
@@ -46,12 +48,19 @@ impl DaemonClient {
         read_json(self.send_request(Method::POST, O::NAME, body.into()).await?).await
     }
 
-    pub async fn import_lines(&self, lines: String) -> Result<Imported> {
-        read_json(self.send_request(Method::POST, "import", lines.into()).await?).await
+    /// `lines` is a local file, so reading it does not block for long.
+    pub async fn import_lines(&self, mut lines: impl Read + Send + 'static) -> Result<Imported> {
+        let chunks = std::iter::from_fn(move || {
+            let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+            let result = lines.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
+            result.map(|byte_count| (byte_count > 0).then_some(chunk)).transpose()
+        });
+        read_json(self.send_request(Method::POST, "import", Body::from_stream(stream::iter(chunks))).await?).await
     }
 
-    pub async fn export_lines(&self) -> Result<Bytes> {
-        read_bytes(self.send_request(Method::GET, "export", Bytes::new()).await?).await
+    pub async fn export_lines(&self) -> Result<impl Stream<Item = Result<Bytes>> + Unpin + use<>> {
+        let body = self.send_request(Method::GET, "export", Body::empty()).await?;
+        Ok(body.into_data_stream().map_err(build_transport_error))
     }
 
     /// Registers the caller as an effect handler before it returns.
@@ -60,18 +69,18 @@ impl DaemonClient {
         request: &StreamEffects,
     ) -> Result<impl Stream<Item = Result<PendingEffect>> + Unpin + use<>> {
         let query = serde_urlencoded::to_string(request).map_err(Error::invalid_input)?;
-        let body = self.send_request(Method::GET, &format!("effect/stream?{query}"), Bytes::new()).await?;
+        let body = self.send_request(Method::GET, &format!("effect/stream?{query}"), Body::empty()).await?;
         Ok(body.into_data_stream().eventsource().map(|event| {
             serde_json::from_str(&event.map_err(build_transport_error)?.data).map_err(build_transport_error)
         }))
     }
 
-    async fn send_request(&self, method: Method, path: &str, body: Bytes) -> Result<Incoming> {
+    async fn send_request(&self, method: Method, path: &str, body: Body) -> Result<Incoming> {
         let request = Request::builder()
             .method(method)
             .uri(format!("{}/{path}", self.base_url))
             .header(header::AUTHORIZATION, &self.authorization)
-            .body(Full::new(body))
+            .body(body)
             .map_err(Error::invalid_input)?;
         // A request that a stopped daemon has received would run when it resumes.
         self.probe_daemon("the request was not sent").await?;
@@ -87,7 +96,7 @@ impl DaemonClient {
 
     /// Any response counts. A failed connection is left for the request itself to report.
     async fn probe_daemon(&self, consequence: &str) -> Result<()> {
-        let request = Request::head(&self.base_url).body(Full::default()).map_err(Error::invalid_input)?;
+        let request = Request::head(&self.base_url).body(Body::empty()).map_err(Error::invalid_input)?;
         timeout(PROBE_TIMEOUT, self.client.request(request)).await.map(drop).map_err(|_| {
             let message = format!("the daemon (pid {}) did not respond within {PROBE_TIMEOUT:?}", self.pid);
             Error::new(ErrorCode::Unavailable, format!("{message}; {consequence}"))

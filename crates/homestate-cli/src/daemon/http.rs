@@ -7,7 +7,6 @@ use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    body::to_bytes,
     extract::{Path, Request, State},
     http::{HeaderMap, header, uri::Authority},
     middleware::{self, Next},
@@ -19,7 +18,7 @@ use axum::{
 };
 use futures::StreamExt;
 use homestate_api::{
-    Error, ErrorCode, Imported, Result, Scope,
+    Error, ErrorCode, Result, Scope,
     http::{
         MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_connection, serve_operation,
         verify_bearer_token,
@@ -27,10 +26,10 @@ use homestate_api::{
 };
 use tokio::{net::TcpListener, time::timeout};
 
+use super::transfer::{export_lines, import_lines};
 use crate::local::LocalBackend;
 
 const CALLER_HEADER: &str = "homestate-caller";
-const MAX_IMPORT_BYTES: usize = 1 << 30;
 const MEMORY_BUDGET_BYTES: usize = 64 << 20;
 /// A connection that sends nothing is closed after this long, so that idle ones cannot use up the descriptors.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,15 +70,6 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
 async fn authenticate_request(State(token): State<Arc<str>>, request: Request, next: Next) -> Result<Response> {
     verify_bearer_token(request.headers(), &token)?;
     Ok(next.run(request).await)
-}
-
-async fn import_lines(State(backend): State<LocalBackend>, request: Request) -> Result<Json<Imported>> {
-    let body = to_bytes(request.into_body(), MAX_IMPORT_BYTES).await.map_err(Error::invalid_input)?;
-    backend.import_lines(&body[..]).map(Json)
-}
-
-async fn export_lines(State(backend): State<LocalBackend>) -> Result<Response> {
-    Ok(([(header::CONTENT_TYPE, "application/jsonl")], backend.export_lines()?).into_response())
 }
 
 async fn handle_operation(

@@ -4,6 +4,7 @@ mod client;
 mod console;
 mod endpoint;
 mod http;
+mod transfer;
 
 use std::{
     net::{SocketAddr, ToSocketAddrs},

@@ -113,10 +113,9 @@ impl LocalBackend {
         Ok(Imported { imported_writes: block_in_place(|| self.device.import(input)).map_err(convert_error)? })
     }
 
-    pub fn export_lines(&self) -> Result<Vec<u8>> {
-        let mut lines = Vec::new();
-        block_in_place(|| self.device.export(&mut lines)).map_err(convert_error)?;
-        Ok(lines)
+    /// Blocks until `output` has taken every line.
+    pub fn export_lines(&self, output: impl std::io::Write) -> Result<()> {
+        self.device.export(output).map(drop).map_err(convert_error)
     }
 
     /// Returns the device for an operation that needs the cloud.
@@ -186,10 +185,13 @@ impl LocalBackend {
             Request::Put(put) => Written { version: self.save_writes(put.into())?.versions[0] }.into(),
             Request::Delete(delete) => Written { version: self.save_writes(delete.into())?.versions[0] }.into(),
             Request::Write(write) => self.save_writes(write)?.into(),
-            Request::ListConflicts(_) => {
-                let page = device.list_conflicts("", &PageRequest::default())?;
-                let items = page.items.into_iter().map(|item| Item::new(item, page.token.point.clone())).collect();
-                ItemPage { items, token: Some(page.token), next_page: None }.into()
+            Request::ListConflicts(request) => {
+                let list = |after_key, limit| {
+                    let request = PageRequest { after_key, limit: Some(limit) };
+                    let page = device.list_conflicts("", &request).map_err(convert_error)?;
+                    Ok((page.items, page.token, page.next_after_key))
+                };
+                request.read_page(list)?.into()
             }
             Request::ListUnsynced(_) => device.read(list_unsynced_items)?.into(),
             Request::GetStatus(_) => self.get_status()?.into(),

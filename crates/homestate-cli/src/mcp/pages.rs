@@ -26,11 +26,17 @@ struct Entry {
     token: Option<ReadToken>,
 }
 
+#[derive(Clone)]
+enum PageRequest {
+    Prefix(List),
+    Conflicts(ListConflicts),
+}
+
 #[derive(Default)]
 pub struct PagedRead {
     entries: VecDeque<Entry>,
     /// The request for the items after `entries`.
-    next_request: Option<List>,
+    next_request: Option<PageRequest>,
     /// Is declared with the last page.
     token: Option<ReadToken>,
     is_single_key: bool,
@@ -48,12 +54,33 @@ impl PagedRead {
         // A change cursor is a read of the prefix that returned no items.
         let changes = target.call(Changes { prefix: prefix.clone(), ..Changes::default() }).await?;
         reads.declare_read(changes.cursor.parse()?);
-        Ok(Self { next_request: Some(List { prefix, ..List::default() }), ..Self::default() })
+        Ok(Self { next_request: Some(PageRequest::Prefix(List { prefix, ..List::default() })), ..Self::default() })
     }
 
     pub async fn start_conflicts(target: &Target) -> Result<Self> {
-        let items = target.call(ListConflicts {}).await?.items;
-        Ok(Self { entries: items.into_iter().flat_map(split_item).collect(), ..Self::default() })
+        let mut read = Self::default();
+        read.fetch_entries(target, PageRequest::Conflicts(ListConflicts::default())).await?;
+        Ok(read)
+    }
+
+    async fn fetch_entries(&mut self, target: &Target, request: PageRequest) -> Result<()> {
+        let items = match request {
+            PageRequest::Prefix(request) => {
+                let page = target.call(request.clone()).await?;
+                self.token = page.token;
+                self.next_request =
+                    page.next_page.map(|page| PageRequest::Prefix(List { page: Some(page), ..request }));
+                page.items
+            }
+            PageRequest::Conflicts(request) => {
+                let page = target.call(request).await?;
+                self.next_request =
+                    page.next_page.map(|page| PageRequest::Conflicts(ListConflicts { limit: None, page: Some(page) }));
+                page.items
+            }
+        };
+        self.entries.extend(items.into_iter().flat_map(split_item));
+        Ok(())
     }
 
     pub fn is_finished(&self) -> bool {
@@ -62,10 +89,7 @@ impl PagedRead {
 
     pub async fn take_page(&mut self, target: &Target, reads: &mut ReadLog) -> Result<Value> {
         if let Some(request) = self.next_request.clone().filter(|_| self.entries.is_empty()) {
-            let page = target.call(request.clone()).await?;
-            self.entries.extend(page.items.into_iter().flat_map(split_item));
-            self.token = page.token;
-            self.next_request = page.next_page.map(|page| List { page: Some(page), ..request });
+            self.fetch_entries(target, request).await?;
         }
         let (mut documents, mut byte_count) = (Vec::new(), 0);
         while let Some(entry) =

@@ -86,7 +86,7 @@ impl ReadLog {
                 continue;
             }
             // The list comes first, so that the changes cover everything that its token covers.
-            let renewed = target.list_all_items(prefix).await?.token;
+            let renewed = target.read_prefix_token(prefix).await?;
             let request =
                 Changes { prefix: prefix.clone(), after: Some(token.to_string()), limit: Some(MAX_PAGE_ITEMS) };
             let changes = target.call(request).await?;

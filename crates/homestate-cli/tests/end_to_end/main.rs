@@ -17,6 +17,7 @@ mod guard;
 mod http;
 mod items;
 mod join;
+mod large_results;
 mod latency;
 mod life_cycle;
 mod mcp;

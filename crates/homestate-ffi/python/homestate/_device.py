@@ -27,6 +27,8 @@ Path = str | os.PathLike[str]
 
 # Python handles a signal only between two foreign calls.
 _WATCH_POLL_MS = 200
+_PAGE_ITEMS = 10_000
+_PAGE_ACTIONS = 1_000
 
 
 def _build_write(key: str, value: Value | None, replaces: Read | None) -> ffi.Write:
@@ -42,6 +44,13 @@ def _encode_put_value(value: Value) -> bytes:
 def _unpack_list(packed: bytes) -> ItemList:
     items, token = msgpack.unpackb(packed, use_list=False)
     return ItemList(list(map(Item, items)), token)
+
+
+def _iterate_pages(read_page: Callable[[str | None], bytes]) -> Iterator[Item]:
+    after_key = None
+    while items := _unpack_list(translate_errors(read_page)(after_key)).items:
+        after_key = items[-1].key
+        yield from items
 
 
 def _convert_path(path: Path | None) -> str | None:
@@ -126,6 +135,14 @@ class Device:
     @translate_errors
     def list_conflicts(self) -> ItemList:
         return _unpack_list(self._device.list_packed_conflicts())
+
+    def iterate_items(self, prefix: str = "") -> Iterator[Item]:
+        """As `list`, with one page in memory at a time. Each page is read when it is reached."""
+        return _iterate_pages(lambda after_key: self._device.list_packed_item_page(prefix, after_key, _PAGE_ITEMS))
+
+    def iterate_conflicts(self) -> Iterator[Item]:
+        """As `list_conflicts`, with one page in memory at a time."""
+        return _iterate_pages(lambda after_key: self._device.list_packed_conflict_page(after_key, _PAGE_ITEMS))
 
     @translate_errors
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> str:
@@ -232,6 +249,13 @@ class Device:
     @translate_errors
     def list_actions(self) -> builtins.list[ffi.ActionStatus]:
         return self._device.list_actions()
+
+    def iterate_actions(self) -> Iterator[ffi.ActionStatus]:
+        """As `list_actions`, with one page in memory at a time."""
+        after = None
+        while statuses := translate_errors(self._device.list_action_page)(after, _PAGE_ACTIONS):
+            after = statuses[-1]
+            yield from statuses
 
     @translate_errors
     def cancel_action(self, request_id: str) -> ffi.ActionStatus:

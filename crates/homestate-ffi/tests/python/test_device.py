@@ -33,6 +33,26 @@ def test_transaction_saves_all_writes_or_none(laptop: homestate.Device) -> None:
     assert [item.text for item in laptop.list("a/")] == ["one", "two"]
 
 
+def test_iterators_return_every_page(
+    laptop: homestate.Device, phone: homestate.Device, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("homestate._device._PAGE_ITEMS", 2)
+    monkeypatch.setattr("homestate._device._PAGE_ACTIONS", 2)
+    keys = [f"note/{index}" for index in range(5)]
+    for key in keys:
+        laptop.put(key, "laptop")
+        phone.put(key, "phone")
+        laptop.submit_action(Action(key, "remind"), offline=True)
+    laptop.put("other", "outside the prefix")
+    phone.sync()
+    laptop.sync()
+    assert [item.key for item in laptop.iterate_items("note/")] == keys
+    assert [item.key for item in laptop.iterate_conflicts()] == keys
+    assert [status.request_id for status in laptop.iterate_actions()] == keys
+    with pytest.raises(homestate.InvalidInputError):
+        next(laptop.iterate_items("\n"))
+
+
 def test_watch_yields_pushed_writes_and_deletes(laptop: homestate.Device, phone: homestate.Device) -> None:
     laptop.set_background_sync(True)
     changes = laptop.watch("rule/", timeout_s=120)

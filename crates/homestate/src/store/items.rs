@@ -52,6 +52,7 @@ pub struct ItemRead {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageRequest {
     pub after_key: Option<String>,
+    /// A page with a limit also ends after the item with which its values reach 4 MiB.
     pub limit: Option<usize>,
 }
 
@@ -178,9 +179,10 @@ impl StoreTransaction<'_> {
         if limit == 0 {
             return Err(Error::from_invalid_input("limit is 0; a page has at least one item"));
         }
-        let mut items = self.find_items(prefix, page.after_key.as_deref(), limit.saturating_add(1), filter)?;
-        let next_after_key = (items.len() > limit).then(|| items[limit - 1].key.clone());
-        items.truncate(limit);
+        let max_value_bytes = page.limit.map_or(usize::MAX, |_| limits::MAX_PAGE_VALUE_BYTES);
+        let (items, is_exhausted) =
+            self.find_items(prefix, page.after_key.as_deref(), limit, max_value_bytes, filter)?;
+        let next_after_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
         let coverage = match (filter, &page.after_key) {
             (RowFilter::Conflicts, _) => Coverage::Conflicts,
             (RowFilter::All, None) => Coverage::AllItems,

@@ -7,14 +7,20 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     item::{Item, LiveVersion},
+    limits::MAX_PAGE_VALUE_BYTES,
 };
 
 use super::{
     StoreTransaction,
     index::{self, IndexRow, KeyRange, RowFilter},
+    item_cache::ReadAhead,
     pending, records,
 };
 use crate::{Error, Result};
+
+/// They bound the memory of a read of many items. A larger read decompresses each record fewer times.
+pub(super) const BULK_READ_ITEMS: usize = 50_000;
+pub(super) const BULK_READ_VALUE_BYTES: usize = 16 << 20;
 
 /// Stands for the delete marker that the authority will place before a put from below the purge horizon.
 const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
@@ -38,26 +44,56 @@ fn build_live_version(header: &WriteHeader<'_>, value: &[u8], position: Option<P
 }
 
 impl StoreTransaction<'_> {
-    /// Returns the first `limit` items under `prefix` and after `after_key` that are not absent.
+    /// Returns the first `limit` items under `prefix` and after `after_key` that are not absent, or fewer once their
+    /// values reach `max_value_bytes`. Also returns whether no item follows them.
     pub(super) fn find_items(
         &mut self,
         prefix: &str,
         after_key: Option<&str>,
         limit: usize,
+        max_value_bytes: usize,
         filter: RowFilter,
-    ) -> Result<Vec<Item>> {
+    ) -> Result<(Vec<Item>, bool)> {
         self.flush_index()?;
-        let mut rows = Vec::new();
+        let (mut rows, mut value_bytes, mut is_exhausted) = (Vec::new(), 0, true);
         index::scan_rows(self.connection, &KeyRange::for_prefix(prefix, after_key), filter, |key, row, _| {
-            if rows.len() >= limit {
+            if row.is_absent(&self.state) {
+                return ControlFlow::Continue(());
+            }
+            if rows.len() >= limit || value_bytes >= max_value_bytes {
+                is_exhausted = false;
                 return ControlFlow::Break(());
             }
-            if !row.is_absent(&self.state) {
-                rows.push((key.to_owned(), row));
-            }
+            let entries = row.iter_visible(self.state.head.position);
+            value_bytes += entries.filter_map(|entry| entry.value_bytes).map(|bytes| bytes as usize).sum::<usize>();
+            rows.push((key.to_owned(), row));
             ControlFlow::Continue(())
         })?;
-        self.load_items(rows)
+        Ok((self.load_items(rows)?, is_exhausted))
+    }
+
+    /// As [`Self::find_items`] for a page of user items. Items that were written in another order than their keys' are
+    /// spread over the log, so after the first page it reads ahead, and keeps the rest for the next calls.
+    pub(super) fn fetch_page(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        limit: usize,
+    ) -> Result<(Vec<Item>, bool)> {
+        let Some(after_key) = after_key.filter(|_| self.item_cache.has_capacity()) else {
+            return self.find_items(prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All);
+        };
+        let mut read_ahead = match self.item_cache.read_ahead.take().filter(|cached| cached.covers(prefix, after_key)) {
+            Some(cached) => cached,
+            None => {
+                let (items, is_exhausted) =
+                    self.find_items(prefix, Some(after_key), BULK_READ_ITEMS, BULK_READ_VALUE_BYTES, RowFilter::All)?;
+                ReadAhead::new(prefix, after_key, items, is_exhausted)
+            }
+        };
+        let (items, is_exhausted) = read_ahead.read_items(after_key, limit);
+        self.item_cache.read_ahead = (!is_exhausted).then_some(read_ahead);
+        Ok((items, is_exhausted))
     }
 
     /// Returns one item for each row.

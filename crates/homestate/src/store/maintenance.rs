@@ -69,6 +69,7 @@ impl Store {
             self.continue_compaction(&mut pass)?;
             self.writer.lock().limit_wal()?;
         }
+        let _excluded_snapshots = self.snapshot_lock.write();
         let writer = self.writer.lock();
         let _excluded_reader = self.reader.lock();
         database::release_disk_space(writer.get_idle_connection()?).map(drop)

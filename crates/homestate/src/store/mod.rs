@@ -52,7 +52,7 @@ use std::{
 
 use homestate_core::{HouseholdId, Principal};
 use homestate_net::DeviceIdentity;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rusqlite::Connection;
 use tokio::sync::watch;
 
@@ -78,6 +78,8 @@ const READ_CACHE_KIB: u32 = 512;
 pub struct Store {
     /// Opened by the first read that finds the writer busy.
     reader: Mutex<Option<Connection>>,
+    /// Shared by the connections of [`Self::read_snapshot`]. It is locked before `writer`.
+    snapshot_lock: RwLock<()>,
     writer: Mutex<Writer>,
     compaction: Mutex<Option<CompactionPass>>,
     /// Readable without waiting for a lock.
@@ -182,6 +184,7 @@ impl Store {
             is_repairing: AtomicBool::new(State::load(&connection)?.is_repairing),
             rebuild_count: AtomicU64::new(0),
             reader: Mutex::new(None),
+            snapshot_lock: RwLock::new(()),
             writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024 / 2))?),
             compaction: Mutex::new(None),
             is_maintenance_due: AtomicBool::new(true),
@@ -260,12 +263,24 @@ impl Store {
         let mut reader = self.reader.lock();
         let connection = match &mut *reader {
             Some(reader) => reader,
-            unopened => {
-                let connection = files.connect(READ_CACHE_KIB)?;
-                connection.pragma_update(None, "query_only", true)?;
-                unopened.insert(connection)
-            }
+            unopened => unopened.insert(open_read_connection(files)?),
         };
+        self.read_connection(connection, read)
+    }
+
+    /// As [`Self::read`], on a connection of its own, so that `read` may take any time.
+    fn read_snapshot<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        let Some(files) = &self.files else { return self.read(read) };
+        let _shared = self.snapshot_lock.read();
+        let connection = open_read_connection(files)?;
+        self.read_connection(&connection, read)
+    }
+
+    fn read_connection<T>(
+        &self,
+        connection: &Connection,
+        read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
+    ) -> Result<T> {
         let _scope = ReadScope::begin(connection)?;
         read(&mut StoreTransaction::new(self, connection, &mut Default::default(), State::load(connection)?, None))
     }
@@ -292,6 +307,12 @@ impl Store {
         }
         Ok(result)
     }
+}
+
+fn open_read_connection(files: &Files) -> Result<Connection> {
+    let connection = files.connect(READ_CACHE_KIB)?;
+    connection.pragma_update(None, "query_only", true)?;
+    Ok(connection)
 }
 
 /// A transaction of the read connection that ends when dropped. Unlike rusqlite's, it uses cached statements.

@@ -298,11 +298,16 @@ impl ItemView for StoreTransaction<'_> {
         if let Some(items) = self.item_cache.get_listing(prefix).filter(|_| is_complete) {
             return Ok(items.to_vec());
         }
-        let items = self.find_items(prefix, after_key, limit, RowFilter::All)?;
+        let (items, _) = self.find_items(prefix, after_key, limit, usize::MAX, RowFilter::All)?;
         if is_complete {
             self.item_cache.insert_listing(prefix, &items);
         }
         Ok(items)
+    }
+
+    fn fetch_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<(Vec<Item>, bool)> {
+        self.check_complete()?;
+        Ok(self.fetch_page(prefix, after_key, limit)?)
     }
 
     fn read_initial_policy(&mut self) -> core::Result<Option<Vec<u8>>> {

@@ -13,15 +13,16 @@ use homestate_core::{
     contract::JsonText,
     item::{Item, LiveVersion},
     limits,
-    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Store, StoreTransaction, Write};
+use super::{
+    Store, StoreTransaction, Write,
+    index::RowFilter,
+    loader::{BULK_READ_ITEMS, BULK_READ_VALUE_BYTES},
+};
 use crate::{Error, Result};
 
-/// Bounds the memory of an export. A larger page decompresses each record fewer times.
-const EXPORT_PAGE_ITEMS: usize = 4096;
 /// JSON escapes a control character in six bytes.
 const MAX_LINE_BYTES: u64 = 7 * limits::MAX_VALUE_BYTES as u64;
 
@@ -105,17 +106,25 @@ impl Store {
         })
     }
 
-    /// Writes one snapshot of all items to `output`, and returns the number of lines.
+    /// Writes one snapshot of all items to `output`, and returns the number of lines. A slow `output` delays no
+    /// read or write of the store.
     pub fn export(&self, mut output: impl io::Write) -> Result<u64> {
-        self.read(|transaction| {
+        self.read_snapshot(|transaction| {
+            transaction.check_complete()?;
             let (mut after_key, mut line_count) = (None, 0);
             loop {
-                let mut items = transaction.list_items("", after_key.as_deref(), EXPORT_PAGE_ITEMS)?;
+                let (mut items, is_exhausted) = transaction.find_items(
+                    "",
+                    after_key.as_deref(),
+                    BULK_READ_ITEMS,
+                    BULK_READ_VALUE_BYTES,
+                    RowFilter::All,
+                )?;
                 for item in &items {
                     Self::write_export_lines(item, &mut output)?;
                     line_count += item.versions.len() as u64;
                 }
-                match items.pop() {
+                match items.pop().filter(|_| !is_exhausted) {
                     Some(last) => after_key = Some(last.key),
                     None => return Ok(output.flush().map(|()| line_count)?),
                 }

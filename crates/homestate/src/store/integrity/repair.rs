@@ -67,6 +67,7 @@ impl Store {
     }
 
     fn verify_pages(&self) -> Result<Verification> {
+        let _excluded_snapshots = self.snapshot_lock.write();
         let (writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
         let mut verification = Verification::default();
         if let Some(files) = &self.files {
@@ -135,6 +136,7 @@ impl Store {
     /// Returns whether the database was rebuilt.
     fn repair_files(&self, files: &Files) -> Result<bool> {
         let mut compaction = self.compaction.lock();
+        let _excluded_snapshots = self.snapshot_lock.write();
         let (mut writer, mut reader) = (self.writer.lock(), self.reader.lock());
         if !empty_wal(&writer) {
             let database = files.open_database()?;

@@ -1,0 +1,94 @@
+//! Lists, conflicts, imports and exports that take several pages or chunks.
+
+use std::{io::Read, process::Stdio};
+
+use serde_json::{Value, json};
+
+use crate::{http::HttpClient, support::*};
+
+/// Three pages by their values, written in another order than their keys'.
+const ITEM_COUNT: usize = 2500;
+
+fn build_key(index: usize) -> String {
+    format!("item/{index:04}")
+}
+
+fn build_lines(value: &str) -> String {
+    let build_line = |index| json!({ "key": build_key(index * 997 % ITEM_COUNT), "value": value }).to_string() + "\n";
+    (0..ITEM_COUNT).map(build_line).collect()
+}
+
+fn list_keys(page: &Value) -> Vec<String> {
+    page["items"].as_array().unwrap().iter().map(|item| item["key"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn commands_stream_every_item_with_and_without_a_daemon() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    let _daemon = phone.start_daemon(&[]);
+    // A character straddles the input's chunks.
+    let lines = build_lines(&"€".repeat(1300));
+    let expected_keys: Vec<_> = (0..ITEM_COUNT).map(build_key).collect();
+    for device in [&phone, &laptop] {
+        device
+            .run_with_input(&["import", "-"], [lines.as_bytes(), b"\xff"].concat())
+            .expect_error("line 2501 is not valid");
+        device.run_with_input(&["import", "-"], format!("{lines}{{")).expect_error("line 2501");
+        assert_eq!(list_keys(&device.call(&["list"])), [""; 0]);
+        device.run_with_input(&["import", "-"], &lines).expect_json(0);
+        let list = device.call(&["list", "item/"]);
+        assert!(list_keys(&list) == expected_keys && list["token"].is_string());
+        let mut sorted_lines: Vec<_> = lines.lines().collect();
+        sorted_lines.sort_unstable();
+        assert!(device.run(&["export"]).stdout.lines().eq(sorted_lines));
+    }
+    sync_devices(&[&laptop, &phone, &laptop]);
+    for device in [&phone, &laptop] {
+        assert!(list_keys(&device.call(&["conflicts"])) == expected_keys);
+    }
+}
+
+#[test]
+fn unread_output_blocks_no_write() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.run_with_input(&["import", "-"], build_lines(&"x".repeat(10_000))).expect_json(0);
+    let count_lines_around_put = |command: &str, key: &str| {
+        let mut process = Process(laptop.build_command(PROGRAM).arg(command).stdout(Stdio::piped()).spawn().unwrap());
+        let (mut stdout, mut text) = (process.0.stdout.take().unwrap(), String::new());
+        stdout.read_exact(&mut [0]).unwrap();
+        laptop.call(&["put", key, "value"]);
+        stdout.read_to_string(&mut text).unwrap();
+        assert!(process.0.wait().unwrap().success());
+        text.lines().count()
+    };
+    assert_eq!(count_lines_around_put("list", "first"), ITEM_COUNT);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    assert_eq!(count_lines_around_put("export", "last"), ITEM_COUNT + 1, "an export is one snapshot");
+}
+
+#[test]
+fn pages_show_writes_between_them_and_a_cursor_fits_only_its_operation() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    for device in [&laptop, &phone] {
+        device.run_with_input(&["import", "-"], build_lines("old")).expect_json(0);
+    }
+    sync_devices(&[&phone, &laptop]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let client = HttpClient::for_daemon(&daemon);
+    let read_page = |name, previous: &Value| client.post(name, json!({ "limit": 1, "page": previous["next_page"] }));
+    let first = read_page("list", &Value::Null);
+    let second = read_page("list", &first);
+    let third = read_page("list", &second);
+    assert_eq!(list_keys(&read_page("list", &first)), [build_key(1)], "a page can be read again");
+    client.post("delete", json!({ "key": build_key(2), "replaces": third["items"][0]["token"] }));
+    assert_eq!(list_keys(&read_page("list", &second)), [build_key(3)]);
+
+    let conflicts = client.post("conflicts", json!({}));
+    assert!(list_keys(&conflicts).len() == 1000 && conflicts["token"].is_null());
+    assert_eq!(list_keys(&read_page("conflicts", &conflicts)), [build_key(1001)]);
+    assert_eq!(client.fetch("POST", "list", json!({ "page": conflicts["next_page"] })).0, 400);
+    assert_eq!(client.fetch("POST", "conflicts", json!({ "page": first["next_page"] })).0, 400);
+}

@@ -84,6 +84,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node's webhook targets differ from the cluster's, so it leads no shard. Correct its node.toml."
+      - alert: HomestateDiskShort
+        expr: homestate_disk_short == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Free disk space is below the reserve, so large uploads wait on their devices. Add space or nodes."
       - alert: HomestateOutboxPaused
         expr: max(homestate_outbox_paused) == 1
         for: 1h

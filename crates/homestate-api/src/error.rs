@@ -14,6 +14,8 @@ pub enum ErrorCode {
     NotFound,
     /// The current state does not allow the operation.
     Conflict,
+    /// The household's storage quota or the cloud's disks have no room. Nothing was changed.
+    QuotaExceeded,
     /// The cloud or a peer could not be reached in time. The request may be retried.
     Unavailable,
     Internal,
@@ -44,6 +46,7 @@ impl From<homestate_core::Error> for Error {
             homestate_core::Error::InvalidInput(_) => ErrorCode::InvalidInput,
             homestate_core::Error::PermissionDenied(_) => ErrorCode::PermissionDenied,
             homestate_core::Error::NotFound(_) => ErrorCode::NotFound,
+            homestate_core::Error::QuotaExceeded(_) => ErrorCode::QuotaExceeded,
             _ => ErrorCode::Internal,
         };
         Self::new(code, error)

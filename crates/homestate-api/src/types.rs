@@ -198,6 +198,9 @@ pub struct Status {
     pub held_actions: u64,
     pub conflict_count: u64,
     pub stored_bytes: u64,
+    /// The live keys and values. A put that would take them past `quota_bytes` is refused.
+    pub used_bytes: u64,
+    pub quota_bytes: u64,
     /// Why the latest connection failed, if it did.
     pub last_error: Option<String>,
     /// Where the rollback guard is.

@@ -56,6 +56,16 @@ pub trait StateMachine: Send + Sync + 'static {
         StateMachineHealth::default()
     }
 
+    /// *Non-blocking.* Polled at every tick, and sent to the peers. While the disk is nearly full, returns how many more
+    /// bytes each part may take.
+    fn get_disk_allowance(&self) -> Option<u64> {
+        None
+    }
+
+    /// *Non-blocking.* Called at every tick with the led shards whose voters' disks limit their growth. The proposer
+    /// enforces that, because only it knows which entries free space.
+    fn set_shard_allowances(&self, _allowances: std::collections::BTreeMap<ShardId, u64>) {}
+
     /// Makes everything applied so far durable. Called when the log has grown or the node has become idle.
     fn checkpoint(&self) -> Result<(), StateMachineError>;
 

@@ -34,6 +34,9 @@ pub enum Error {
     /// A device's transaction failed for lack of space.
     #[error("the disk is full; the last change was not saved, and every earlier one is kept")]
     DiskFull,
+    /// The household may not grow by this much, because of its quota or the cloud's disks.
+    #[error("{0}")]
+    QuotaExceeded(String),
 }
 
 impl From<postcard::Error> for Error {

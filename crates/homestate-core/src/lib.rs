@@ -17,6 +17,7 @@ pub mod limits;
 pub mod log;
 pub mod membership;
 pub mod memory_log;
+pub mod quota;
 pub mod record;
 pub mod request;
 pub mod restore;

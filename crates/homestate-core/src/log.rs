@@ -66,6 +66,10 @@ pub trait HouseholdLog: LogSource {
     /// Reports whether so much of the log after `after` is superseded that a receiver is better
     /// served by a staged catch-up of the live writes alone. An estimate; must be cheap.
     fn is_mostly_superseded(&mut self, after: Position) -> Result<bool>;
+
+    /// Returns the uncompressed size of the live writes. A result of at most `threshold_bytes` may also include
+    /// recently superseded ones, and must be cheap.
+    fn count_live_bytes(&mut self, threshold_bytes: u64) -> Result<u64>;
 }
 
 /// A device's store, as [`crate::sync::Session`] drives it.

@@ -159,6 +159,11 @@ impl HouseholdLog for MemoryLog {
         Ok(tombstones)
     }
 
+    fn count_live_bytes(&mut self, _threshold_bytes: u64) -> Result<u64> {
+        let versions = self.items.iter().flat_map(|(key, versions)| versions.iter().map(move |live| (key, live)));
+        Ok(versions.map(|(key, live)| (key.len() + live.value.as_ref().map_or(0, Bytes::len)) as u64).sum())
+    }
+
     fn is_mostly_superseded(&mut self, after: Position) -> Result<bool> {
         Ok(self.omits_superseded && after < self.head)
     }

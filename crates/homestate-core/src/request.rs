@@ -15,6 +15,10 @@ pub enum Request {
     /// As `Write`. Repeating it returns the first versions and stores nothing.
     WriteOnce(contract::WriteId, Vec<PreparedWrite>),
     Restore(restore::Request),
+    /// Operator only.
+    SetQuota {
+        quota_bytes: u64,
+    },
 }
 
 impl Request {

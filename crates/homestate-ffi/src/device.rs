@@ -217,8 +217,15 @@ impl Device {
 
     pub fn get_status(&self) -> Result<Status> {
         let device = self.get_handle()?;
-        let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } =
-            device.get_status()?;
+        let homestate::Status {
+            unsynced_writes,
+            held_actions,
+            conflict_count,
+            stored_bytes,
+            used_bytes,
+            quota_bytes,
+            ..
+        } = device.get_status()?;
         let guard = device.get_guard_status()?;
         Ok(Status {
             household: device.get_household_id().to_string(),
@@ -228,6 +235,8 @@ impl Device {
             held_actions,
             conflict_count,
             stored_bytes,
+            used_bytes,
+            quota_bytes,
             guard_directory: guard.directory.map(|directory| directory.display().to_string()),
             guard_problem: guard.problem,
             stranded_shares: guard.stranded_shares.into_iter().map(|share| (share.budget, share.amount)).collect(),

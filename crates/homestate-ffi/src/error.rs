@@ -22,6 +22,9 @@ pub enum HomestateError {
     /// A storage failure, such as a full disk.
     #[error("{0}")]
     Internal(String),
+    /// The household's storage quota has no room: a write was not saved, or saved writes wait on this device.
+    #[error("{0}")]
+    QuotaExceeded(String),
 }
 
 impl From<Error> for HomestateError {
@@ -34,6 +37,9 @@ impl From<Error> for HomestateError {
             Error::Core(Core::PermissionDenied(_))
             | Error::Untrusted { .. }
             | Error::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => Self::PermissionDenied,
+            Error::Core(Core::QuotaExceeded(_)) | Error::Closed(CloseReason::Failed(Core::QuotaExceeded(_))) => {
+                Self::QuotaExceeded
+            }
             Error::Core(Core::NotFound(_)) | Error::NotJoined { .. } => Self::NotFound,
             Error::Connection { .. } | Error::Closed(_) | Error::Timeout { .. } | Error::CertificateExpired => {
                 Self::Unavailable

@@ -91,6 +91,9 @@ pub struct Status {
     pub held_actions: u64,
     pub conflict_count: u64,
     pub stored_bytes: u64,
+    /// The live keys and values. A put that would take them past `quota_bytes` is refused.
+    pub used_bytes: u64,
+    pub quota_bytes: u64,
     /// Where the rollback guard is.
     pub guard_directory: Option<String>,
     /// Why the rollback guard lets no local or escrow action run now.

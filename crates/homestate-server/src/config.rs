@@ -162,12 +162,14 @@ pub struct StorageConfig {
     pub cache_bytes: usize,
     /// The descriptors that the read caches keep open.
     pub max_open_files: usize,
+    /// Below this much free disk space, households' growth is limited. By default a quarter of the disk, up to 1 GiB.
+    pub reserve_bytes: Option<u64>,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
         let StorageOptions { cache_bytes, max_open_files, .. } = StorageOptions::default();
-        Self { cache_bytes, max_open_files }
+        Self { cache_bytes, max_open_files, reserve_bytes: None }
     }
 }
 

@@ -50,6 +50,7 @@ impl NodeError {
             Self::Core(Error::NotFound(_)) => StatusCode::NOT_FOUND,
             Self::Core(Error::PermissionDenied(_)) => StatusCode::FORBIDDEN,
             Self::Core(Error::InvalidInput(_) | Error::Protocol(_)) => StatusCode::BAD_REQUEST,
+            Self::Core(Error::QuotaExceeded(_)) => StatusCode::INSUFFICIENT_STORAGE,
             Self::Core(_) => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }

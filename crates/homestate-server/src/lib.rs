@@ -16,6 +16,7 @@ pub mod config;
 mod connection;
 pub mod credentials;
 mod descriptors;
+mod disk_reserve;
 mod enrollment;
 mod error;
 mod files;

@@ -141,6 +141,11 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ("bulk_waiters", "Households that wait for bulk capacity", node.admission.get_waiter_count() as u64),
         ("bulk_bytes", "Bulk bytes in memory", node.admission.get_byte_count() as u64),
         ("stored_bytes", "Size of the households' files", node.storage.get_stored_bytes()),
+        (
+            "disk_short",
+            "1 while the free disk space is below the reserve",
+            node.disk_reserve.get_own_allowance().is_some().into(),
+        ),
         ("storage_buffered_bytes", "Applied and not yet written", node.storage.get_buffered_bytes() as u64),
         ("storage_cache_bytes", "Memory of the read caches", node.storage.get_cache_bytes() as u64),
         ("outbox_paused", "1 while webhooks are paused", node.is_outbox_paused_by_operator().into()),

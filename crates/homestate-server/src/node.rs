@@ -39,6 +39,7 @@ pub struct Node {
     pub(crate) settings_digest: homestate_consensus::SettingsDigest,
     pub(crate) consensus: Consensus,
     pub(crate) storage: Storage,
+    pub(crate) disk_reserve: Arc<crate::disk_reserve::DiskReserve>,
     pub(crate) households: Households,
     pub(crate) admission: Arc<Admission>,
     pub(crate) archive: crate::archive::Archive,

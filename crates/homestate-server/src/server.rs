@@ -24,6 +24,7 @@ use crate::{
     config::{Config, NodeAddresses, get_host, parse_port},
     credentials::NodeSecrets,
     descriptors::fit_descriptor_limit,
+    disk_reserve::{DiskReserve, start_disk_monitor},
     forward::{HttpForwarder, SessionForwarder},
     health, http, listener,
     metrics::Metrics,
@@ -142,7 +143,9 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
         executor: executor.clone(),
     };
-    let state_machine = Arc::new(StorageStateMachine { storage: storage.clone(), backlog_bytes });
+    let disk_reserve = Arc::<DiskReserve>::default();
+    let state_machine =
+        Arc::new(StorageStateMachine { storage: storage.clone(), backlog_bytes, disk_reserve: disk_reserve.clone() });
 
     let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
     let consensus = Consensus::start(consensus_config, state_machine)?;
@@ -164,10 +167,12 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         outbox,
         config,
         settings_digest,
+        disk_reserve,
         storage,
         session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector),
         test_controls,
     });
+    start_disk_monitor(&node)?;
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(crate::archive::supervise_archive(node.clone()));

@@ -1,5 +1,7 @@
 //! The replicated log's entries, and their application to storage.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use bytes::Bytes;
 use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
@@ -7,6 +9,8 @@ use homestate_consensus::{
 use homestate_core::{HouseholdId, record::Append};
 use homestate_storage::{HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, ShardPhase, Storage};
 use serde::{Deserialize, Serialize};
+
+pub use crate::disk_reserve::DiskReserve;
 
 const ENTRY_FORMAT_VERSION: u8 = 1;
 
@@ -42,6 +46,7 @@ pub struct StorageStateMachine {
     pub storage: Storage,
     /// Above this many unwritten bytes, bulk entries wait, so that `apply` never has to.
     pub backlog_bytes: usize,
+    pub disk_reserve: Arc<DiskReserve>,
 }
 
 impl StateMachine for StorageStateMachine {
@@ -79,6 +84,14 @@ impl StateMachine for StorageStateMachine {
             corrupt_shards: Vec::new(),
             damaged_parts: damaged_households.map(|household| (household.shard, household.suffix)).collect(),
         }
+    }
+
+    fn get_disk_allowance(&self) -> Option<u64> {
+        self.disk_reserve.get_own_allowance()
+    }
+
+    fn set_shard_allowances(&self, allowances: BTreeMap<ShardId, u64>) {
+        self.disk_reserve.set_shard_allowances(allowances);
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use homestate_core::{DeviceId, HouseholdId, Role};
 use homestate_server::admin::{
     AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdReport, InviteCreated, Method,
+    QuotaUsage, SetQuota,
 };
 use serde::de::DeserializeOwned;
 
@@ -51,6 +52,14 @@ pub enum Command {
     },
     /// Show a household's devices, budgets and size, without its items
     Inspect(Target),
+    /// Show or set a household's storage quota
+    Quota {
+        #[command(flatten)]
+        target: Target,
+        /// The new quota for live keys and values. A household starts with 1073741824
+        #[arg(long, value_name = "BYTES")]
+        set: Option<u64>,
+    },
     /// Remove a device, for an owner who has no other one
     RemoveDevice {
         #[command(flatten)]
@@ -113,6 +122,13 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::Inspect(target) => {
                 let report: HouseholdReport = target.call(Method::GET, "", &()).await?;
                 Ok(Output::new(&report, format_report(&report)))
+            }
+            Command::Quota { target, set } => {
+                let usage: QuotaUsage = match set {
+                    Some(quota_bytes) => target.call(Method::PUT, "/quota", &SetQuota { quota_bytes }).await?,
+                    None => target.call(Method::GET, "/quota", &()).await?,
+                };
+                Ok(Output::new(&usage, format!("{} of {} bytes are used.", usage.used_bytes, usage.quota_bytes)))
             }
             Command::RemoveDevice { target, device } => {
                 target.delete(&format!("/devices/{device}"), "The device is removed.").await

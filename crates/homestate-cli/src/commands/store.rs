@@ -165,14 +165,16 @@ pub async fn run_status(target: &Target) -> Result<Output> {
     let status = target.call(GetStatus {}).await?;
     let mut text = format!(
         "Device {} of household {}, {}\n  unsynced writes  {}\n  held actions     {}\n  conflicts        {}\n  \
-         stored bytes     {}",
+         stored bytes     {}\n  quota            {} of {} bytes used",
         status.device,
         status.household,
         if status.connected { "connected" } else { "not connected" },
         status.unsynced_writes,
         status.held_actions,
         status.conflict_count,
-        status.stored_bytes
+        status.stored_bytes,
+        status.used_bytes,
+        status.quota_bytes
     );
     let error_line = status.last_error.as_ref().map(|error| format!("\n  last error       {}", escape_controls(error)));
     text.extend(error_line);

@@ -50,6 +50,7 @@ fn convert_error(error: homestate::Error) -> Error {
     use homestate::{CloseReason, Error as DeviceError};
     let code = match error {
         DeviceError::Core(error) => return error.into(),
+        DeviceError::Closed(CloseReason::Failed(homestate_core::Error::QuotaExceeded(_))) => ErrorCode::QuotaExceeded,
         DeviceError::Untrusted { .. }
         | DeviceError::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => {
             ErrorCode::PermissionDenied
@@ -239,8 +240,15 @@ impl LocalBackend {
     }
 
     fn get_status(&self) -> homestate::Result<Status> {
-        let homestate::Status { unsynced_writes, held_actions, conflict_count, stored_bytes, .. } =
-            self.device.get_status()?;
+        let homestate::Status {
+            unsynced_writes,
+            held_actions,
+            conflict_count,
+            stored_bytes,
+            used_bytes,
+            quota_bytes,
+            ..
+        } = self.device.get_status()?;
         let guard = self.device.get_guard_status()?;
         Ok(Status {
             household: self.device.get_household_id(),
@@ -250,6 +258,8 @@ impl LocalBackend {
             held_actions,
             conflict_count,
             stored_bytes,
+            used_bytes,
+            quota_bytes,
             last_error: self.device.get_sync_state().get_last_error().map(str::to_owned),
             guard_directory: guard.directory.map(|directory| directory.display().to_string()),
             guard_problem: guard.problem,

@@ -22,6 +22,7 @@ mod latency;
 mod life_cycle;
 mod mcp;
 mod migration;
+mod quota;
 mod restore;
 mod service_api;
 mod support;

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::Write,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
@@ -82,13 +82,21 @@ impl Fixture {
     }
 
     /// Starts a cluster without creating a household. `prepare` may change its files first.
-    pub fn start_with(mut options: ClusterOptions, prepare: impl FnOnce(&ClusterDirectory)) -> Self {
+    pub fn start_with(options: ClusterOptions, prepare: impl FnOnce(&ClusterDirectory)) -> Self {
+        Self::start_program(options, |directory| {
+            prepare(directory);
+            PROGRAM.into()
+        })
+    }
+
+    /// As [`Self::start_with`]. `prepare` returns the program that runs a node.
+    pub fn start_program(mut options: ClusterOptions, prepare: impl FnOnce(&ClusterDirectory) -> PathBuf) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         options.worker_thread_count = Some(2);
         let cluster_directory = ClusterDirectory::create(&directory.path().join("cluster"), options).unwrap();
-        prepare(&cluster_directory);
-        let cluster = runtime.block_on(LocalCluster::start(cluster_directory, Path::new(PROGRAM))).unwrap();
+        let program = prepare(&cluster_directory);
+        let cluster = runtime.block_on(LocalCluster::start(cluster_directory, &program)).unwrap();
         Self { cluster, household: String::new(), runtime, directory }
     }
 

@@ -92,6 +92,7 @@ pub(super) struct Context {
     pub wal: WalQueue,
     pub bulk: BulkBudget,
     pub health: StateMachineHealth,
+    pub disk_allowance_bytes: Option<u64>,
     pub is_resigning: bool,
     /// The known ready leader of each shard.
     pub leaders: BTreeMap<ShardId, Leader>,
@@ -196,6 +197,7 @@ impl Context {
             round_trip_ms: self.peers.round_trip_ms,
             lost_peer_bits: self.peers.lost_peer_bits,
             accepts_leadership: self.accepts_leadership(),
+            disk_allowance_bytes: self.disk_allowance_bytes,
             ..Header::default()
         };
         for ((to, lane), mut messages) in std::mem::take(&mut self.outbox) {

@@ -48,6 +48,8 @@ pub struct Header {
     pub lost_peer_bits: u64,
     pub requests_heartbeats: bool,
     pub accepts_leadership: bool,
+    /// See [`crate::StateMachine::get_disk_allowance`].
+    pub disk_allowance_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod adapter;
 mod admission;
 mod clock;
 mod context;
+mod disk_space;
 mod dispatch;
 mod durable;
 mod election;
@@ -117,6 +118,7 @@ impl Node {
             wal: Default::default(),
             bulk: Default::default(),
             health: Default::default(),
+            disk_allowance_bytes: None,
             is_resigning: false,
             leaders: BTreeMap::new(),
             applied_bytes: 0,
@@ -185,6 +187,7 @@ impl Node {
             self.handle_peer_change(node, false);
         }
         self.update_health(state_machine);
+        self.update_disk_allowances(state_machine);
         self.update_clock();
         self.context.peers.update_network_health();
         for shard in std::mem::take(&mut self.active_shards) {

@@ -1,8 +1,11 @@
 //! Sends one session the log, and the ledgers that would otherwise wait behind it.
 
-use super::{overlay::Overlay, session::Session};
+use super::{
+    overlay::Overlay,
+    session::{Phase, Session},
+};
 use crate::{
-    Position, Result,
+    Error, Position, Result,
     escrow::BUDGET_PREFIX,
     item::LiveVersion,
     log::HouseholdLog,
@@ -14,7 +17,7 @@ use crate::{
     },
     system,
     view::ItemView,
-    wire::{EarlyLedger, Hello, Message},
+    wire::{CloseReason, EarlyLedger, Hello, Message},
 };
 
 const PINNED_ENDS_KEY: &str = "\0pinned-ends";
@@ -27,12 +30,27 @@ pub(super) struct Download {
     /// On a slow link, present once the session has caught up. The catch-up itself has no window,
     /// which would cost it round trips.
     fragment_sender: Option<Box<FragmentSender>>,
+    /// The session evaluates no more input, and closes at the end of the download.
+    is_final: bool,
+    /// The reason, until it is sent.
+    close_reason: Option<Box<CloseReason>>,
 }
 
 impl Download {
     pub fn new(log_sender: LogSender, hello: &Hello) -> Self {
         let remote_partial = RemotePartial::new(hello.partial);
-        Self { log_sender, round_trip_ms: hello.round_trip_ms.into(), remote_partial, fragment_sender: None }
+        Self {
+            log_sender,
+            round_trip_ms: hello.round_trip_ms.into(),
+            remote_partial,
+            fragment_sender: None,
+            is_final: false,
+            close_reason: None,
+        }
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final
     }
 
     pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Message>> {
@@ -44,10 +62,12 @@ impl Download {
             Some(message) => self.remote_partial.prepare_message(message, is_slow).map(Some),
             None => Ok(self.remote_partial.poll_discard()),
         };
-        match &mut self.fragment_sender {
-            Some(fragment_sender) => fragment_sender.poll_message(now_ms, poll_log),
-            None => poll_log(),
-        }
+        let message = match &mut self.fragment_sender {
+            Some(fragment_sender) => fragment_sender.poll_message(now_ms, poll_log)?,
+            None => poll_log()?,
+        };
+        let is_complete = message.is_none() && self.fragment_sender.as_ref().is_none_or(|sender| sender.is_idle());
+        Ok(message.or(self.close_reason.take_if(|_| is_complete).map(|reason| Message::Close(*reason))))
     }
 
     pub fn acknowledge_fragments(&mut self, fragment_count: u32, now_ms: i64) {
@@ -70,6 +90,15 @@ pub(super) fn pin_catch_up_end(overlay: &mut Overlay<'_>, log_sender: &mut LogSe
         }
     }
     Ok(())
+}
+
+impl Session {
+    /// Drops the rest of the device's backlog and its requests. It still gets the log, and then `error`.
+    pub fn refuse_upload(&mut self, error: Error) {
+        (self.phase, self.awaited_request_count) = (Phase::ReceivingBacklog, 0);
+        let download = self.download.as_mut().expect("an upload follows Hello");
+        (download.is_final, download.close_reason) = (true, Some(Box::new(CloseReason::Failed(error))));
+    }
 }
 
 /// Sends the ledgers that the round has changed to each session that will receive the round late. A

@@ -2,6 +2,7 @@
 
 use super::{
     SessionId,
+    growth::run_unless_refused,
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -79,8 +80,11 @@ impl Evaluator<'_> {
         if let contract::Request::SetPolicy(_) = request {
             self.household.marker_rules.policy.take();
         }
+        let refusal = self.find_action_refusal(&request)?;
         let previous_count = self.overlay.get_write_count();
-        match self.run_step(&session.principal, |context| contract::begin_request(context, request))? {
+        match self.run_step(&session.principal, |context| {
+            run_unless_refused(context, refusal, |context| contract::begin_request(context, request))
+        })? {
             Answer::Ready(response) => {
                 if response.is_decision() {
                     self.decision_write_count += self.overlay.get_write_count() - previous_count;

@@ -15,6 +15,7 @@
 mod archive;
 mod download;
 mod generation;
+mod growth;
 mod held;
 mod ingest;
 mod item_cache;
@@ -31,6 +32,7 @@ use std::collections::BTreeMap;
 
 pub use self::{generation::begin_generation, reupload::is_reupload_running};
 use self::{
+    growth::Growth,
     held::HeldActions,
     ingest::MarkerRules,
     item_cache::ItemCache,
@@ -122,6 +124,8 @@ pub struct Authority {
     now_ms: i64,
     archive_progress: ArchiveProgress,
     store_idle_timeout_ms: u64,
+    /// Its state at the start of a round.
+    growth: Growth,
 }
 
 impl Authority {
@@ -139,6 +143,7 @@ impl Authority {
             now_ms: 0,
             archive_progress: ArchiveProgress::Disabled,
             store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
+            growth: Growth::default(),
         }
     }
 
@@ -252,6 +257,7 @@ impl Authority {
         rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
 
         let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
+        evaluator.growth = self.growth;
         if is_timer_due {
             evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;
         }

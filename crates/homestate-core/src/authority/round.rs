@@ -3,6 +3,7 @@
 use super::{
     Household,
     download::{Download, pin_catch_up_end},
+    growth::{Growth, run_unless_refused},
     ingest,
     overlay::Overlay,
     reupload::upload::{Upload, discard_uploads},
@@ -10,7 +11,9 @@ use super::{
     shared_scan::SharedScan,
 };
 use crate::{
-    DeviceId, Error, Principal, Result, contract, escrow, membership,
+    DeviceId, Error, Principal, Result, contract, escrow,
+    item::PreparedWrite,
+    membership, quota,
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
     sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
@@ -31,6 +34,7 @@ pub(super) struct Evaluator<'a> {
     pub connected_devices: Vec<DeviceId>,
     pub archive_progress: ArchiveProgress,
     pub upload_bytes: usize,
+    pub growth: Growth,
     /// The writes of the requests that decided an action.
     pub decision_write_count: u64,
     /// An upload was absorbed without grants, so the shares must be rebalanced after the session's requests.
@@ -50,6 +54,7 @@ impl<'a> Evaluator<'a> {
             connected_devices,
             archive_progress,
             upload_bytes: 0,
+            growth: Growth::default(),
             decision_write_count: 0,
             has_postponed_grants: false,
         }
@@ -122,6 +127,11 @@ impl<'a> Evaluator<'a> {
     }
 
     fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {
+        if session.download.as_ref().is_some_and(Download::is_final)
+            && !matches!(message, Message::FragmentsReceived { .. })
+        {
+            return Ok(());
+        }
         let is_cloud = session.principal.device == DeviceId::CLOUD;
         let message = match session.phase {
             Phase::AwaitingHello => Some(message),
@@ -208,6 +218,18 @@ impl<'a> Evaluator<'a> {
             session.close(CloseReason::Unavailable);
             return Ok(());
         }
+        if session.reupload.is_none()
+            && let Some(error) = self.find_upload_refusal(&batch)?
+        {
+            if self.upload_bytes == 0 {
+                session.refuse_upload(error);
+            } else {
+                // The next round sees what this one's uploads have deleted.
+                session.inbox.push_front(Message::Writes(Writes { cursor, batch }));
+                self.upload_bytes = self.upload_bytes.max(MAX_ROUND_UPLOAD_BYTES);
+            }
+            return Ok(());
+        }
         self.upload_bytes += batch.get_encoded_bytes();
         if let Some(upload) = &mut session.reupload {
             upload.store_batch(&mut self.overlay, &batch)?;
@@ -274,14 +296,24 @@ impl<'a> Evaluator<'a> {
                 Ok(Response::Done)
             }
             Request::Contract(request) => return self.evaluate_contract_request(session, id, request),
-            Request::Write(writes) => {
-                self.run_step(principal, |context| contract::save_writes(context, None, writes)).map(Response::Written)
+            Request::Write(writes) => self.save_writes(principal, None, writes),
+            Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
+            Request::SetQuota { quota_bytes } => {
+                self.run_step(principal, |context| quota::set_quota(context, quota_bytes)).map(|()| Response::Done)
             }
-            Request::WriteOnce(id, writes) => self
-                .run_step(principal, |context| contract::save_writes(context, Some(id), writes))
-                .map(Response::Written),
         };
         response.map(Some)
+    }
+
+    fn save_writes(
+        &mut self,
+        principal: &Principal,
+        id: Option<contract::WriteId>,
+        writes: Vec<PreparedWrite>,
+    ) -> Result<Response> {
+        let refusal = self.find_write_refusal(&writes)?;
+        let save = |context: &mut Context<'_>| contract::save_writes(context, id, writes);
+        self.run_step(principal, |context| run_unless_refused(context, refusal, save)).map(Response::Written)
     }
 
     pub fn run_step<T>(

@@ -14,6 +14,7 @@ from ._errors import (
     LockedError,
     NotFoundError,
     PermissionDeniedError,
+    QuotaExceededError,
     ResetError,
     UnavailableError,
 )
@@ -36,6 +37,6 @@ __all__ = [
     "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "Device", "Effect",
     "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError", "InvalidInputError",
     "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome", "PermissionDeniedError",
-    "Plan", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction",
+    "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction",
     "UnavailableError", "Verification",
 ]  # fmt: skip

@@ -31,6 +31,10 @@ class LockedError(HomestateError):
     """Another process or handle has the store open."""
 
 
+class QuotaExceededError(HomestateError):
+    """The household's storage quota has no room: a write was not saved, or saved writes wait on this device."""
+
+
 class InternalError(HomestateError):
     """A storage failure, such as a full disk."""
 
@@ -53,6 +57,7 @@ _ERROR_TYPES: dict[str, type[HomestateError]] = {
     "NotFound": NotFoundError,
     "Unavailable": UnavailableError,
     "Locked": LockedError,
+    "QuotaExceeded": QuotaExceededError,
     "Internal": InternalError,
 }
 _Parameters = ParamSpec("_Parameters")

@@ -9,6 +9,7 @@ mod configuration;
 mod external_ids;
 mod households;
 mod life_cycle;
+mod quota;
 mod restore;
 mod routes;
 mod types;
@@ -25,6 +26,7 @@ pub use self::{
     backup_types::*,
     client::{AdminClient, AdminError},
     configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
+    quota::{QuotaUsage, SetQuota},
     types::*,
 };
 use crate::{Node, config::NodeAddresses, test_controls::TestControls};
@@ -37,6 +39,7 @@ fn build_routes() -> Routes {
     use configuration::*;
     use households::*;
     use life_cycle::*;
+    use quota::{get_quota, set_quota};
     use restore::*;
     Routes::new()
         .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
@@ -91,6 +94,10 @@ fn build_routes() -> Routes {
             "Remove a device.")
         .add::<Policy, Done, _>(Method::PUT, "/households/{household}/policy", set_policy,
             "Replace a household's policy.")
+        .add::<(), QuotaUsage, _>(Method::GET, "/households/{household}/quota", get_quota,
+            "Report a household's storage quota, and how much of it is used.")
+        .add::<SetQuota, QuotaUsage, _>(Method::PUT, "/households/{household}/quota", set_quota,
+            "Set a household's storage quota. Its devices learn it at their next sync.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/restore-hold", override_restore_hold,
             "Reopen the gate after a restore without waiting for every device.")
         .add::<StartBackup, BackupPlan, _>(Method::POST, "/backups/start", start_backup,

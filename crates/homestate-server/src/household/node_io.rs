@@ -74,6 +74,10 @@ impl HostIo for NodeIo<'_> {
         timeout_s.map_or(DEFAULT_STORE_IDLE_TIMEOUT_MS, |timeout_s| u64::from(timeout_s.get()) * 1000)
     }
 
+    fn get_disk_allowance(&self) -> Option<u64> {
+        self.node.disk_reserve.get_household_allowance(self.household)
+    }
+
     fn has_log(&self) -> bool {
         self.node.storage.get_household(self.household).is_some()
     }
@@ -83,6 +87,8 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn observe_append(&self, append: &Append) {
+        let count_bytes = || append.records.iter().map(|record| record.batch.get_encoded_bytes()).sum();
+        self.node.disk_reserve.record_growth(self.household, count_bytes);
         crate::outbox::observe_append(self.node, self.household, append);
     }
 

@@ -41,8 +41,11 @@ pub fn build_setup(options: &StorageOptions, wall_origin_ms: u64) -> Setup {
     let options = options.clone();
     let open_state_machine = Arc::new(move |disk: &Disk| {
         let options = StorageOptions { file_system: Arc::new(disk.file_system.clone()), ..options.clone() };
-        Ok(Arc::new(StorageStateMachine { storage: Storage::open("/storage", options)?, backlog_bytes: usize::MAX })
-            as _)
+        Ok(Arc::new(StorageStateMachine {
+            storage: Storage::open("/storage", options)?,
+            backlog_bytes: usize::MAX,
+            disk_reserve: Arc::default(),
+        }) as _)
     });
     Setup { open_state_machine, wall_origin_ms, ..Setup::default() }
 }

@@ -222,6 +222,15 @@ impl LazyRecord {
         self.totals.unwrap_or_else(|| self.get_keys().compute_totals())
     }
 
+    /// Returns about [`Self::get_raw_bytes`], without loading the keys.
+    pub fn estimate_raw_bytes(&self) -> u64 {
+        let key_bytes = match self.location {
+            Some(location) => location.keys.length as usize,
+            None => self.get_keys().get_encoded_bytes(),
+        };
+        key_bytes as u64 + u64::from(self.raw_value_bytes)
+    }
+
     /// Returns the stored size of the key and value columns.
     pub fn get_column_bytes(&self) -> u64 {
         match self.location {

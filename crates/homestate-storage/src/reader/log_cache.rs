@@ -47,6 +47,8 @@ pub struct LogCache {
     /// The frames that `tail` reflects, whether they came from a file or from memory.
     pub tail_frame_count: u64,
     tail_bytes: usize,
+    /// The uncompressed size of `tail`.
+    pub(super) tail_raw_bytes: u64,
     /// How far the tail files were read: file index, offset, and frames before it.
     tail_read_cursor: (usize, u64, u64),
 
@@ -78,6 +80,7 @@ impl LogCache {
             tail_actors: FxHashMap::default(),
             tail_frame_count: 0,
             tail_bytes: 0,
+            tail_raw_bytes: 0,
             tail_read_cursor: (0, FILE_HEADER_BYTES, 0),
             user_key_read: None,
             read_ahead: ReadAhead::default(),
@@ -125,6 +128,7 @@ impl LogCache {
         }
         self.manifest.segments.truncate(indexed_segments.len());
         self.manifest.runs.truncate(run_count);
+        self.tail_raw_bytes += self.manifest.deferred.raw_bytes;
         self.manifest.deferred = Deferred::default();
         self.tail_actors.extend(actors.into_iter().map(|entry| (entry.actor, entry)));
         self.tail_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
@@ -150,6 +154,7 @@ impl LogCache {
                     self.tail_actors.insert(actor, ActorEntry { actor, device, sequence, position });
                 }
                 self.tail_bytes += record.get_retained_bytes();
+                self.tail_raw_bytes += record.estimate_raw_bytes();
                 self.tail.push(record);
             }
             LazyFrame::Metadata(metadata) => {

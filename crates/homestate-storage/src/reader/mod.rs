@@ -6,6 +6,7 @@ mod log_cache;
 mod overlay;
 mod read_ahead;
 mod sorted_tail;
+mod usage;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -222,6 +223,10 @@ impl LogSource for HouseholdReader<'_> {
 impl HouseholdLog for HouseholdReader<'_> {
     fn find_purgeable_tombstones(&mut self, limit: usize) -> homestate_core::Result<Vec<LiveWrite>> {
         self.read(|log| log.find_purgeable_tombstones(limit))
+    }
+
+    fn count_live_bytes(&mut self, threshold_bytes: u64) -> homestate_core::Result<u64> {
+        self.read(|log| log.count_live_bytes(threshold_bytes))
     }
 
     fn is_mostly_superseded(&mut self, after: Position) -> homestate_core::Result<bool> {

@@ -203,6 +203,8 @@ pub fn assert_logs_match(actual: &mut dyn HouseholdLog, expected: &mut MemoryLog
         actual.is_mostly_superseded(after).unwrap();
     }
     assert!(!actual.contains_cursor(Cursor { position: head.position + 1, ..head }).unwrap());
+    // Storage counts 12 bytes for each write's version and lengths.
+    assert_eq!(actual.count_live_bytes(0).unwrap(), expected.count_live_bytes(0).unwrap() + 12 * live_positions.len());
     assert_eq!(actual.get_highest_sequence(ActorId(12345)).unwrap(), 0);
 
     let tombstones = actual.find_purgeable_tombstones(usize::MAX).unwrap();

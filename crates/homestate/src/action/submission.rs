@@ -41,6 +41,7 @@ impl Store {
             let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
             Ok(match apply_availability(step, action, &submission, decision) {
                 LocalDecision::Commit(class) => {
+                    step.transaction.check_quota(&submission.writes)?;
                     ActionStatus { consistency: Some(class), ..build_status(ActionState::Committed) }
                 }
                 LocalDecision::Refuse(cause) => build_status(ActionState::Refused).with_cause(cause),
@@ -93,6 +94,7 @@ impl Store {
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
                 }
                 LocalDecision::Commit(class) => {
+                    step.transaction.check_quota(&submission.writes)?;
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
                     step.holder.add_commit(Fingerprint::new(&submission));

@@ -54,7 +54,7 @@ impl IndexEntry {
         }
     }
 
-    fn get_raw_bytes(&self, key: &str) -> u64 {
+    pub fn get_raw_bytes(&self, key: &str) -> u64 {
         key.len() as u64 + u64::from(self.value_bytes.unwrap_or(0))
     }
 }
@@ -164,12 +164,15 @@ pub(super) struct UpdateBuffer {
     keys: String,
     updates: Vec<Update>,
     key_hashes: FxHashSet<u64>,
+    /// The keys and values of `updates`.
+    pub raw_bytes: u64,
 }
 
 impl UpdateBuffer {
     pub fn push(&mut self, header: &WriteHeader<'_>, value_bytes: usize, placement: Placement) {
         let key_start = self.keys.len();
         self.keys.push_str(header.key);
+        self.raw_bytes += (header.key.len() + value_bytes) as u64;
         self.key_hashes.insert(FxBuildHasher.hash_one(header.key));
         self.updates.push(Update {
             key_range: key_start..self.keys.len(),
@@ -225,6 +228,7 @@ impl UpdateBuffer {
         self.keys.clear();
         self.key_hashes.clear();
         self.updates.clear();
+        self.raw_bytes = 0;
         Ok(())
     }
 }
@@ -275,6 +279,9 @@ fn count_row(key: &str, row: &IndexRow, sign: i64, state: &mut State) -> i64 {
     for entry in &row.entries {
         let raw_bytes = entry.get_raw_bytes(key) as i64;
         state.live_bytes = state.live_bytes.saturating_add_signed(sign * raw_bytes);
+        if matches!(entry.location, Location::Log { is_shadowed: true, .. }) {
+            state.shadowed_bytes = state.shadowed_bytes.saturating_add_signed(sign * raw_bytes);
+        }
         if entry.get_position().is_some() {
             log_bytes += raw_bytes + WRITE_OVERHEAD_BYTES as i64;
         }

@@ -142,6 +142,7 @@ impl StoreTransaction<'_> {
     pub(super) fn add_permitted_write(&mut self, write: PreparedWrite) -> Result<Version> {
         let principal = self.store.get_principal();
         contract::check_write_permission(self, principal, std::slice::from_ref(&write))?;
+        self.check_quota(std::slice::from_ref(&write))?;
         self.add_local_write(&write)
     }
 

@@ -33,6 +33,7 @@ mod loader;
 mod maintenance;
 mod migration;
 mod pending;
+mod quota;
 mod records;
 mod replica;
 mod rewind;

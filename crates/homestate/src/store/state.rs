@@ -46,6 +46,8 @@ pub(super) struct State {
     pub is_repairing: bool,
     /// The wall clock at the start of the last compaction that removed every superseded value.
     pub erased_at_ms: i64,
+    /// The part of `live_bytes` that pending writes supersede. A migrated store omits what they superseded before.
+    pub shadowed_bytes: u64,
 }
 
 impl State {
@@ -54,6 +56,11 @@ impl State {
         let is_recent =
             (-MAX_CLOCK_CORRECTION_MS..ERASURE_INTERVAL_MS).contains(&now_ms.saturating_sub(self.erased_at_ms));
         !is_recent && self.staged.is_none()
+    }
+
+    /// Returns what counts against the quota.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.live_bytes.saturating_sub(self.shadowed_bytes)
     }
 
     pub fn get_knowledge(&self) -> Knowledge {

@@ -1,7 +1,7 @@
 //! What the store holds and how much of it the cloud has.
 
 use homestate_core::{
-    Position, Version, knowledge::VersionVector, log::LogSource, restore, token::SelectorSet, view::ItemView,
+    Position, Version, knowledge::VersionVector, log::LogSource, quota, restore, token::SelectorSet, view::ItemView,
 };
 
 use super::{
@@ -21,6 +21,9 @@ pub struct Status {
     pub stored_bytes: u64,
     /// The keys and values of the live versions, system items included.
     pub live_bytes: u64,
+    /// The part of `live_bytes` that counts against `quota_bytes`.
+    pub used_bytes: u64,
+    pub quota_bytes: u64,
     /// The end of the visible part of the household log.
     pub position: Position,
     /// The end of a catch-up that is not visible yet.
@@ -40,6 +43,7 @@ impl Store {
         self.read(|transaction| {
             let held_actions = crate::action::count_held_actions(transaction)?;
             let relayed_count = count_unconfirmed_log_writes(transaction)?;
+            let quota_bytes = quota::get_quota_bytes(transaction)?;
             let (connection, state) = (transaction.connection, &transaction.state);
             let unsynced_counts = state.unpositioned.iter().map(|Version { actor, .. }| {
                 pending::count_writes_after(
@@ -53,6 +57,8 @@ impl Store {
                 conflict_count: index::count_conflicts(connection, &KeyRange::for_prefix("", None), u32::MAX)?,
                 stored_bytes: self.get_stored_bytes(),
                 live_bytes: state.live_bytes,
+                used_bytes: state.get_used_bytes(),
+                quota_bytes,
                 position: state.head.position,
                 staged_position: state.staged.map(|staged| staged.through.position),
             })

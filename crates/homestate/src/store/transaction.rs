@@ -123,6 +123,11 @@ impl<'a> StoreTransaction<'a> {
         self.run_mutation(|this| this.updates.flush(this.connection, &mut this.state))
     }
 
+    /// Returns the most that [`Self::flush_index`] can add to the live bytes.
+    pub(super) fn get_buffered_bytes(&self) -> u64 {
+        self.updates.raw_bytes
+    }
+
     /// Reports whether the index updates of another log chunk are likely to need no flush of their own.
     pub(crate) fn can_buffer_chunk(&self) -> bool {
         !self.updates.is_nearly_full()

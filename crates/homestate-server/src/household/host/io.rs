@@ -52,6 +52,11 @@ pub trait HostIo {
     /// Returns how long a store stays active without a session.
     fn get_store_idle_timeout_ms(&self) -> u64;
 
+    /// Returns how much more the household may add, if a replica's disk is nearly full.
+    fn get_disk_allowance(&self) -> Option<u64> {
+        None
+    }
+
     /// Reports whether the household has a log on this node.
     fn has_log(&self) -> bool;
 

@@ -1,0 +1,162 @@
+//! Keeps disk space in reserve for elections, deletes and compaction.
+//!
+//! Once a replica's free space is below its reserve, each household of its shards may add only an *allowance* until
+//! the shortage ends. The household that was filling the disk uses that up at once, and the others keep writing. The
+//! allowance shrinks with the free space, and is 0 at half of the reserve.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io,
+    os::fd::AsRawFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use homestate_consensus::ShardId;
+use homestate_core::HouseholdId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::Node;
+
+/// The default reserve is a quarter of the file system, up to this.
+const MAX_DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
+/// One household may take this fraction of the reserve's upper half.
+const ALLOWANCE_DIVISOR: u64 = 8;
+/// The free space is read again before writes at this rate could reach the reserve.
+const MAX_FILL_BYTES_PER_MS: u64 = 2 << 20;
+const MIN_POLL_INTERVAL_MS: u64 = 10;
+const MAX_POLL_INTERVAL_MS: u64 = 1000;
+
+#[derive(Debug, Default)]
+pub struct DiskReserve {
+    /// False while `state` is empty, so that a round takes no lock.
+    is_short: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    own_allowance_bytes: Option<u64>,
+    /// Of the led shards, from all their voters. They are up to two ticks old.
+    shard_allowances: BTreeMap<ShardId, u64>,
+    /// What each household has added during this shortage.
+    added_bytes: FxHashMap<HouseholdId, u64>,
+}
+
+impl State {
+    fn get_shard_allowance(&self, shard: ShardId) -> Option<u64> {
+        // Whether this node's full disk stops the shard depends on the other voters.
+        let own_bytes = self.own_allowance_bytes.filter(|bytes| *bytes > 0);
+        self.shard_allowances.get(&shard).copied().into_iter().chain(own_bytes).min()
+    }
+}
+
+impl DiskReserve {
+    /// Returns how much more `household` may add, or `None` if disk space does not limit it.
+    pub(crate) fn get_household_allowance(&self, household: HouseholdId) -> Option<u64> {
+        let state = self.is_short.load(Relaxed).then(|| self.state.lock())?;
+        let added_bytes = state.added_bytes.get(&household).copied().unwrap_or(0);
+        Some(state.get_shard_allowance(household.shard)?.saturating_sub(added_bytes))
+    }
+
+    pub(crate) fn record_growth(&self, household: HouseholdId, count_bytes: impl FnOnce() -> usize) {
+        if let Some(mut state) = self.is_short.load(Relaxed).then(|| self.state.lock())
+            && state.get_shard_allowance(household.shard).is_some()
+        {
+            *state.added_bytes.entry(household).or_default() += count_bytes() as u64;
+        }
+    }
+
+    pub(crate) fn get_own_allowance(&self) -> Option<u64> {
+        self.state.lock().own_allowance_bytes
+    }
+
+    pub(crate) fn set_shard_allowances(&self, allowances: BTreeMap<ShardId, u64>) {
+        self.update_state(|state| state.shard_allowances = allowances);
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        let is_short = state.own_allowance_bytes.is_some() || !state.shard_allowances.is_empty();
+        if self.is_short.swap(is_short, Relaxed) && !is_short {
+            state.added_bytes = FxHashMap::default();
+        }
+    }
+}
+
+fn compute_allowance(free_bytes: u64, reserve_bytes: u64) -> Option<u64> {
+    (free_bytes < reserve_bytes).then(|| free_bytes.saturating_sub(reserve_bytes / 2) / ALLOWANCE_DIVISOR)
+}
+
+/// Returns the available and the total bytes of the file system that holds `directory`.
+#[allow(clippy::useless_conversion, reason = "the fields have 32 bits on some platforms")]
+fn read_disk_space(directory: &File) -> io::Result<(u64, u64)> {
+    // SAFETY: all-zero is a valid statvfs, and the descriptor is open.
+    let (status, statistics) = unsafe {
+        let mut statistics: libc::statvfs = std::mem::zeroed();
+        (libc::fstatvfs(directory.as_raw_fd(), &mut statistics), statistics)
+    };
+    let [available_bytes, total_bytes] = [statistics.f_bavail, statistics.f_blocks]
+        .map(|block_count| u64::from(block_count).saturating_mul(u64::from(statistics.f_frsize)));
+    if status == 0 { Ok((available_bytes, total_bytes)) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Follows the free space of the data directory on a thread of its own, because a file system may answer slowly.
+pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<()> {
+    let (directory, node) = (File::open(&node.config.data_directory)?, node.clone());
+    let monitor = move || loop {
+        let margin_bytes = update_own_allowance(&node, &directory).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read the free disk space");
+            u64::MAX
+        });
+        let interval_ms = (margin_bytes / MAX_FILL_BYTES_PER_MS).clamp(MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
+        std::thread::sleep(Duration::from_millis(interval_ms));
+    };
+    std::thread::Builder::new().name("disk-space".to_owned()).spawn(monitor).map(drop)
+}
+
+/// Returns the free bytes above the reserve.
+fn update_own_allowance(node: &Node, directory: &File) -> io::Result<u64> {
+    let (available_bytes, total_bytes) = read_disk_space(directory)?;
+    let reserve_bytes = node.config.storage.reserve_bytes.unwrap_or(MAX_DEFAULT_RESERVE_BYTES.min(total_bytes / 4));
+    let free_bytes = available_bytes.saturating_sub(node.storage.get_buffered_bytes() as u64);
+    let allowance_bytes = compute_allowance(free_bytes, reserve_bytes);
+    match (node.disk_reserve.get_own_allowance(), allowance_bytes) {
+        (None, Some(_)) => {
+            tracing::warn!(free_bytes, reserve_bytes, "disk space is short; households' growth is limited")
+        }
+        (Some(_), None) => tracing::info!(free_bytes, reserve_bytes, "disk space is above the reserve again"),
+        _ => {}
+    }
+    node.disk_reserve.update_state(|state| state.own_allowance_bytes = allowance_bytes);
+    Ok(free_bytes.saturating_sub(reserve_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_household_has_its_own_allowance_until_the_shortage_ends() {
+        assert_eq!(
+            [160, 159, 120, 80, 0].map(|free| compute_allowance(free, 160)),
+            [None, Some(9), Some(5), Some(0), Some(0)]
+        );
+        let households = [(1, 1), (1, 2), (2, 3)].map(|(shard, suffix)| HouseholdId { shard, suffix });
+        let reserve = DiskReserve::default();
+        let list_allowances = || households.map(|household| reserve.get_household_allowance(household));
+        reserve.set_shard_allowances([(1, 100)].into());
+        reserve.record_growth(households[0], || 130);
+        assert_eq!(list_allowances(), [Some(0), Some(100), None]);
+        reserve.set_shard_allowances(BTreeMap::new());
+        assert_eq!(list_allowances(), [None; 3]);
+        reserve.set_shard_allowances([(1, 100)].into());
+        assert_eq!(list_allowances(), [Some(100), Some(100), None]);
+    }
+}

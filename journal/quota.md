@@ -1,0 +1,31 @@
+# Quotas and the disk reserve
+
+One device that uploaded 250 MB to nodes with 300 MB disks cost five of seven Raft groups their leader. Its neighbours and
+`household delete` got 503, so nothing could free the space. The options below were compared by reasoning, not built.
+
+## What a quota counts
+
+| Option | Result |
+|---|---|
+| The size of the household's files | It differs between replicas, a device cannot know it, and a delete makes room only after compaction |
+| A replicated counter | An upload would have to look up what each write supersedes, and ingest does no work per write |
+| The index's live bytes plus the whole unindexed tail, and the exact size only if that sum is past the limit | Built. An upload costs one lookup of a system item and a sum over the segments |
+
+## Refusing an upload
+
+Cutting a batch at the limit is unsafe: a put whose value was elided must arrive with the write that supersedes it. Refusing
+every batch that has a put would strand a device that deletes much and then writes a little. So a batch is taken whole if it
+supersedes as much as the limit lacks. A refused session still gets its download before it is closed. Otherwise the device,
+whose first batch travels with its `Hello`, would never read another write.
+
+## The disk
+
+The quota does not protect a disk: the sum of the quotas is far above it.
+
+| Option | Result |
+|---|---|
+| Refuse every put below the reserve | Every neighbour is affected |
+| Refuse the largest households | The largest is not always the one that grows |
+| An equal allowance for each household during a shortage | Built. The household that grows uses it up first |
+| Only the leader's disk | Followers fill first if they are smaller, so the allowance travels in the Raft packets' header |
+| The smallest allowance of all voters | One disk that something else has filled would stop a shard that has a quorum, so a full minority is ignored |

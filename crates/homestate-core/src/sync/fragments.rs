@@ -23,6 +23,12 @@ pub(crate) const MIN_FRAGMENTED_BYTES: usize = 4 << 10;
 /// Bounds the memory of a sender. A larger message is sent whole, under admission control.
 const MAX_FRAGMENTED_BYTES: usize = 1 << 20;
 const WINDOW_OPTIONS: WindowOptions = WindowOptions { initial_bytes: 32 << 10, min_bytes: 32 << 10, processing_ms: 20 };
+/// For a link that may have as little as 32 kbit/s, where a reply would wait 8 s behind the usual window.
+const LOW_BANDWIDTH_WINDOW_OPTIONS: WindowOptions =
+    WindowOptions { initial_bytes: 8 << 10, min_bytes: 4 << 10, ..WINDOW_OPTIONS };
+/// Such a link has at least this round trip, or shows itself by an acknowledgement that is this late.
+const LOW_BANDWIDTH_ROUND_TRIP_MS: u64 = 200;
+const LOW_BANDWIDTH_LATENCY_MS: u64 = 4_000;
 const FRAGMENTS_PER_WINDOW: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +96,9 @@ pub(crate) struct FragmentSender {
 
 impl FragmentSender {
     pub fn new(round_trip_ms: u64) -> Self {
-        let window = Window::new(round_trip_ms, WINDOW_OPTIONS);
+        let options =
+            if round_trip_ms < LOW_BANDWIDTH_ROUND_TRIP_MS { WINDOW_OPTIONS } else { LOW_BANDWIDTH_WINDOW_OPTIONS };
+        let window = Window::new(round_trip_ms, options);
         Self { window, unsent: Bytes::new(), offset: 0, in_flight: VecDeque::new() }
     }
 
@@ -131,7 +139,11 @@ impl FragmentSender {
 
     pub fn acknowledge(&mut self, fragment_count: u32, now_ms: i64) {
         for fragment in self.in_flight.drain(..self.in_flight.len().min(fragment_count as usize)) {
-            self.window.record_acknowledgement(fragment.byte_count, now_ms.abs_diff(fragment.sent_at_ms));
+            let latency_ms = now_ms.abs_diff(fragment.sent_at_ms);
+            if latency_ms >= LOW_BANDWIDTH_LATENCY_MS {
+                self.window.restart(LOW_BANDWIDTH_WINDOW_OPTIONS);
+            }
+            self.window.record_acknowledgement(fragment.byte_count, latency_ms);
         }
     }
 }
@@ -215,5 +227,61 @@ impl FragmentReceiver {
     pub fn poll_acknowledgement(&mut self) -> Option<Message> {
         let fragment_count = std::mem::take(&mut self.unacknowledged_count);
         (fragment_count > 0).then_some(Message::FragmentsReceived { fragment_count })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        ActorId, Cursor, DeviceId, Version,
+        batch::{BatchBuilder, Operation, WriteHeader},
+        wire::Writes,
+    };
+
+    fn build_bulk_message() -> Message {
+        let header = WriteHeader {
+            version: Version { actor: ActorId(1), sequence: 1 },
+            device: DeviceId(1),
+            operation: Operation::Put,
+            key: "photo",
+            supersedes: Default::default(),
+            read_position: 0,
+            timestamp_ms: 0,
+            ends_transaction: true,
+        };
+        let value: Vec<u8> = (0..12_000u32).flat_map(|index| compute_hash(&index.to_le_bytes())).collect();
+        let mut builder = BatchBuilder::default();
+        builder.push(&header, &value);
+        Message::Writes(Writes { cursor: Cursor::default(), batch: builder.finish() })
+    }
+
+    /// Pushes for 60 s, and returns the milliseconds of data queued at each acknowledgement, and the bytes delivered.
+    fn simulate_push(round_trip_ms: u64, bytes_per_ms: usize) -> (Vec<i64>, usize) {
+        let message = build_bulk_message();
+        let (mut sender, mut acknowledgements) = (FragmentSender::new(round_trip_ms), VecDeque::new());
+        let (mut now_ms, mut idle_at_ms, mut delays_ms, mut delivered_bytes) = (0, 0, Vec::new(), 0);
+        while now_ms < 60_000 {
+            let poll_source = || Ok(Some(message.clone()));
+            while let Some(Message::Fragment(fragment)) = sender.poll_message(now_ms, poll_source).unwrap() {
+                idle_at_ms = idle_at_ms.max(now_ms) + (fragment.bytes.len() / bytes_per_ms) as i64;
+                acknowledgements.push_back((idle_at_ms + round_trip_ms as i64, fragment.bytes.len()));
+            }
+            delays_ms.push(idle_at_ms - now_ms);
+            let (time_ms, byte_count) = acknowledgements.pop_front().unwrap();
+            (now_ms, delivered_bytes) = (time_ms, delivered_bytes + byte_count);
+            sender.acknowledge(1, now_ms);
+        }
+        (delays_ms, delivered_bytes)
+    }
+
+    #[test]
+    fn a_reply_waits_little_behind_a_push_that_fills_the_link() {
+        // With a short round trip, the first window has the usual size.
+        for (round_trip_ms, bytes_per_ms, skipped_count) in [(300, 4, 0), (300, 50, 0), (100, 4, 4)] {
+            let (delays_ms, delivered_bytes) = simulate_push(round_trip_ms, bytes_per_ms);
+            assert!(delays_ms[skipped_count..].iter().all(|delay_ms| *delay_ms <= 2_100), "{delays_ms:?}");
+            assert!(delivered_bytes >= bytes_per_ms * 54_000, "{delivered_bytes} at {bytes_per_ms} bytes per ms");
+        }
     }
 }

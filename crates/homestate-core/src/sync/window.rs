@@ -51,6 +51,10 @@ impl Window {
         latency_ms < self.round_trip_ms * 3 / 4
     }
 
+    pub fn restart(&mut self, options: WindowOptions) {
+        *self = Self::new(self.round_trip_ms, options);
+    }
+
     pub fn collapse(&mut self) {
         self.byte_count = self.options.min_bytes;
     }

@@ -69,6 +69,7 @@ pub struct SimulatedDevice {
     pub has_cloud_link: bool,
     pub has_peer_link: bool,
     pub last_peer_step_ms: u64,
+    pub last_cloud_step_ms: Option<u64>,
     /// Grows whenever the store may have changed, so that its connections take a step.
     pub revision: u64,
     /// Recent reads, whose tokens later writes and actions name.
@@ -123,6 +124,7 @@ impl SimulatedDevice {
             has_cloud_link: true,
             has_peer_link: true,
             last_peer_step_ms: 0,
+            last_cloud_step_ms: None,
             revision: 0,
             reads: Vec::new(),
             submitted: Vec::new(),

@@ -15,6 +15,8 @@ use super::{device::SimulatedDevice, history::History, socket::Socket, stream::S
 
 /// A device abandons a connection that owes it a reply for this long.
 const REPLY_TIMEOUT_MS: u64 = 3_000;
+/// A host has evaluated the input of a session this long after the device has left it.
+const MAX_SESSION_OVERLAP_MS: u64 = 30_000;
 
 pub struct StepContext<'a> {
     pub now_ms: u64,
@@ -55,6 +57,8 @@ struct Endpoint {
     /// The device's revision at the last step, or `None` if a step is due anyway.
     revision: Option<u64>,
     opened_ms: u64,
+    /// Whether the device had just left another session with the cloud. `None` until the first step.
+    follows_session: Option<bool>,
     /// When the requested sync began.
     sync_start_ns: Option<u64>,
     /// The last time at which a message arrived or no reply was owed.
@@ -75,6 +79,7 @@ impl Endpoint {
             incoming: Stream::default(),
             revision: None,
             opened_ms: now_ms,
+            follows_session: None,
             sync_start_ns: None,
             progress_ms: now_ms,
             is_old_cluster: false,
@@ -102,6 +107,11 @@ impl Endpoint {
         outgoing: &mut Stream,
         context: &mut StepContext<'_>,
     ) -> Result<bool> {
+        if peer == Replica::Cloud {
+            let previous_ms = device.last_cloud_step_ms.replace(context.now_ms);
+            let is_recent = previous_ms.is_some_and(|time_ms| context.now_ms - time_ms < MAX_SESSION_OVERLAP_MS);
+            self.follows_session.get_or_insert(is_recent);
+        }
         let messages = self.incoming.receive_messages(context.now_ms)?;
         if !messages.is_empty() || !self.exchange.is_awaiting_reply() {
             self.progress_ms = context.now_ms;
@@ -152,7 +162,10 @@ impl Endpoint {
             // The sessions of a copy count against the same limit.
             Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
             // A session that the device has left may still deliver the message that its next one resumes.
-            Some(error @ homestate::Error::Closed(_)) if error.to_string().contains("another session replaced") => {
+            Some(error @ homestate::Error::Closed(_))
+                if (device.has_copy || self.follows_session == Some(true))
+                    && error.to_string().contains("another session replaced") =>
+            {
                 context.history.count_event("sync.partial_upload_replaced");
                 Ok(false)
             }

@@ -167,11 +167,15 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | Found by | Finding | Cause | Fix and test |
 |---|---|---|---|
 | Seed 46 of the Raft simulation | Two nodes lost their replicas, and only one was allowed to | **Store.** After a failed sync and a kill, the WAL's last frame was only in the page cache. Replay synced it again, which stores nothing, and the next power loss left a gap. | Replay writes the frame again. `frame_whose_sync_failed_is_durable_…` |
-| Seed 11,601 | A shard stalled | **Store.** A node whose sync had failed accepted a snapshot, could not commit it, and gave up its replica. Another node then lost its disk. | It takes a checkpoint before it replaces the shard. A first failure in the final checkpoint still costs the replica. `node_whose_sync_has_failed_refuses_a_snapshot_…` |
+| Seed 11,601 | A shard stalled | **Store.** A node whose sync had failed accepted a snapshot, could not commit it, and gave up its replica. Another node then lost its disk. | It takes a checkpoint before it replaces the shard. `node_whose_sync_has_failed_refuses_a_snapshot_…` |
 | Reading | The Raft log could be truncated to a catalog that was not durable | **Store.** A kill between the catalog's rename and the directory's sync. | Opening syncs the directory. `durable_index_after_a_process_crash_…` |
 | Reading | Two WAL segments could start with one frame number | **Store.** An erasure abandoned an empty segment whose first write had failed. | It keeps that segment. No test of its own |
 | Seeds 102,645 and 104,624 | A replica never caught up | **Store.** A file was damaged after its export had verified it, and compaction then replaced it, so no scrub read it again. The receiver refused the same bytes forever. | An export verifies again when it is read from its start. `export_that_is_read_again_…` |
-| Seed 115,692 | A node kept a shard of which it had no replica | **Store.** The installation of a first snapshot failed on a full disk, after the shard was replaced in memory. | The shard becomes an orphan, which is deleted. No test of its own |
+| Seed 115,692 | A node kept a shard of which it had no replica | **Store.** The installation of a first snapshot failed on a full disk, after the shard was replaced in memory. | See the next row |
+| Seed 30,000,022, and 4 more of 300,000 that were not all traced | A shard stalled | **Store.** The checkpoint that ends an installation failed, so the node gave up its replica. Another node then lost its disk. | The replica stays frozen until a later checkpoint succeeds, and the installation then completes. The seeds are its only test |
+| Seed 30,168,479 | Replicas differed at the end | **Simulator.** A node reports damage at its next tick, and the comparison came first. | It waits for that tick |
+| Seed 30,256,109 | P6: a needless stale refusal | **Checker.** A commit that a restore then lost had written the key. | Accepted under the conditions of the `duplicate` refusal. `commit_that_a_restore_lost_justifies_a_stale_refusal_…` |
+| Seed 113,839 of de2c29d | A restored store's forgotten effect had no outcome after its expiry | Unknown. It did not recur in 370,000 later seeds. | None. The failure now prints the record |
 | Seed 102,598 | An action's status named versions that its writes did not have | **Store.** A store and its copy both reported one lost commit, and the merge of its records could keep the lost versions. | The record counts its rewrites. No test of its own |
 | Seed 105,269 | An action expired 16 ms early | **Simulator.** Most servers' clocks were wrong, so cluster time was behind when the gate dated the action. | The check allows the lag that a leader's time had |
 | Seed 1,299,965 | P1: a superseded put in the final state | **Checker.** It required a restore to recover writes that only the lost cloud and a removed device had. | `restore_need_not_recover_…` |

@@ -126,6 +126,7 @@ fn is_refusal_justified(
         record.reads.iter().any(|&read| {
             (household.reads[read].is_flagged() && !action.accepts_conflicts)
                 || may_be_stale(registers, read, action.get_client(), decided_ns)
+                || may_be_stale_by_lost_commit(household, record, read)
         })
     };
     match reason {
@@ -159,6 +160,15 @@ fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &
                 && (household.is_retired(refusal.client)
                     || !household.has_downloaded_between(refusal.client, refusal.end_ns, restore_ns))
         })
+}
+
+/// Returns true if a commit that a restore lost can have written a key of `read` before `record` was decided.
+fn may_be_stale_by_lost_commit(household: &Household, record: &ActionRecord, read: usize) -> bool {
+    household.actions.iter().any(|other| {
+        may_follow_lost_commit(household, record, other)
+            && (household.writes.iter())
+                .any(|write| write.transaction == other.transaction && household.reads[read].keys.contains(&write.key))
+    })
 }
 
 /// Returns true if a write that `read` may not have seen can have reached the submitter or the

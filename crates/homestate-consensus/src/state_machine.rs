@@ -111,5 +111,6 @@ pub trait SnapshotSink: Send {
     }
 
     /// Replaces the shard atomically and durably. Its applied and durable index become the snapshot's.
+    /// After an error the shard must be replaced all the same, and the next successful checkpoint makes that durable.
     fn finish(self: Box<Self>) -> Result<(), StateMachineError>;
 }

@@ -203,3 +203,23 @@ fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
     assert_eq!(run(1, true), [P6]);
     assert_eq!(run(2, false), [P6]);
 }
+
+#[test]
+fn commit_that_a_restore_lost_justifies_a_stale_refusal_only_for_its_key() {
+    let run = |read_key: &str| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let read = scenario.get(LAPTOP, read_key, &[]);
+        let stored = scenario.create_version("rule", true);
+        let write = Write { key: stored.key, value: stored.value, version: None, replaces: None };
+        let action = Action { device: PHONE, writes: vec![write], expects_refusal: true, ..Action::default() };
+        let lost = scenario.run_action(action, Held);
+        let action = Action { device: LAPTOP, reads: vec![read], ..Action::default() };
+        scenario.run_action(action, Refused(RefusalReason::StaleRead));
+        restore_cloud(&mut scenario, backup_ns);
+        scenario.reply(lost, Refused(RefusalReason::Other("expired".into())));
+        scenario.check()
+    };
+    assert_eq!(run("rule"), []);
+    assert_eq!(run("note"), [P6]);
+}

@@ -37,6 +37,8 @@ struct Incoming {
     /// The end of the chunks that were handed to the state machine.
     offset: u64,
     is_task_running: bool,
+    /// The snapshot has replaced the shard, and a checkpoint must make that durable. The task counts as running.
+    is_awaiting_durability: bool,
     progress_ms: u64,
 }
 
@@ -52,6 +54,10 @@ pub(super) struct Snapshots {
 impl Snapshots {
     pub fn is_receiving(&self, shard: ShardId) -> bool {
         self.incoming.contains_key(&shard)
+    }
+
+    pub fn needs_checkpoint(&self) -> bool {
+        self.incoming.values().any(|incoming| incoming.is_awaiting_durability)
     }
 
     fn find_incoming(&mut self, transfer_id: u64) -> Option<(ShardId, &mut Incoming)> {
@@ -203,9 +209,13 @@ impl Node {
             TaskResult::ChunkWritten { transfer_id } => self.complete_chunk(transfer_id),
             TaskResult::TransferFailed { transfer_id } => {
                 self.close_outgoing(transfer_id);
-                self.fail_incoming(transfer_id, false);
+                self.fail_incoming(transfer_id);
             }
-            TaskResult::InstallationFailed { transfer_id } => self.fail_incoming(transfer_id, true),
+            TaskResult::InstallationFailed { transfer_id } => {
+                if let Some((_, incoming)) = self.snapshots.find_incoming(transfer_id) {
+                    incoming.is_awaiting_durability = true;
+                }
+            }
             TaskResult::CheckpointEnded | TaskResult::RepairBegun { .. } => {}
         }
     }
@@ -282,7 +292,14 @@ impl Node {
         }
         let end = offset + data.len() as u64;
         let is_last = end == header.length;
-        let incoming = Incoming { sender, header, offset: end, is_task_running: true, progress_ms: now_ms };
+        let incoming = Incoming {
+            sender,
+            header,
+            offset: end,
+            is_task_running: true,
+            is_awaiting_durability: false,
+            progress_ms: now_ms,
+        };
         self.snapshots.incoming.insert(shard, incoming);
         if is_last {
             self.update_replica(shard, |replica, context| {
@@ -310,17 +327,22 @@ impl Node {
         }
     }
 
-    fn fail_incoming(&mut self, transfer_id: u64, is_state_unknown: bool) {
+    fn fail_incoming(&mut self, transfer_id: u64) {
         let Some((shard, _)) = self.snapshots.find_incoming(transfer_id) else { return };
         self.close_incoming(shard);
-        // The state machine may hold the snapshot although no replica does.
-        self.orphans.extend(is_state_unknown.then_some(shard));
-        self.update_replica(shard, |replica, context| {
-            replica.is_frozen = false;
-            if is_state_unknown {
-                replica.mark_damaged(context);
-            }
-        });
+        self.update_replica(shard, |replica, _| replica.is_frozen = false);
+    }
+
+    /// Completes each installation whose own checkpoint failed, once a later one has succeeded.
+    pub(super) fn complete_durable_installations(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
+        let awaiting = self.snapshots.incoming.values().filter(|incoming| incoming.is_awaiting_durability);
+        let transfer_ids: Vec<_> = awaiting
+            .filter(|incoming| get_durable_index(incoming.header.shard) == incoming.header.position.index)
+            .map(|incoming| incoming.header.transfer_id)
+            .collect();
+        for transfer_id in transfer_ids {
+            self.complete_chunk(transfer_id);
+        }
     }
 
     fn complete_chunk(&mut self, transfer_id: u64) {

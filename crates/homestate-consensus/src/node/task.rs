@@ -71,7 +71,7 @@ pub enum TaskResult {
     TransferFailed {
         transfer_id: u64,
     },
-    /// The state machine may or may not have been replaced.
+    /// The shard was replaced, and that is not durable until a later checkpoint succeeds.
     InstallationFailed {
         transfer_id: u64,
     },

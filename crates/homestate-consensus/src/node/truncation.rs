@@ -38,6 +38,7 @@ impl Replica {
 
 impl Node {
     pub(super) fn truncate_logs(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
+        self.complete_durable_installations(get_durable_index);
         let context = &mut self.context;
         let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
         let mut has_volatile_entries = false;
@@ -62,7 +63,8 @@ impl Node {
         }
         let is_due = context.applied_bytes >= context.options.checkpoint_bytes
             || context.get_now_ms() - context.last_apply_ms >= IDLE_CHECKPOINT_MS;
-        if has_volatile_entries && is_due && !std::mem::replace(&mut self.is_checkpointing, true) {
+        let needs_checkpoint = has_volatile_entries && is_due || self.snapshots.needs_checkpoint();
+        if needs_checkpoint && !std::mem::replace(&mut self.is_checkpointing, true) {
             context.applied_bytes = 0;
             context.outputs.push(Output::Task(Task::Checkpoint));
         }

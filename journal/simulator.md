@@ -172,7 +172,7 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | Reading | Two WAL segments could start with one frame number | **Store.** An erasure abandoned an empty segment whose first write had failed. | It keeps that segment. No test of its own |
 | Seeds 102,645 and 104,624 | A replica never caught up | **Store.** A file was damaged after its export had verified it, and compaction then replaced it, so no scrub read it again. The receiver refused the same bytes forever. | An export verifies again when it is read from its start. `export_that_is_read_again_…` |
 | Seed 115,692 | A node kept a shard of which it had no replica | **Store.** The installation of a first snapshot failed on a full disk, after the shard was replaced in memory. | See the next row |
-| Seed 30,000,022, and 4 more of 300,000 that were not all traced | A shard stalled | **Store.** The checkpoint that ends an installation failed, so the node gave up its replica. Another node then lost its disk. | The replica stays frozen until a later checkpoint succeeds, and the installation then completes. The seeds are its only test |
+| Seed 30,000,022, and 4 more of 300,000 that were not all traced | A shard stalled | **Store.** The checkpoint that ends an installation failed, so the node gave up its replica. Another node then lost its disk. | The replica stays frozen until a later checkpoint succeeds, and the installation then completes. `voter_whose_installation_failed_in_its_checkpoint_…` |
 | Seed 30,168,479 | Replicas differed at the end | **Simulator.** A node reports damage at its next tick, and the comparison came first. | It waits for that tick |
 | Seed 30,256,109 | P6: a needless stale refusal | **Checker.** A commit that a restore then lost had written the key. | Accepted under the conditions of the `duplicate` refusal. `commit_that_a_restore_lost_justifies_a_stale_refusal_…` |
 | Seed 113,839 of de2c29d | A restored store's forgotten effect had no outcome after its expiry | Unknown. It did not recur in 370,000 later seeds. | None. The failure now prints the record |

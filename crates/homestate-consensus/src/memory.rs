@@ -25,6 +25,7 @@ struct StateMachineContents {
     corrupt_shards: BTreeSet<ShardId>,
     damaged_parts: BTreeSet<(ShardId, u64)>,
     is_disk_full: bool,
+    is_checkpoint_failing: bool,
 }
 
 /// A state machine whose state is the list of applied payloads. Clones share the state.
@@ -62,16 +63,27 @@ impl MemoryStateMachine {
         self.0.lock().is_disk_full = is_disk_full;
     }
 
+    /// Fails every checkpoint, including the one that ends the installation of a snapshot.
+    pub fn set_checkpoint_failing(&self, is_checkpoint_failing: bool) {
+        self.0.lock().is_checkpoint_failing = is_checkpoint_failing;
+    }
+
     fn open_source(&self, shard: ShardId, is_intact: bool) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
         let payloads = is_intact.then(|| self.get_payloads(shard)).ok_or("the data is damaged")?;
         Ok(Box::new(MemorySource { index: payloads.len() as u64, data: postcard::to_stdvec(&payloads)?.into() }))
     }
 
-    fn replace_shard(&self, shard: ShardId, payloads: Vec<Bytes>) {
+    fn replace_shard(&self, shard: ShardId, payloads: Vec<Bytes>) -> Result<(), StateMachineError> {
         let mut contents = self.0.lock();
         contents.corrupt_shards.remove(&shard);
         contents.damaged_parts.retain(|(damaged_shard, _)| *damaged_shard != shard);
+        if contents.is_checkpoint_failing {
+            let replaced = contents.shards.entry(shard).or_default();
+            *replaced = ShardContents { durable_count: replaced.durable_count.min(payloads.len()), payloads };
+            return Err("the checkpoint failed".into());
+        }
         contents.shards.insert(shard, ShardContents { durable_count: payloads.len(), payloads });
+        Ok(())
     }
 }
 
@@ -100,6 +112,9 @@ impl StateMachine for MemoryStateMachine {
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {
+        if self.0.lock().is_checkpoint_failing {
+            return Err("the checkpoint failed".into());
+        }
         self.0.lock().shards.values_mut().for_each(|contents| contents.durable_count = contents.payloads.len());
         Ok(())
     }
@@ -123,8 +138,7 @@ impl StateMachine for MemoryStateMachine {
     }
 
     fn remove_shard(&self, shard: ShardId) -> Result<(), StateMachineError> {
-        self.replace_shard(shard, Vec::new());
-        Ok(())
+        self.replace_shard(shard, Vec::new())
     }
 }
 
@@ -165,8 +179,7 @@ impl SnapshotSink for MemorySink {
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
         let payloads: Vec<Bytes> = postcard::from_bytes(&self.data)?;
         let Some((part, start_index)) = self.repair else {
-            self.state_machine.replace_shard(self.shard, payloads);
-            return Ok(());
+            return self.state_machine.replace_shard(self.shard, payloads);
         };
         if self.state_machine.0.lock().damaged_parts.remove(&(self.shard, part)) {
             assert!(payloads.len() as u64 >= start_index, "the copy is older than the repair");

@@ -78,3 +78,23 @@ fn follower_that_needs_a_damaged_entry_gets_a_snapshot_from_the_same_leader() {
     world.commit_entry(0, 8);
     assert_eq!(world.get_leader(0).term, term);
 }
+
+#[test]
+fn voter_whose_installation_failed_in_its_checkpoint_keeps_its_vote() {
+    let options = Options { checkpoint_bytes: 1, retained_log_bytes: 100, ..Options::default() };
+    let (mut world, [leader, lagging, other]) = start_world(options);
+    world.cut_power(lagging);
+    (0..10).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(5_000);
+    let state_machine = world.machines[&lagging].disk.state_machine.clone();
+    let expected_index = world.get_replica(leader, 0).unwrap().applied_index;
+    state_machine.set_checkpoint_failing(true);
+    world.start_node(lagging);
+    world.wait_until("the replaced shard", 1, |_| state_machine.get_applied_index(0) == expected_index);
+    assert!(world.snapshot_bytes > 0);
+    world.cut_power(other);
+    world.run_for(5_000);
+    assert!(world.get_replica(lagging, 0).unwrap().applied_index < expected_index);
+    state_machine.set_checkpoint_failing(false);
+    world.commit_entry(0, 8);
+}

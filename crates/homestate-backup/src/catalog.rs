@@ -29,6 +29,16 @@ impl Repository {
         }
     }
 
+    /// Reports whether `cluster` owned the location until a restore took it.
+    pub async fn is_former_owner(&self, cluster: ClusterId) -> Result<bool> {
+        for number in self.list_numbers(&locate_owners()).await?.into_iter().rev().skip(1) {
+            if ignore_damage(self.read_object(&locate_owners().build_name(number)).await)? == Some(cluster) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Reports whether `cluster` calls [`Self::answer_ping`] on this location within `timeout`.
     pub async fn ping_cluster(&self, cluster: ClusterId, timeout: Duration) -> Result<bool> {
         let ping = self.write_object(locate_pings().build_name([cluster]), &()).await?;

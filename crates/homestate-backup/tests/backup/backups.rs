@@ -58,6 +58,29 @@ async fn backups_to_s3_are_incremental() {
     check_incremental_backups(Repository::open(&location, std::env::vars()).unwrap()).await;
 }
 
+#[tokio::test]
+async fn a_backup_neither_follows_a_concurrent_one_nor_extends_another_log() {
+    let directory = TempDir::new().unwrap();
+    let [mut node, mut forked] = [(); 2].map(|()| Node::with_household(&open_directory(&directory)));
+    forked.cluster = node.cluster;
+    // An action starts a random epoch, which the other log cannot have.
+    node.submit_action("only here");
+    forked.write_items(0..200, 10);
+    let barrier = std::sync::Arc::new(tokio::sync::Barrier::new(2));
+    *forked.pause.get_mut().unwrap() = Some(barrier.clone());
+    let (late_result, ()) = tokio::join!(forked.try_back_up(), async {
+        barrier.wait().await;
+        node.back_up().await;
+        node.prune_backups(1).await;
+        barrier.wait().await;
+    });
+    assert!(matches!(late_result, Err(BackupError::Interrupted { .. })), "{late_result:?}");
+
+    forked.back_up().await;
+    forked.prune_backups(1).await;
+    Node::new(&forked.repository).restore(&forked.expected).await;
+}
+
 fn write_file(path: &Path, bytes: &[u8]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path, bytes).unwrap();

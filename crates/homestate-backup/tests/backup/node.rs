@@ -44,6 +44,8 @@ pub struct Node {
     pub expected: MemoryLog,
     /// A restore fails when this reaches 0.
     pub remaining_entry_count: AtomicUsize,
+    /// The next confirmation of the leadership waits at this barrier twice.
+    pub pause: std::sync::Mutex<Option<std::sync::Arc<tokio::sync::Barrier>>>,
     /// The append that began the household's generation.
     beginning: std::sync::Mutex<Option<Append>>,
     pub stream: tokio::sync::Mutex<(StreamWriter, Collector)>,
@@ -71,6 +73,11 @@ impl LedShard for Node {
     }
 
     async fn confirm_leadership(&self) -> Result<()> {
+        let pause = self.pause.lock().unwrap().take();
+        if let Some(barrier) = pause {
+            barrier.wait().await;
+            barrier.wait().await;
+        }
         Ok(())
     }
 
@@ -113,10 +120,10 @@ impl Node {
         let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
         storage.advance(SHARD, 1);
         let (cluster, remaining_entry_count) = (rand::random(), usize::MAX.into());
-        let (expected, beginning) = Default::default();
+        let (expected, pause, beginning) = Default::default();
         let (stream, repository) =
             ((StreamWriter::new(repository.clone()), Collector::default()).into(), repository.clone());
-        Self { directory, cluster, repository, storage, expected, remaining_entry_count, beginning, stream }
+        Self { directory, cluster, repository, storage, expected, remaining_entry_count, pause, beginning, stream }
     }
 
     /// Returns a node whose household has one enrolled device.

@@ -9,7 +9,7 @@ use axum::{
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{StreamExt, TryStreamExt};
-use homestate_backup::{ReplayOptions, RestoreReport, finish_restore, restore_from_replica};
+use homestate_backup::{ClusterId, ReplayOptions, Repository, RestoreReport, finish_restore, restore_from_replica};
 use homestate_consensus::{ClusterChange, ShardId};
 use homestate_core::{
     HouseholdId,
@@ -56,14 +56,8 @@ pub async fn start_restore(
     let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let owner = repository.read_owner().await?.1;
-    if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none() && !take_over)
-        && repository.ping_cluster(owner, PING_TIMEOUT).await?
-    {
-        return Err(NodeError::Conflict(format!(
-            "the cluster that archives to {location} is running, and a restore would stop its archive, webhooks and \
-             grants for good; for a drill, restore from a copy of the location, and to replace that cluster, stop it \
-             or add --take-over"
-        )));
+    if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
+        check_replaceable(&repository, cluster, owner, take_over).await?;
     }
     let archive = match setting {
         _ if household.is_some() => None,
@@ -104,6 +98,27 @@ pub async fn start_restore(
         run_id: rand::random(),
         allow_gaps,
     }))
+}
+
+/// Fails unless `cluster` may take the location from `owner`.
+async fn check_replaceable(
+    repository: &Repository,
+    cluster: ClusterId,
+    owner: ClusterId,
+    take_over: bool,
+) -> NodeResult<()> {
+    let cause = if repository.is_former_owner(cluster).await? {
+        // A restore changes no household that the cluster has, and the next backup would supersede the newer ones.
+        "a restore has replaced this cluster, so its households may be older than the location's; empty every disk \
+         before a restore, or continue with them by `cluster move-archive`"
+    } else if !take_over && repository.ping_cluster(owner, PING_TIMEOUT).await? {
+        "the cluster that archives to the location is running, and a restore would stop its archive, webhooks and \
+         grants; for a drill, restore from a copy of the location, and to replace that cluster, stop it or add \
+         --take-over"
+    } else {
+        return Ok(());
+    };
+    Err(NodeError::Conflict(cause.to_owned()))
 }
 
 pub async fn restore_shard(

@@ -27,7 +27,7 @@ async fn restore_takes_a_location_from_a_running_cluster_only_on_request() {
     location.back_up(&production).await;
 
     assert_eq!(expect_success(&format!("{restore} --take-over"), drill.get_path()).await["restored_count"], 1);
-    expect_refusal(&restore, production.get_path(), "--take-over").await;
+    expect_refusal(&format!("{restore} --take-over"), production.get_path(), "has replaced this cluster").await;
     [1, 2].into_iter().for_each(|node| production.processes.kill_node(node).unwrap());
     expect_refusal("cluster restore --stalled-shards", production.get_path(), "another cluster").await;
     assert_eq!(location.back_up(&drill).await["household_count"], 1);

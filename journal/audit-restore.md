@@ -1,0 +1,83 @@
+# Audit of restores, damaged nodes and procedures
+
+This review is model-labelled. Its reviewer had written none of the code.
+
+## Method
+
+A driver outside the repository runs real clusters on loopback through the CLI and both HTTPS APIs, with default
+settings except for two worker threads, clock offsets and the scaled limits named below. Devices put chained keys, spend
+shares offline, and submit gated actions with shared idempotency keys and with stale reads. The cloud service puts,
+submits and repeats. The driver records every answer, handler run and webhook, and checks the record with its own rules:
+
+| Promise | Check |
+|---|---|
+| P1 | Each saved write has one version on every device, in the cloud and on a new device. A service write that is older than 5 s at a loss exists before its retry |
+| P2 | No list, on a device or in the cloud, has a chained key without its predecessor or lacks an own write |
+| P3 | One effect and one commit for each idempotency key, no commit of a stale read, and no decision that changes |
+| P4 | Effects stay within each limit, and `spent` equals the commits |
+| P5, P6 | Reads and writes succeed offline. Each action is decided, and each refusal has a cause in the record |
+
+With the restore hold overridden, the same check reports repeated effects and an overspent budget.
+
+| Scenario | Events |
+|---|---|
+| Repeated restores | Later and removed devices, two archive outages, a restore during a hold, a node killed during a restore, an older backup |
+| Sole witnesses | Only a copied store, or only a later device, knows of a commit. Three restores |
+| Shards | 48 shards on six nodes. One disk is emptied, and another returns after an interrupted shard restore |
+| Old cluster | A drill, then a take-over on new addresses while devices use both clusters |
+| Upgrade | Disks, stores with held actions, tokens and shares, guards and a backup, all written by 0.1.0 |
+| Node damage | Flipped bits in every household file and in the WAL, also beside an empty disk. Wrong clocks. 1,024 descriptors |
+| Slow snapshot | 400 kB/s and 64 KiB of retained log, under steady writes |
+| Node changes | Removal and an immediate restart of all, rotations beside a dead node, a move, the exit codes of a stalled cluster |
+| Backup damage | Foreign files, deleted data objects and segments, an export as of a time, a deleted household |
+
+RUNS
+
+## Findings
+
+| Found by | Fault | Fix |
+|---|---|---|
+| The authors | One stalled shard blocked each external id that hashed to it | A majority of 15 directories decides |
+| The driver | A new household was placed on a stalled shard whose dead leader was still known, and its external id then stayed there | The shard must answer a request |
+| Reading | A deletion released the external id first, so its interruption could give the id a second household | It releases afterwards |
+| Reading | A shard restore did not register the external ids that its directory had lost | It does, as a whole restore does |
+| The authors | Status was healthy during an unfinished restore | It exits 1. `cluster up` still resumes such a cluster |
+| The authors | A drill from the live location fenced production | A ping, and `--take-over` |
+| Reading | A replaced cluster's shard restore fenced its successor. Its whole restore kept its own older households, which the next backup made the newest | Both are refused |
+| The authors | Missing newest segments were not detected | Each stream records its length |
+| Reading | A backup after that loss was not restorable once the stream had continued | The same record |
+
+The faults found by reading were fixed without a reproduction on the old code. The two that concern a release and a
+lost directory have no test that fails without their fix.
+
+New shards whose initial voter died needed no change: `restore --stalled-shards` starts them.
+
+## Options
+
+| Question | Chosen | Rejected on paper |
+|---|---|---|
+| An external id beside a stalled shard | Write-once registers in 15 shards. A creation costs 15 reads and 15 small writes | A fallback directory, or the surviving replica: neither intersects a registration that only the lost replicas had |
+| Ids that 0.1.0 registered once | Such a cluster keeps one copy, until a restore into a new directory registers every id | A background migration needs a marker for each shard that is readable while that shard is stalled |
+| Whether the owner is running | The restore writes an object, and the owner deletes it. That costs one read a second and 3 s for each restore | A heartbeat writes while idle. The old nodes' addresses may be the new nodes' own, or unreachable |
+| The archive's end | A lower bound, written when idle and after 16 segments | A record for each segment doubles the writes. No record in the location survives a rollback of the whole location |
+
+A wrong guess: a probe that times out comes from a leader that is only slow. It was a dead leader in 1 of 40 creations.
+
+## Changed and removed tests
+
+| Test | Verdict |
+|---|---|
+| The backup crate's tests | Three checks had no successor: a superseded backup, a base from another log, and a restore from an older backup. They are now `a_backup_neither_follows_a_concurrent_one_nor_extends_another_log` and `an_older_backup_and_the_archive_replace_a_damaged_newest_backup` |
+| The server's backup tests now stop the archive | As strict: without that they would lose nothing |
+| `restored_cloud_holds_the_gate_until_every_device_has_uploaded` refuses 401, not 201 | As strict: it refuses 201 too, once the share has been reported |
+| Holds that end one sync earlier, the clock tests, and the exit code of a stalled status | They follow the new design, and are as strict |
+| The storage model skips an append from before a deletion | Accepted, by argument: an authority has one append in flight |
+| The checker exempts a replaced cluster's decisions, the keys of copied stores, and service writes during a hold | The first two concern new kinds of events, and the third follows the design. The rule for a lost duplicate became stricter, and removals are new |
+| The default `peer_timeout_ms` and `slow_sync_ms`, and `read_share` | Restored. One test keeps a long timeout, so that only a handover can pass it |
+
+## Left open
+
+- A cluster that 0.1.0 created keeps one copy of each external id.
+- Only the leader of shard 0 answers a ping.
+- After `stop-archive` with an unreachable store, the location does not say that its archive has ended.
+- The driver uses a directory as the location, never S3, and no peer synchronization.

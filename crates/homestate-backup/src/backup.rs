@@ -58,6 +58,15 @@ impl Repository {
         target.confirm_leadership().await?;
         manifest.applied_index = storage.get_applied_index(shard);
 
+        // Within a generation only a deletion removes a household. This manifest would supersede the last copy of one.
+        let is_lost = |id| storage.get_household(id).is_none() && !storage.is_deleted(id);
+        if status.phase == ShardPhase::Serving
+            && previous.generation == generation
+            && let Some(lost) = previous.households.iter().find(|household| is_lost(household.id))
+        {
+            let cause = format!("it lacks household {}, which is in its last backup and was not deleted", lost.id);
+            return Err(target.build_interruption(cause));
+        }
         let reusable = if is_full { HashMap::new() } else { self.select_intact(shard, previous.households).await? };
         let uploaded_bytes = self.upload_households(target, sequence, reusable, &mut manifest).await?;
         manifest.deleted_households = storage.list_deleted_households(shard);

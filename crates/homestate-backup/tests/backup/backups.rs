@@ -81,6 +81,18 @@ async fn a_backup_neither_follows_a_concurrent_one_nor_extends_another_log() {
     Node::new(&forked.repository).restore(&forked.expected).await;
 }
 
+#[tokio::test]
+async fn a_shard_that_has_lost_a_household_does_not_supersede_its_backup() {
+    let directory = TempDir::new().unwrap();
+    let (node, mut emptied) =
+        (Node::with_household(&open_directory(&directory)), Node::new(&open_directory(&directory)));
+    node.back_up().await;
+    emptied.cluster = node.cluster;
+    assert!(matches!(emptied.try_back_up().await, Err(BackupError::Interrupted { .. })));
+    emptied.prune_backups(1).await;
+    Node::new(&node.repository).restore(&node.expected).await;
+}
+
 fn write_file(path: &Path, bytes: &[u8]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path, bytes).unwrap();

@@ -3,7 +3,8 @@
 //! An empty disk cannot tell a new cluster from a lost disk. So a node creates an initial replica only if its map
 //! lists the group as new, and every other initial voter agrees and has never left term 0. Otherwise it stays
 //! absent, and the leader replaces it with a learner under a new id. It asks all of them again for as long as the
-//! map lists the group as new.
+//! map lists the group as new. The initial map lists every group as new, so a node relies on it only once all its peers
+//! have shown that they have no later one.
 
 use std::collections::BTreeSet;
 
@@ -63,8 +64,19 @@ impl Node {
         }
     }
 
+    /// Otherwise the voters of a group that have all lost their disks would create it again, without its data.
+    fn may_have_outdated_initial_map(&self) -> bool {
+        let (map, peers) = (&self.context.map, &self.context.peers.table);
+        let mut headers = peers.values().filter(|peer| peer.is_monitored()).map(|peer| peer.header);
+        map.new_shards.contains_key(&METADATA_SHARD)
+            && headers.any(|header| header.boot_id == 0 || header.map_version > map.version)
+    }
+
     fn complete_bootstrap(&mut self, shard: ShardId) {
-        if !self.bootstraps[&shard].unanswered.is_empty() || self.snapshots.is_receiving(shard) {
+        if !self.bootstraps[&shard].unanswered.is_empty()
+            || self.snapshots.is_receiving(shard)
+            || self.may_have_outdated_initial_map()
+        {
             return;
         }
         let record = ReplicaRecord {

@@ -1,4 +1,4 @@
-//! Groups that have lost their quorum, and that the operator recreates. Each test has one shard on three nodes.
+//! Groups that have lost their quorum, and that the operator recreates.
 
 use bytes::Bytes;
 use homestate_consensus::{
@@ -33,6 +33,24 @@ fn survivor_keeps_its_log_and_rebuilds_the_empty_disks() {
         world.commit_entry(0, 8);
         world.check_convergence();
         assert_eq!(world.checker.logs[&0][entry_count..].iter().find(|data| !data.is_empty()), Some(&FIRST_ENTRY));
+    }
+}
+
+#[test]
+fn group_that_lost_every_disk_stalls_although_its_voters_hear_each_other_first() {
+    for shard in [0, 1, 2, METADATA_SHARD] {
+        let mut world = World::start(1, 6, 12, Options::default());
+        world.run_for(500);
+        let leader = world.get_leader(shard).node;
+        let voters = world.get_replica(leader, shard).unwrap().voters;
+        let others: Vec<_> = world.list_nodes().into_iter().filter(|node| !voters.contains(node)).collect();
+        others.iter().for_each(|node| world.set_paused(*node, true));
+        voters.iter().for_each(|node| world.cut_power(*node));
+        voters.iter().for_each(|node| world.restart_with_disk(*node, &Disk::default()));
+        world.run_for(3_000);
+        others.iter().for_each(|node| world.set_paused(*node, false));
+        world.run_for(5_000);
+        assert!(world.get_status().stalled_shards.contains(&shard), "shard {shard}");
     }
 }
 

@@ -30,15 +30,18 @@ With the restore hold overridden, the same check reports repeated effects and an
 | Slow snapshot | 400 kB/s and 64 KiB of retained log, under steady writes |
 | Node changes | Removal and an immediate restart of all, rotations beside a dead node, a move, the exit codes of a stalled cluster |
 | Backup damage | Foreign files, deleted data objects and segments, an export as of a time, a deleted household |
+| Last webhooks | One cloud effect at a time, so that no later commit restarts a dispatcher |
 
-RUNS
+A run of all scenarios takes about a minute on an 8-core VM. Seven such runs, on four commits, had one finding that was
+fixed, one that is open, and two errors in the driver. Two scenarios also passed against SeaweedFS.
 
 ## Findings
 
 | Found by | Fault | Fix |
 |---|---|---|
+| A random failure of a server test | **Three emptied voters created their shard again before they had fetched the cluster map.** It served no household and was not stalled, so `backup --keep 1` superseded its last backup | A node trusts the initial map only after every peer has shown that it has no later one. A backup refuses a shard that lacks a household of its last backup |
 | The authors | One stalled shard blocked each external id that hashed to it | A majority of 15 directories decides |
-| The driver | A new household was placed on a stalled shard whose dead leader was still known, and its external id then stayed there | The shard must answer a request |
+| The driver | A new household was placed on a stalled shard whose former leader was still known, and its external id then stayed there | The shard must answer a request |
 | Reading | A deletion released the external id first, so its interruption could give the id a second household | It releases afterwards |
 | Reading | A shard restore did not register the external ids that its directory had lost | It does, as a whole restore does |
 | The authors | Status was healthy during an unfinished restore | It exits 1. `cluster up` still resumes such a cluster |
@@ -61,7 +64,8 @@ New shards whose initial voter died needed no change: `restore --stalled-shards`
 | Whether the owner is running | The restore writes an object, and the owner deletes it. That costs one read a second and 3 s for each restore | A heartbeat writes while idle. The old nodes' addresses may be the new nodes' own, or unreachable |
 | The archive's end | A lower bound, written when idle and after 16 segments | A record for each segment doubles the writes. No record in the location survives a rollback of the whole location |
 
-A wrong guess: a probe that times out comes from a leader that is only slow. It was a dead leader in 1 of 40 creations.
+A wrong guess: a probe that times out comes from a leader that is only slow. With that rule, 1 of 40 creations went to a
+stalled shard.
 
 ## Changed and removed tests
 
@@ -77,7 +81,10 @@ A wrong guess: a probe that times out comes from a leader that is only slow. It 
 
 ## Left open
 
+- **One committed webhook had no start record after 45 s**, on a healthy leader that logged nothing. It was committed a
+  second after a pause of that leader and the move of a follower. About 3,000 further effects did not repeat it, and
+  reading found no cause. A later commit with a webhook in that household, or a leader change, would list it again.
 - A cluster that 0.1.0 created keeps one copy of each external id.
 - Only the leader of shard 0 answers a ping.
 - After `stop-archive` with an unreachable store, the location does not say that its archive has ended.
-- The driver uses a directory as the location, never S3, and no peer synchronization.
+- The driver has no peer synchronization and no certificate renewal under a wrong clock.

@@ -83,10 +83,6 @@ impl Shared {
 
     pub fn set_leader(&self, shard: ShardId, leader: Option<Leader>) {
         let term = leader.filter(|leader| leader.node == self.node && shard != METADATA_SHARD).map(|own| own.term);
-        self.led_shards.send_if_modified(|led_shards| match term {
-            Some(term) => led_shards.insert(shard, term) != Some(term),
-            None => led_shards.remove(&shard).is_some(),
-        });
         if let Some(own) = leader.filter(|leader| leader.node == self.node) {
             tracing::info!(shard, term = own.term, "elected as leader");
         } else if self.get_leader(shard).is_some_and(|previous| previous.node == self.node) {
@@ -94,7 +90,14 @@ impl Shared {
         }
         // The send waits for receivers that hold a borrow, so it must not hold the map's lock.
         let sender = self.leaders.write().entry(shard).or_default().clone();
-        sender.send_replace(leader);
+        // Both change under one lock, so that whoever has seen either change also sees the other.
+        self.led_shards.send_if_modified(|led_shards| {
+            sender.send_replace(leader);
+            match term {
+                Some(term) => led_shards.insert(shard, term) != Some(term),
+                None => led_shards.remove(&shard).is_some(),
+            }
+        });
     }
 
     pub fn set_cluster_clock(&self, clock: ClusterClock) {
@@ -126,4 +129,46 @@ fn read_boot_clock() -> Duration {
     #[cfg(not(target_os = "linux"))]
     let clock = rustix::time::ClockId::Monotonic;
     rustix::time::clock_gettime(clock).try_into().expect("a monotonic clock is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Wake, Waker};
+
+    use super::*;
+    use crate::SystemClock;
+
+    /// Records the leader of shard 0 at the instant of the wakeup, as a task on another thread may see it.
+    struct Observer(Arc<Shared>, Mutex<Option<Leader>>);
+
+    impl Wake for Observer {
+        fn wake(self: Arc<Self>) {
+            *self.1.lock() = self.0.get_leader(0);
+        }
+    }
+
+    #[test]
+    fn leader_is_published_before_a_watcher_of_the_led_shards_wakes() {
+        let node = crate::simulation::build_node_info(1);
+        let shared = Arc::new(Shared {
+            node: 1,
+            peer_address: None,
+            revoked_nodes: watch::Sender::default(),
+            started: read_boot_clock(),
+            clock: Arc::new(SystemClock),
+            map: watch::Sender::new(Arc::new(ClusterMap::new(vec![node], 1, 1).unwrap())),
+            led_shards: watch::Sender::default(),
+            leaders: RwLock::default(),
+            cluster_clock: Mutex::default(),
+            faults: RwLock::default(),
+            is_stopped: watch::Sender::new(false),
+        });
+        let observer = Arc::new(Observer(shared.clone(), Mutex::default()));
+        let mut led_shards = shared.led_shards.subscribe();
+        let mut change = std::pin::pin!(led_shards.changed());
+        assert!(change.as_mut().poll(&mut Context::from_waker(&Waker::from(observer.clone()))).is_pending());
+        let leader = Some(Leader { node: 1, term: 7 });
+        shared.set_leader(0, leader);
+        assert_eq!(*observer.1.lock(), leader);
+    }
 }

@@ -353,3 +353,27 @@ fn reads_of_present_keys_are_checked_without_a_lookup() {
     let reads = ReadSet::from_tokens(&mut cloud.log, &tokens).unwrap();
     assert_eq!(reads.find_stale_keys(&mut ScanOnlyView(cloud.log)).unwrap(), ["changed"]);
 }
+
+#[test]
+fn upload_past_twice_the_quota_is_accepted_only_with_deletes_that_make_room() {
+    let mut cloud = Cloud::new();
+    let set_quota = || Message::Request { id: 1, request: Request::SetQuota { quota_bytes: 1 << 20 } };
+    let replies = cloud.exchange_messages(PHONE, [set_quota()]);
+    assert!(matches!(replies[0], Message::Response { result: Err(Error::PermissionDenied(_)), .. }), "{replies:?}");
+    cloud.exchange_messages(OPERATOR, [set_quota()]);
+    let value = Some(&*"x".repeat(900_000).leak());
+    let [a, b, c, d, e] = [(1, "a"), (2, "b"), (4, "c"), (6, "d"), (7, "e")]
+        .map(|(sequence, key)| Write { value, ..build_put(LAPTOP, sequence, key) });
+    cloud.upload(LAPTOP, &[a, b]);
+    // The delete is in an earlier batch of the same round, and then in the same batch.
+    cloud.exchange_messages(LAPTOP, [build_upload(&[build_successor(LAPTOP, 3, a, None)]), build_upload(&[c])]);
+    cloud.upload(LAPTOP, &[build_successor(LAPTOP, 5, b, None), d]);
+    cloud.upload(PHONE, &[c, build_put(PHONE, 1, "relayed with a duplicate")]);
+
+    let replies = cloud.exchange_messages(LAPTOP, [build_upload(&[e]), Message::Ping { id: 2 }]);
+    let [Message::Log(_), Message::Close(CloseReason::Failed(Error::QuotaExceeded(_)))] = replies[..] else {
+        panic!("{replies:?}")
+    };
+    let keys: Vec<_> = cloud.log.list_items("", None, 9).unwrap().into_iter().map(|item| item.key).collect();
+    assert_eq!(keys, ["c", "d", "relayed with a duplicate"]);
+}

@@ -112,7 +112,8 @@ impl Household {
 #[derive(Debug)]
 pub struct Authority {
     epoch: EpochId,
-    sessions: BTreeMap<SessionId, Session>,
+    /// Boxed, because a node of the map has room for eleven.
+    sessions: BTreeMap<SessionId, Box<Session>>,
     /// Loaded by the first round.
     household: Option<Household>,
     item_cache: ItemCache,
@@ -149,7 +150,7 @@ impl Authority {
 
     /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
     pub fn open_session(&mut self, id: SessionId, principal: Principal) {
-        self.sessions.insert(id, Session::new(id, principal));
+        self.sessions.insert(id, Box::new(Session::new(id, principal)));
     }
 
     pub fn close_session(&mut self, id: SessionId) {
@@ -157,7 +158,7 @@ impl Authority {
         if let Some(household) = &mut self.household {
             // A recall may have waited for this device.
             self.is_evaluation_requested |=
-                household.held.has_recall() && session.as_ref().is_some_and(Session::is_connected);
+                household.held.has_recall() && session.as_deref().is_some_and(Session::is_connected);
             household.held.handle_disconnect(id);
             session.iter().for_each(|session| household.partial_uploads.record_session_end(session.principal.device));
         }
@@ -211,7 +212,7 @@ impl Authority {
         };
         self.is_reupload_running()
             || self.is_timer_due(now_ms)
-            || self.sessions.values().any(has_input)
+            || self.sessions.values().map(Box::as_ref).any(has_input)
             || self.household.as_ref().is_some_and(|household| household.partial_uploads.needs_round())
     }
 
@@ -243,14 +244,14 @@ impl Authority {
             let household = self.household.as_mut().expect("loaded above");
             let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
             evaluator.continue_reupload(&mut self.repair)?;
-            self.sessions.values_mut().for_each(Session::queue_keepalive);
+            self.sessions.values_mut().for_each(|session| session.queue_keepalive());
             self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
             return Ok(Some(evaluator.overlay.finish().map_or(Round::Barrier, Round::Append)));
         }
         let is_timer_due = self.is_timer_due(now_ms) && overlay.get_head_position() > 0;
         self.is_evaluation_requested = false;
-        let has_only_hellos = self.sessions.values().all(Session::has_at_most_hello);
+        let has_only_hellos = self.sessions.values().all(|session| session.has_at_most_hello());
         let connected_devices = self.list_connected_devices();
         let household = self.household.as_mut().expect("loaded above");
         let rules = &mut household.marker_rules;
@@ -262,7 +263,7 @@ impl Authority {
             evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;
         }
         // Gate requests and live writes go before bulk uploads, which may fill the round.
-        let mut sessions: Vec<_> = self.sessions.values_mut().collect();
+        let mut sessions: Vec<_> = self.sessions.values_mut().map(Box::as_mut).collect();
         sessions.sort_by_cached_key(|session| session.inbox.iter().map(Message::get_bulk_bytes).sum::<usize>());
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
         let mut has_device_input = false;
@@ -298,8 +299,8 @@ impl Authority {
         self.item_cache = overlay.take_item_cache()?;
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());
         // A `Welcome` states only committed facts, which hold even if this leader has been deposed.
-        if append.is_none() && has_only_hellos && self.sessions.values().all(Session::has_at_most_welcome) {
-            self.sessions.values_mut().for_each(Session::confirm_replies);
+        if append.is_none() && has_only_hellos && self.sessions.values().all(|session| session.has_at_most_welcome()) {
+            self.sessions.values_mut().for_each(|session| session.confirm_replies());
             return Ok(None);
         }
         self.expected_head = Some(expected_head);
@@ -315,7 +316,7 @@ impl Authority {
                 "the log ends at {head:?}, but the round expected {expected_head:?}"
             )));
         }
-        self.sessions.values_mut().for_each(Session::confirm_replies);
+        self.sessions.values_mut().for_each(|session| session.confirm_replies());
         Ok(())
     }
 

@@ -145,9 +145,9 @@ impl Session {
         } else {
             self.outbox.extend(replies)
         }
-        // Most sessions are idle. Room for one message spares a lone request its allocation.
+        // Most sessions are idle, and then hold no queue.
         if self.inbox.is_empty() {
-            self.inbox.shrink_to(1);
+            self.inbox.shrink_to_fit();
         }
         self.is_downloading = self.awaited_request_count == 0 && self.reupload.is_none() && self.download.is_some();
     }

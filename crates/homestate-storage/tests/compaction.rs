@@ -237,7 +237,7 @@ fn pages_show_the_writes_that_follow_their_read_ahead() {
         fixture.apply_append(HOUSEHOLD, append);
     };
     let format_key = |number: u64| format!("item/{:03}", number * 37 % 500);
-    write_items(&mut expected, (0..500).map(|number| Write::put(format_key(number), [number as u8; 40])).collect());
+    write_items(&mut expected, (0..500).map(|number| Write::put(format_key(number), [number as u8; 400])).collect());
     fixture.storage.run_maintenance().unwrap();
     let mut last_key = None;
     for number in 0.. {

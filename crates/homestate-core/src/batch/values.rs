@@ -1,6 +1,6 @@
 //! The value column: the concatenated values of a batch, compressed together.
 
-use std::cell::Cell;
+use std::{cell::Cell, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,22 @@ impl ValueColumn {
         (frames.len() > 1).then_some(frames)
     }
 
+    /// Returns a function from a range of the decompressed values to a part of the column that holds it, and that
+    /// part's offset. The part is one frame, or else the whole column.
+    pub fn build_frame_selector(&self) -> impl Fn(Range<usize>) -> (usize, Self) {
+        let mut end = 0;
+        let frames = self.split_frames().into_iter().flatten().map(|frame| {
+            let start = end;
+            end += frame.raw_length as usize;
+            (start..end, frame)
+        });
+        let frames: Vec<_> = frames.collect();
+        move |range| match frames.get(frames.partition_point(|(bounds, _)| bounds.end < range.end)) {
+            Some((bounds, frame)) if bounds.start <= range.start => (bounds.start, frame.clone()),
+            _ => (0, self.clone()),
+        }
+    }
+
     /// Rebuilds a column from [`Self::get_raw_length`] and [`Self::get_stored_bytes`].
     pub fn from_parts(raw_length: u32, stored_bytes: Bytes) -> Self {
         Self { raw_length, bytes: stored_bytes }
@@ -123,6 +139,23 @@ impl ValueColumn {
             Ok(length) if length == raw_length => Ok(()),
             Ok(length) => Err(build_error(&format!("values have {length} bytes, expected {raw_length}"))),
             Err(error) => Err(build_error(&format!("values do not decompress: {error}"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selected_frame_holds_the_range() {
+        let values: Vec<u8> = (0..6_000).map(|index| (index / 100) as u8).collect();
+        let column = ValueColumn::compress_frames(values.clone(), &[2_000, 4_000]);
+        for (range, expected) in
+            [(0..10, 0..2_000), (2_000..4_000, 2_000..4_000), (5_999..6_000, 4_000..6_000), (1_999..2_001, 0..6_000)]
+        {
+            let (offset, frame) = column.build_frame_selector()(range);
+            assert_eq!((offset, &frame.decompress().unwrap()[..]), (expected.start, &values[expected]));
         }
     }
 }

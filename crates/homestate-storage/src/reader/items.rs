@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use homestate_core::{
+    batch::Entry,
     item::{Item, LiveVersion},
     system::is_system_key,
     token::is_under_prefix,
@@ -144,20 +145,33 @@ impl LogCache {
             is_compressed = column.get_stored_bytes().len() != column.get_raw_length() as usize;
             let mut expected_positions = positions.into_iter().peekable();
             let entries = record.find_entries(move |position, _| expected_positions.next_if_eq(&position).is_some());
-            let result = column.with_decompressed(|values| {
-                for (stored, (_, entry)) in versions[..count].iter_mut().zip(entries) {
-                    let (header, value) = (entry.header, values.get(entry.value_range).unwrap_or_default());
-                    if header.version != stored.version || value.len() != stored.value_length as usize {
-                        break;
+            let is_expected = |(entry, stored): &(Entry<'_>, &mut &mut StoredVersion)| {
+                entry.header.version == stored.version && entry.value_range.len() == stored.value_length as usize
+            };
+            let mut pairs =
+                entries.map(|(_, entry)| entry).zip(&mut versions[..count]).take_while(is_expected).peekable();
+            let select_frame = column.build_frame_selector();
+            while let Some((first, _)) = pairs.peek() {
+                let (offset, frame) = select_frame(first.value_range.clone());
+                let (end, previous_count) = (offset + frame.get_raw_length() as usize, loaded_count);
+                let result = frame.with_decompressed(|values| {
+                    while let Some((Entry { header, value_range, .. }, stored)) =
+                        pairs.next_if(|(entry, _)| entry.value_range.is_empty() || entry.value_range.end <= end)
+                    {
+                        let value =
+                            values.get(value_range.start - offset..value_range.end - offset).unwrap_or_default();
+                        let (device, read_position, timestamp_ms) =
+                            (header.device, header.read_position, header.timestamp_ms);
+                        let value = Bytes::copy_from_slice(value);
+                        stored.payload = Some(Box::new(Payload { device, read_position, timestamp_ms, value }));
+                        loaded_count += 1;
                     }
-                    let (device, read_position, timestamp_ms) =
-                        (header.device, header.read_position, header.timestamp_ms);
-                    let value = Bytes::copy_from_slice(value);
-                    stored.payload = Some(Box::new(Payload { device, read_position, timestamp_ms, value }));
-                    loaded_count += 1;
+                });
+                result.map_err(|error| StorageError::build_corrupt(files.get_directory(), error))?;
+                if loaded_count == previous_count {
+                    break;
                 }
-            });
-            result.map_err(|error| StorageError::build_corrupt(files.get_directory(), error))?;
+            }
         }
         if loaded_count == 0 {
             let cause = format_args!("no record holds the live write at position {first_position}");

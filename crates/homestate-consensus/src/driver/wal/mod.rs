@@ -34,6 +34,11 @@ use crate::{
 };
 
 pub(crate) const DEFAULT_SEGMENT_BYTES: u64 = 4 << 20;
+/// A small write that extends its file also fills this fraction of a segment with zeros, so that the next ones are
+/// overwrites. `fallocate` would not do: the first write to its blocks still changes the file's metadata.
+const PREALLOCATION_DIVISOR: u64 = 32;
+/// A write is small if this many fit in the preallocated bytes.
+const MIN_PREALLOCATED_WRITE_COUNT: usize = 4;
 /// Live entries are relocated only when the segments exceed twice their bytes by this many segments.
 const SLACK_SEGMENT_COUNT: u64 = 8;
 /// Free files beyond this count are deleted when they stay unused for `FREE_FILE_LIFETIME`, or the WAL is idle.
@@ -95,6 +100,8 @@ pub(crate) struct Wal {
     segments: VecDeque<Segment>,
     /// The file and the id of the last segment. Each start begins a new segment.
     active: Option<(File, u64)>,
+    /// The length of that file.
+    file_length: u64,
     /// Between writes: the last, partial page of the active segment.
     buffer: AlignedBuffer,
     next_number: u64,
@@ -132,6 +139,7 @@ impl Wal {
             segment_bytes,
             segments,
             active: None,
+            file_length: 0,
             buffer: AlignedBuffer::default(),
             next_number,
             free_files,
@@ -174,12 +182,17 @@ impl Wal {
         let end = buffer.len();
         let header = FrameHeader { segment_id: *segment_id, number: self.next_number, oldest_number };
         frame::write_header(header, &mut buffer[start..]);
-        buffer.resize(end.next_multiple_of(PAGE_BYTES));
+        let (offset, preallocated_bytes) =
+            (segment.length - start as u64, (self.segment_bytes / PREALLOCATION_DIVISOR) as usize);
+        let is_preallocating =
+            offset + end as u64 > self.file_length && end * MIN_PREALLOCATED_WRITE_COUNT <= preallocated_bytes;
+        buffer.resize(if is_preallocating { preallocated_bytes } else { end }.next_multiple_of(PAGE_BYTES));
         // A failed sync may drop the dirty pages. The retry writes all of them again.
-        if let Err(error) = file.write_durably_at(buffer, segment.length - start as u64) {
+        if let Err(error) = file.write_durably_at(buffer, offset) {
             buffer.resize(start);
             return Err(error);
         }
+        self.file_length = self.file_length.max(offset + buffer.len() as u64);
         let (body_offset, body) = (segment.length + HEADER_BYTES as u64, &buffer[start + HEADER_BYTES..end]);
         self.reader.index.write().apply_frame(segment.file, body_offset, body).expect("the frame was encoded here");
         segment.length += (end - start) as u64;
@@ -205,12 +218,14 @@ impl Wal {
         let file_id = reused.unwrap_or(self.next_file);
         let path = get_file_path(&self.reader.directory, file_id);
         let file = path.open_file(OpenMode::Durable)?;
+        let file_length = file.get_length()?;
         if self.free_files.pop_back().is_none() {
             self.reader.directory.sync_directory()?;
             self.next_file += 1;
         }
         self.segments.push_back(Segment { file: file_id, first_number: self.next_number, length: 0 });
         self.active = Some((file, self.reader.directory.get_file_system().generate_id()));
+        self.file_length = file_length;
         self.buffer.resize(0);
         Ok(())
     }

@@ -166,6 +166,20 @@ fn truncated_log_shrinks_to_three_files() {
 }
 
 #[test]
+fn small_writes_rarely_extend_the_file_and_are_all_replayed() {
+    let directory = TempDir::new().unwrap();
+    let (mut wal, _) = Wal::open(&Location::from_system_path(directory.path()), DEFAULT_SEGMENT_BYTES).unwrap();
+    let write_and_measure = |index| {
+        write_entry(&mut wal, index).unwrap();
+        measure_directory_bytes(directory.path())
+    };
+    let lengths: BTreeSet<_> = (1..=60).map(write_and_measure).collect();
+    assert_eq!(lengths.len(), 3, "{lengths:?}");
+    drop(wal);
+    assert_eq!(count_entries(directory.path()), Some(60));
+}
+
+#[test]
 fn second_process_and_newer_format_are_refused() {
     let directory = TempDir::new().unwrap();
     let get_error = || open_wal(directory.path()).err().unwrap().to_string();

@@ -76,7 +76,7 @@ impl<'a> Evaluator<'a> {
             read_bytes += message.get_request().map_or(0, |(_, byte_count)| byte_count);
             if matches!(message, Message::Request { .. }) && !std::mem::replace(&mut has_seen_request, true) {
                 let messages = std::iter::once(&message).chain(&session.inbox);
-                self.overlay.shared_scan = SharedScan::run(self.overlay.log, messages)?;
+                self.overlay.shared_scan = SharedScan::run(&mut self.overlay, messages)?;
             }
             match self.evaluate_message(session, message) {
                 Err(error @ Error::Storage(_)) => return Err(error),

@@ -1,12 +1,13 @@
 //! The device's unfinished actions. Each is two local documents: its content, written once, and its progress.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::OnceLock};
 
 use homestate_core::{
     DeviceId,
     contract::{ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_record},
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::phase::{Event, Phase};
 use crate::{BootTime, Clock, Result, StoreTransaction};
@@ -65,6 +66,8 @@ pub(super) struct Entry {
     pub revision: u64,
     /// This process submitted it while connected, so it goes ahead of the backlog.
     pub is_live: bool,
+    /// Created by the first [`Self::watch_progress`].
+    pub progress_changes: OnceLock<watch::Sender<()>>,
 }
 
 pub(super) fn build_document_name(prefix: &str, id: u64) -> String {
@@ -99,7 +102,15 @@ impl Entry {
 
     fn new(id: u64, submission: Submission, progress: Progress) -> Result<Self> {
         let encoded_bytes = postcard::serialize_with_flavor(&submission, postcard::ser_flavors::Size::default())?;
-        Ok(Self { id, submission, progress, encoded_bytes, revision: 0, is_live: false })
+        Ok(Self {
+            id,
+            submission,
+            progress,
+            encoded_bytes,
+            revision: 0,
+            is_live: false,
+            progress_changes: OnceLock::new(),
+        })
     }
 
     pub fn insert(
@@ -142,6 +153,7 @@ impl Entry {
         if progress != self.progress {
             transaction.write_document(&progress.build_document_name(self.id), &progress)?;
             self.progress = progress;
+            self.progress_changes.get().into_iter().for_each(|changes| changes.send_replace(()));
         }
         Ok(())
     }
@@ -149,6 +161,11 @@ impl Entry {
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
+    }
+
+    /// Returns a receiver that is notified when the progress changes, and closed when the entry is dropped.
+    pub fn watch_progress(&self) -> watch::Receiver<()> {
+        self.progress_changes.get_or_init(watch::Sender::default).subscribe()
     }
 
     pub fn is_held(&self) -> bool {

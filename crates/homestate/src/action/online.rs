@@ -79,14 +79,19 @@ impl Device {
         loop {
             let request_id = request_id.to_owned();
             let read_status = move |store: &Store| -> Result<_> {
-                let status = store.get_action_status(&request_id)?;
-                let is_visible =
-                    status.write_versions.is_empty() || !store.actions.lock().awaits_replication(&request_id);
-                Ok((status, is_visible))
+                // First, so that no change after the status is missed.
+                let entry_changes = store.actions.lock().watch_unreplicated_entry(store, &request_id)?;
+                Ok((store.get_action_status(&request_id)?, entry_changes))
             };
-            let (status, is_visible) = query_actions(&self.context, read_status).await?;
-            if (status.state != ActionState::Held && is_visible) || commits.changed().await.is_err() {
+            let (status, entry_changes) = query_actions(&self.context, read_status).await?;
+            if status.state != ActionState::Held && (status.write_versions.is_empty() || entry_changes.is_none()) {
                 return Ok(status);
+            }
+            // With hundreds of held actions, a query by each waiter after each commit would starve the session.
+            match entry_changes {
+                Some(mut changes) => _ = changes.changed().await,
+                None if commits.changed().await.is_err() => return Ok(status),
+                None => {}
             }
         }
     }

@@ -188,4 +188,12 @@ mod tests {
         packed.row_lengths[0] += 1;
         assert!(matches!(unpack_message(Message::Packed(packed)), Err(Error::Malformed(_))));
     }
+
+    #[test]
+    fn packed_reads_of_a_request_that_has_none_are_malformed() {
+        let bulk = Bulk::Request { request: Request::Write(Vec::new()), id: 1 };
+        let rows = ValueColumn::compress(postcard::to_stdvec(&ReadSet::default()).unwrap());
+        let packed = Packed { extent: Extent::Fixed, row_lengths: Vec::new(), rows, bulk };
+        assert!(matches!(unpack_message(Message::Packed(packed.into())), Err(Error::Malformed(_))));
+    }
 }

@@ -141,14 +141,6 @@ impl Coordinator {
         self.subscribers.get_or_insert_with(|| broadcast::Sender::new(STATUS_QUEUE_LENGTH)).subscribe()
     }
 
-    /// Returns a receiver of the changes to the action's entry, if the replica does not show its decision yet.
-    pub fn watch_unreplicated_entry(&mut self, store: &Store, request_id: &str) -> Result<Option<watch::Receiver<()>>> {
-        self.load_state(store)?;
-        let mut entries = self.state.iter().flat_map(|state| &state.entries);
-        let entry = entries.find(|entry| entry.submission.request_id == request_id);
-        Ok(entry.filter(|entry| !entry.progress.phase.is_replicated()).map(Entry::watch_progress))
-    }
-
     /// Reports whether the effect of an action that was submitted before `revision` has started since, and still runs.
     pub fn is_backlog_effect_running(&self, revision: u64) -> bool {
         let entries = || self.state.iter().flat_map(|state| &state.entries);

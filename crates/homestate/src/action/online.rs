@@ -78,11 +78,7 @@ impl Device {
         let mut commits = self.watch_commits();
         loop {
             let request_id = request_id.to_owned();
-            let read_status = move |store: &Store| -> Result<_> {
-                // First, so that no change after the status is missed.
-                let entry_changes = store.actions.lock().watch_unreplicated_entry(store, &request_id)?;
-                Ok((store.get_action_status(&request_id)?, entry_changes))
-            };
+            let read_status = move |store: &Store| store.watch_action_status(&request_id);
             let (status, entry_changes) = query_actions(&self.context, read_status).await?;
             if status.state != ActionState::Held && (status.write_versions.is_empty() || entry_changes.is_none()) {
                 return Ok(status);

@@ -7,7 +7,7 @@ use homestate_core::{
     contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, Report},
     escrow::{self, BudgetStatus, HolderId},
 };
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, watch};
 
 use super::{
     EffectHandler, StartedEffect,
@@ -25,16 +25,15 @@ const MAX_TRANSFER_ID_BYTES: usize = 128;
 impl Store {
     /// Returns the status of this device's action, or else of the household's only action with that id.
     pub fn get_action_status(&self, request_id: &str) -> Result<ActionStatus> {
-        self.actions.lock().run_query(self, |step, entries| match find_entry(entries, request_id) {
-            Some(index) => entries[index].get_status(step.transaction),
-            None => {
-                let id = ActionId::new(request_id, step.principal.device);
-                let is_recorded = contract::get_record_or_hold(step.transaction, &id)?.is_some();
-                if !is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some() {
-                    return Ok(ActionStatus::for_lost_commit(&id, ""));
-                }
-                Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
-            }
+        self.actions.lock().run_query(self, |step, entries| read_status(step, entries, request_id))
+    }
+
+    /// Also returns a receiver of the changes to the action's entry, if the replica does not show its decision yet.
+    pub(super) fn watch_action_status(&self, request_id: &str) -> Result<(ActionStatus, Option<watch::Receiver<()>>)> {
+        self.actions.lock().run_query(self, |step, entries| {
+            let entry = find_entry(entries, request_id).map(|index| &entries[index]);
+            let changes = entry.filter(|entry| !entry.progress.phase.is_replicated()).map(Entry::watch_progress);
+            Ok((read_status(step, entries, request_id)?, changes))
         })
     }
 
@@ -248,4 +247,16 @@ fn resolve_decided_action(
     let record = entry.get_record(step.transaction)?;
     let record = record.ok_or_else(|| Error::from_invalid_input(format!("action {request_id:?} is still held")))?;
     Ok((entry.get_action_id(step.principal.device), record))
+}
+
+fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> Result<ActionStatus> {
+    if let Some(index) = find_entry(entries, request_id) {
+        return entries[index].get_status(step.transaction);
+    }
+    let id = ActionId::new(request_id, step.principal.device);
+    let is_recorded = contract::get_record_or_hold(step.transaction, &id)?.is_some();
+    if !is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some() {
+        return Ok(ActionStatus::for_lost_commit(&id, ""));
+    }
+    Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
 }

@@ -39,7 +39,7 @@ impl StateMachineHealth {
 
 /// The state of all shards of a node.
 ///
-/// Methods marked *non-blocking* run on the Raft thread and must not wait for a disk. The others run on worker
+/// Methods marked *non-blocking* run in the event loop and must not wait for a disk. The others run on worker
 /// threads. A shard that was never applied to is empty, with index 0.
 pub trait StateMachine: Send + Sync + 'static {
     /// *Non-blocking.* Applies consecutive entries, the first of which follows the shard's applied index.

@@ -47,6 +47,7 @@ load only after its backlog is uploaded; unsent writes are damaged without load.
 | The writes of a named caller's action or report overwrote an unseen write. Its next put conflicted with its own action's write | Actions take the caller | `the_writes_of_a_callers_action_and_report_keep_what_it_has_not_read`, `writes_of_callers_with_remembered_reads_match_the_reference` |
 | A decision waited 6.2 to 8.3 s behind a push at 32 kbit/s | A window of 8 KiB that may fall to 4 KiB, from a round trip of 200 ms or after an acknowledgement that took 4 s. Other links keep 32 KiB, because smaller fragments cost a busy node more | `a_reply_waits_little_behind_a_push_that_fills_the_link` |
 | A sync that lost writes exited 0 | It exits 1, once | `a_destroyed_write_is_reported_and_the_others_are_uploaded` |
+| In 2 of 609 later trials, `sync` failed with "a sync repairs it". In the one that was repeated, the second did | `sync` of the command and the daemon retries once. The library's call does not | The script's damage trials, with seed 7 |
 | `verify` searched a message for "damaged" | A flag | The script's damaged guard |
 
 Two other designs for the bitmap were rejected by reasoning. Ranges from different heads are exact only if the receiver also

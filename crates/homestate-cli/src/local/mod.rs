@@ -272,9 +272,17 @@ impl LocalBackend {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S))?;
         let earlier_losses = self.device.get_losses().unwrap_or_default();
         let initial_position = self.device.read(|transaction| Ok(transaction.get_received_position())).unwrap_or(0);
-        let outcome = match request.peer {
-            Some(address) => self.device.sync_peer_for(&address, timeout).await,
-            None => self.sync_cloud(self.require_cloud()?, timeout).await,
+        let (start, mut may_retry) = (std::time::Instant::now(), true);
+        let outcome = loop {
+            let remaining_time = timeout.saturating_sub(start.elapsed());
+            let outcome = match &request.peer {
+                Some(address) => self.device.sync_peer_for(address, remaining_time).await,
+                None => self.sync_cloud(self.require_cloud()?, remaining_time).await,
+            };
+            // The reads after the exchange may be the first to find damage, which the next session repairs.
+            if !matches!(outcome, Err(homestate::Error::Damaged(_))) || !std::mem::take(&mut may_retry) {
+                break outcome;
+            }
         };
         let outcome = outcome.map_err(|error| self.describe_sync_failure(error, initial_position))?;
         let homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes } = outcome.report;

@@ -12,9 +12,8 @@ use crate::{
 
 const DEFAULT_BASE_PORT: u16 = 7400;
 const LOOPBACK_HOST: &str = "127.0.0.1";
-/// Below the ports that the kernel assigns to outgoing connections, so that a stopped node's ports
-/// are still free when it starts again. Those start at 32,768 by default, and at 16,384 on some systems.
-const AUTOMATIC_PORTS: std::ops::Range<u16> = 1_100..16_000;
+/// Above the ports of common services, and below those that Linux assigns to outgoing connections by default.
+const AUTOMATIC_PORTS: std::ops::Range<u16> = 10_000..32_000;
 
 /// Returns the host in a form that is equal for equal hosts, as far as that needs no DNS.
 fn normalize_host(host: &str) -> Result<String> {
@@ -77,8 +76,15 @@ pub(super) fn build_loopback_node(id: NodeId, base_port: u16) -> NodeAddresses {
 /// So concurrent launchers never choose the same block, even while its node is stopped.
 pub(super) fn find_free_base_port(nodes: &[NodeAddresses]) -> Result<u16> {
     static RESERVATIONS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    // A stopped node's ports must still be free when it starts again, and a system may assign lower ones than usual.
+    let outgoing_range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let outgoing_start = outgoing_range.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
+    let end = outgoing_start
+        .filter(|port| *port > AUTOMATIC_PORTS.start + 1_000)
+        .map_or(u16::MAX, |port| port - PORTS_PER_NODE);
     for _ in 0..1000 {
-        let port = rand::random_range(AUTOMATIC_PORTS) / PORTS_PER_NODE * PORTS_PER_NODE;
+        let port =
+            rand::random_range(AUTOMATIC_PORTS.start..end.min(AUTOMATIC_PORTS.end)) / PORTS_PER_NODE * PORTS_PER_NODE;
         if let Ok(reservation) = UdpSocket::bind((LOOPBACK_HOST, port + PORTS_PER_NODE - 1))
             && nodes.iter().all(|node| node.device_address != format!("{LOOPBACK_HOST}:{port}"))
             && (0..3).all(|offset| TcpListener::bind((LOOPBACK_HOST, port + offset)).is_ok())

@@ -11,6 +11,9 @@ One device that uploaded 250 MB to nodes with 300 MB disks cost five of seven Ra
 | A replicated counter | An upload would have to look up what each write supersedes, and ingest does no work per write |
 | The index's live bytes plus the whole unindexed tail, and the exact size only if that sum is past the limit | Built. An upload costs one lookup of a system item and a sum over the segments |
 
+Timed in place during `storm-capacity.toml` at scale 0.2 on an 8-core VM, the check took 12.8 µs an upload (p99 33 µs). That
+is at most 0.35% of the servers' CPU time.
+
 ## Refusing an upload
 
 Cutting a batch at the limit is unsafe: a put whose value was elided must arrive with the write that supersedes it. Refusing
@@ -29,3 +32,12 @@ The quota does not protect a disk: the sum of the quotas is far above it.
 | An equal allowance for each household during a shortage | Built. The household that grows uses it up first |
 | Only the leader's disk | Followers fill first if they are smaller, so the allowance travels in the Raft packets' header |
 | The smallest allowance of all voters | One disk that something else has filled would stop a shard that has a quorum, so a full minority is ignored |
+
+One run each of the 250 MB upload on 300 MB `tmpfs` disks, beside a neighbour that puts and syncs in a loop:
+
+| | Least free space | The neighbour's failed syncs | `household delete` |
+|---|---|---|---|
+| Before | 0 | 14 of 40 | No answer in 20 s |
+| After | 68 MB | 0 of 182 | Succeeds |
+
+The upload stopped at 122 MB, because the WAL holds a second copy until it is truncated.

@@ -75,6 +75,23 @@ average of 130 to 190. The tails are noise, so only medians are given. The full-
 | 100 ms | 10 minutes | 91 ms | 7.8 s | 539 | passes |
 | Down | 10 minutes | Until the store returns | 10.3 s | 1,656 | passes |
 
+The same at scale 0.1 (1,200 reconnects), in a release build of c61cf74 on one 8-core VM that servers and devices shared,
+in this order. The VM became slower from the third run on, which the repeated first two rows show.
+
+| Archive | Idle time | Reconnect p99, ms | Gate p99 before and in the storm, ms | Server CPU per reconnect, ms |
+|---|---|---|---|---|
+| None | | 88 | 14.9, 14.3 | 41 |
+| 100 ms | 7 days | 93 | 12.7, 16.7 | 54 |
+| Down | 7 days | 95 | 34.3, 43.8 | 56 |
+| 100 ms | 10 minutes | 285 | 25.2, 35.7 | 77 |
+| Down | 10 minutes | 80,280 | 32.3, 30.9 | 64 |
+| None | | 100 | 24.8, 30.0 | 50 |
+| 100 ms | 7 days | 116 | 20.5, 25.2 | 64 |
+
+No run had a violation. With the default idle time the latencies differ by less than the VM does, but the archive costs
+27 to 30% more server CPU at this scale, which was not profiled. The fourth run failed, because the servers were still
+busy 45 s after the drain; the cause was not traced.
+
 With 10 minutes, each returning device waits for one archive write, and an outage stops the whole storm. That is why the
 default is 7 days.
 

@@ -53,7 +53,7 @@ the locking error above. The later commit differs mainly by zstd level 1 and by 
 
 ## The release
 
-`docs/performance.md` has three alternating runs of 8f4d4ad against the baseline, for `storm-capacity.toml` and for a
+`release-0.1.0.md` has three alternating runs of 8f4d4ad against the baseline, for `storm-capacity.toml` and for a
 storm without peer sync. The server's CPU per heavy reconnect fell by 9% at the median, which is less than the baseline's
 own range, and its CPU in the storm did not change. The gains are in the tail and on the devices: `storm-tail.md`,
 `slow-links.md` and `device-store.md`. Some of the devices' CPU gain is the runner's own.

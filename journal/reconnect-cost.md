@@ -3,7 +3,7 @@
 Unless stated, figures are from two 8-core VMs (AMD EPYC, shared hosts), with one core per server. "Capacity" is
 `storm-capacity.toml` at scale 0.3 for 8 s. "Storm" is `storm.toml` at scale 0.1 on three servers, with a 30 s window.
 The two VMs differ by up to a factor of two from run to run, so only figures from the same VM are compared, and a
-difference under 10% means little. `docs/performance.md` has the full-size figures.
+difference under 10% means little. `release-0.1.0.md` has the full-size figures.
 
 ## Roofline
 

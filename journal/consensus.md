@@ -80,7 +80,29 @@ Two majorities of one even set share two voters, so there the old rule stands. T
 
 The guess that a plain WAL would be faster was wrong: syncs and wakeups dominate both. It was kept for other reasons. A quiet node holds 12 MiB, where `raft-engine` frees files only above its purge threshold; a failed sync is retried, where `raft-engine` panics; and corruption leads to a rebuild.
 
-CPU per write and sync of 128 KiB on ext4, two runs: appending 195 and 373 us, overwriting 103 and 118 us, overwriting with `O_DIRECT` 92 and 68 us. So segment files are reused. `O_DIRECT` was left out, because a follower's catch-up would then read from the disk on the Raft thread.
+CPU per write and sync of 128 KiB on ext4, two runs: appending 195 and 373 us, overwriting 103 and 118 us, overwriting with `O_DIRECT` 92 and 68 us. So segment files are reused. `O_DIRECT` was left out at first, because a follower's catch-up then reads from the disk on the Raft thread.
+
+### Direct writes
+
+A group commit is now one `pwrite` with `O_DIRECT` and `O_DSYNC`. A catch-up relies on the kernel's read-ahead, and its delay to the Raft thread was not measured. On an 8-core VM, ext4 without a journal, CPU per durable write in us, two runs beside other work:
+
+| File | 4 KiB | 128 KiB | 128 KiB from a huge page |
+|---|---|---|---|
+| Buffered, growing | 132, 114 | 219, 226 | |
+| Buffered, reused | 67, 62 | 91, 89 | |
+| Direct, growing | 130, 103 | 140, 163 | 114, 103 |
+| Direct, after `fallocate` | 86, 107 | 105, 116 | 98, 119 |
+| Direct, reused | 58, 66 | 77, 65 | 58, 65 |
+
+**Wrong guess: direct I/O makes a small commit cheaper.** Its cost is the number of disk requests: the data, the flush, and the inode if the file grows. `fallocate` does not remove the third. So a small write that extends its file writes 128 KiB of zeros with it. The first use of the huge page took several milliseconds on this VM, once per process.
+
+`commit_cost` for 2 s from an empty directory, in a development build, three alternating runs, CPU per commit over three nodes:
+
+| Entry, clients | Buffered | Direct | Direct, with the zeros |
+|---|---|---|---|
+| 400 B, 1 | 848, 790, 1,200 us | 744, 1,000, 1,200 us | 683, 1,000, 1,100 us |
+| 400 B, 64 | 85, 94, 100 us | 77, 102, 90 us | 78, 88, 82 us |
+| 130 KB, 6 | 1.1, 1.2, 1.4 ms | 1.0, 1.0, 1.1 ms | 1.0, 1.0, 1.1 ms |
 
 ## CPU
 

@@ -73,6 +73,54 @@ measured alone.
 - I expected metadata to level off within the year. A household keeps as many tombstones as items, which this one
   reaches after almost three years, and a tombstone holds its 32-byte key twice, in the log and in the index.
 
+## Deferring user keys
+
+Every replica sorted each tail and looked it up in the older runs, although uploads, downloads and the check of a read
+set use none of that. Now a replica indexes actors and system keys, and leaves user keys until it is asked for one, or
+until a compaction, a purge or the erase may be due. An 8-core VM, 10 households, ms per reconnect on three replicas:
+
+| Step | Mean of eight storms | Cold read of a user key |
+|---|---|---|
+| Before | 2.81, 2.59, 3.15; later 2.22, 2.55, 2.51 | 2.6 to 4.2 ms |
+| Defer user keys, and estimate the superseded bytes from the key columns | 1.34, 1.38, 1.31 | 14 to 15 ms |
+| Keep those totals in each record's header, so that no key column is read | 1.03, 0.92, 1.12 | 12 to 15 ms |
+
+**Part of that gain is work that moves out of the storm, and the total did not fall where the erase dominates.**
+
+| Counted | Before | After |
+|---|---|---|
+| 52 storms without an erase, in which the deferred keys reach their bound twice | 5.16, 5.53, 5.20 | 3.08, 3.31, 3.09 |
+| An erase after every second storm, which is this workload's real week | 31.5, 30.8, 29.7 | 31.5, 30.9, 31.7; later 27.7, 28.9, 29.6 |
+
+The erase had never been measured. It costs about 0.1 s per household and replica. I attribute that to compressing
+every record again, since nearly each 64 KiB record holds a superseded value. It runs at low priority, and takes 0.4%
+of a core on a node with 20,000 households.
+
+In `storm-steady.toml` at scale 0.15 the indexing thread took 1.45 ms per reconnect before and 0.61 ms after, one run
+each. Half of the rest decompressed whole uploads for their few system values, so a read now decompresses only the zstd
+frames that it needs. The next run gave 0.64 ms on a host that was a quarter slower, so that gain is not separated
+from the noise. The totals of the three runs, 10.6, 11.1 and 14.8 ms, followed the host, and show no gain.
+
+| Tried | Result |
+|---|---|
+| Direct writes for the whole pages of an append of 64 KiB or more (aa85bdc) | The writer thread took 0.52 against 0.62 ms in `storm-capacity.toml`, one run each on a noisy host. Indexing then read the same bytes from the disk: 2.13, 2.28, 2.29 against 1.97, 1.94, 2.10 ms. Removed |
+| No kernel read-ahead for household files | 1.04, 1.20, 1.15 against 1.05, 1.02, 1.24 ms, and a slower erase. Not committed |
+
+Not built:
+
+- A longer tail alone. The gate of a cold household would read every key column that has a system key.
+- Liveness from the superseded versions, with no key index on followers. It avoids the sort, but a write supersedes
+  only versions of its own key, so it must still read the old keys, and a new leader would build a whole index before
+  its first grant check.
+- Indexing `grant/` keys on every replica. They are user keys, so the first grant check on a new leader pays the cold read.
+
+## Paging
+
+110,000 items in random order, fetched 256 at a time, took 25.9, 25.6 and 25.2 s: each fetch decompressed nearly every
+record. With a read-ahead window of values that grows to 16 MiB it took 3.8 s, because the tail's keys were collected
+again and again in a cache of 64 MiB. With those keys folded at once and the default cache it takes 0.95, 1.03 and 0.90 s.
+The longest fetch, during which the household's gate waits, rose from 80 to 240 ms.
+
 ## Decisions without a benchmark
 
 - **One catalog for the node** is the commit point, so a checkpoint is one rename whatever it covers, and recovery

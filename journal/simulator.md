@@ -175,7 +175,9 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | Seed 30,000,022, and 4 more of 300,000 that were not all traced | A shard stalled | **Store.** The checkpoint that ends an installation failed, so the node gave up its replica. Another node then lost its disk. | The replica stays frozen until a later checkpoint succeeds, and the installation then completes. `voter_whose_installation_failed_in_its_checkpoint_…` |
 | Seed 30,168,479 | Replicas differed at the end | **Simulator.** A node reports damage at its next tick, and the comparison came first. | It waits for that tick |
 | Seed 30,256,109 | P6: a needless stale refusal | **Checker.** A commit that a restore then lost had written the key. | Accepted under the conditions of the `duplicate` refusal. `commit_that_a_restore_lost_justifies_a_stale_refusal_…` |
-| Seed 113,839 of de2c29d | A restored store's forgotten effect had no outcome after its expiry | Unknown. It did not recur in 370,000 later seeds. | None. The failure now prints the record |
+| Seed 31,377,151, and 2 more of 500,000 | An effect never got an outcome | **Store.** A rebuild lost the action's entry and kept the position through which every effect was known to have one. Seed 113,839 of de2c29d had the same symptom, and was not traced. | A rebuilt store audits from position 0. `effect_whose_entry_a_rebuild_has_lost_…` |
+| Seed 31,055,621, and 1 more | A refund was refused although the charge stayed | **Simulator.** The refusal came from a replaced cluster. | A refusal binds only if the current cluster gave it and no restore followed |
+| Seed 31,124,992 | A device lacked a write | **Simulator.** The cloud appended a retired store's upload after the last sync, from a session whose closure it had not noticed. | The last sync waits until the host is idle |
 | Seed 102,598 | An action's status named versions that its writes did not have | **Store.** A store and its copy both reported one lost commit, and the merge of its records could keep the lost versions. | The record counts its rewrites. No test of its own |
 | Seed 105,269 | An action expired 16 ms early | **Simulator.** Most servers' clocks were wrong, so cluster time was behind when the gate dated the action. | The check allows the lag that a leader's time had |
 | Seed 1,299,965 | P1: a superseded put in the final state | **Checker.** It required a restore to recover writes that only the lost cloud and a removed device had. | `restore_need_not_recover_…` |

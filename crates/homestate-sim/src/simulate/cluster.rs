@@ -60,6 +60,10 @@ impl Cluster {
         }
     }
 
+    pub fn has_busy_host(&self, household: HouseholdId) -> bool {
+        self.servers.values().filter_map(|server| server.hosts.get(&household)).any(HostDriver::is_busy)
+    }
+
     /// Commits the logs of `source` to a settled cluster that serves nothing yet.
     pub fn load_logs(&mut self, source: Reference) -> Result<()> {
         for (household, log) in source.households {

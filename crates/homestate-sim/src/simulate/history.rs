@@ -64,6 +64,7 @@ impl History {
     /// The cloud has returned to its state before the household's step at `archive_ms`.
     pub fn record_restore(&mut self, archive_ms: u64) {
         self.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
+        self.outcomes.record_restore();
     }
 
     /// Records an operation that took no simulated time.

@@ -235,6 +235,11 @@ impl HostDriver {
         self.host.stop(io, &NodeError::from_unavailable("the host has stopped").into());
     }
 
+    /// Reports whether it waits for a round or a permit.
+    pub fn is_busy(&self) -> bool {
+        self.round.is_some() || self.permit_ms.is_some()
+    }
+
     /// Reports whether anything has happened that would wake the production driver.
     pub fn is_due(&self, world: &World, archive_progress: ArchiveProgress) -> bool {
         self.waker.get()

@@ -179,6 +179,8 @@ impl Household {
         let head = Some(cloud.cluster.reference.get_log(self.id).get_head()?);
         let is_idle = self.dispatchers.is_idle()
             && self.service.is_idle()
+            // A session whose closure the cloud has not noticed may still have input.
+            && !cloud.cluster.has_busy_host(self.id)
             && !self.has_requests()
             && self.devices.iter().all(|device| device.held.is_empty());
         if is_idle && self.synchronized_head.is_some_and(|(known, is_stable)| is_stable && Some(known) == head) {

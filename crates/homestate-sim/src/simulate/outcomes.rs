@@ -16,7 +16,7 @@ enum Refund {
     Requested(u64),
     Confirmed(u64),
     /// The authority said that nothing was charged.
-    Refused,
+    Refused(u64),
 }
 
 struct TrackedAction {
@@ -95,8 +95,17 @@ impl OutcomeChecker {
         }
     }
 
-    pub fn refuse_refund(&mut self, id: ActionId) {
-        self.actions.entry(id).and_modify(|action| action.refund = Some(Refund::Refused));
+    pub fn refuse_refund(&mut self, id: ActionId, amount: u64) {
+        self.actions.entry(id).and_modify(|action| action.refund = Some(Refund::Refused(amount)));
+    }
+
+    /// A restore can lose the outcome that made a charge void.
+    pub fn record_restore(&mut self) {
+        for refund in self.actions.values_mut().filter_map(|action| action.refund.as_mut()) {
+            if let Refund::Refused(amount) = *refund {
+                *refund = Refund::Requested(amount);
+            }
+        }
     }
 
     pub fn record_write_versions(&mut self, status: &ActionStatus) {
@@ -158,7 +167,7 @@ impl OutcomeChecker {
             Some(Refund::Requested(amount) | Refund::Confirmed(amount)) => {
                 [spend.amount, spend.amount - amount].contains(&charged)
             }
-            Some(Refund::Refused) => false,
+            Some(Refund::Refused(_)) => false,
         };
         ensure!(is_valid, "the final charge contradicts the action's outcome and refund: {status:?}");
         Ok(())

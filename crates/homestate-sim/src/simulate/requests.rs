@@ -169,6 +169,7 @@ impl Household {
 
     pub fn advance_requests(&mut self, cloud: &mut Cloud) -> Result<()> {
         for mut request in std::mem::take(&mut self.requests) {
+            let mut is_old_cluster = false;
             let result = match &mut request.sender {
                 Sender::Operator(operator) => operator.poll_result(cloud),
                 Sender::Device(index, message) => {
@@ -179,11 +180,13 @@ impl Household {
                     let mut connections = self.connections.iter_mut();
                     let connection = connections
                         .find(|connection| connection.involves_device(*index) && connection.get_socket().is_some());
+                    let socket = connection.as_ref().and_then(|connection| connection.get_socket());
+                    is_old_cluster = socket.is_some_and(|socket| socket.generation < cloud.cluster.generation);
                     connection.and_then(|connection| connection.poll_request(request.start_ns, message))
                 }
             };
             match result {
-                Some(result) => self.handle_result(cloud, request, result)?,
+                Some(result) => self.handle_result(cloud, request, result, is_old_cluster)?,
                 None => self.requests.push(request),
             }
         }
@@ -195,6 +198,7 @@ impl Household {
         cloud: &mut Cloud,
         request: PendingRequest,
         result: homestate_core::Result<Response>,
+        is_old_cluster: bool,
     ) -> Result<()> {
         self.history.log(format_args!("{request:?} is answered: {:?}", result.as_ref().map(drop)));
         let has_lost_data = cloud.was_restored() || self.device_restore_ms.is_some();
@@ -224,10 +228,13 @@ impl Household {
                 self.history.count_event("gate.refund");
                 self.history.outcomes.confirm_refund(action);
             }
+            // An old cluster's outcome does not reach the restored one.
+            (Purpose::Refund { .. }, Err(Error::InvalidInput(text)))
+                if is_old_cluster && text.contains("not in 1..=0") => {}
             // The final status must show that the charge was void.
             (Purpose::Refund { action, amount }, Err(Error::InvalidInput(text))) if text.contains("not in 1..=0") => {
                 self.history.log(format_args!("the refund of {amount} is refused"));
-                self.history.outcomes.refuse_refund(action);
+                self.history.outcomes.refuse_refund(action, amount);
             }
             (Purpose::Refund { .. }, Err(Error::NotFound(_))) if has_lost_data => {}
             // A restore holds budgets, and can lose an invite.

@@ -220,8 +220,9 @@ impl Scenario {
             self.households.iter_mut().for_each(Household::end_faults);
             self.run_until("the expiry of orphaned effects", Household::poll_full_sync)?;
         }
-        // A node reports the damage that a scrub has found at its next tick.
-        self.run_step(self.cloud.cluster.world.options.tick_interval_ms)?;
+        // A node reports the damage that a scrub has found at its next tick. No household may append meanwhile.
+        let tick_interval_ms = self.cloud.cluster.world.options.tick_interval_ms;
+        self.cloud.cluster.world.run_for(tick_interval_ms);
         self.cloud.cluster.world.wait_until_settled();
         self.cloud.cluster.world.check_convergence();
         Ok(())

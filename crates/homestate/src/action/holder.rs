@@ -85,6 +85,8 @@ impl Holder {
             && let Some(document) = &mut saved
         {
             document.sequence = 0;
+            // An entry that the last audit found may be lost too.
+            document.audited_position = Some(0);
             transaction.delete_document(REPLACED_DOCUMENT_NAME)?;
             transaction.write_document(DOCUMENT_NAME, document)?;
         }

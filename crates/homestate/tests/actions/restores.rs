@@ -299,6 +299,24 @@ fn effect_that_a_restored_store_has_forgotten_becomes_unknown() {
 }
 
 #[test]
+fn effect_whose_entry_a_rebuild_has_lost_becomes_unknown() {
+    const FILL_BYTE: u8 = b'z';
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = None;
+    // The value gives the entry pages of its own, so that the holder's document survives.
+    let write = ActionWrite { key: "trip".into(), value: Some(vec![FILL_BYTE; 30_000].into()) };
+    world.submit_and_sync(LAPTOP, Action { writes: vec![write], ..build_trip("trip", 300) });
+    world.sync(LAPTOP);
+    world.submit_and_sync(LAPTOP, build_timer("saves-the-audited-position"));
+    world.damage_device(LAPTOP, |bytes| {
+        let is_filled = |page: &&mut [u8]| page.iter().filter(|byte| **byte == FILL_BYTE).count() > 4_000;
+        bytes.chunks_mut(4_096).filter(is_filled).for_each(|page| page.fill(1));
+    });
+    [LAPTOP, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));
+}
+
+#[test]
 fn authority_reports_the_overdraft_of_a_whole_machine_rollback() {
     let mut world = World::create_with_shares([0, 0, 400]);
     let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));

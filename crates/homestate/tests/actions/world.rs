@@ -194,6 +194,15 @@ impl World {
         self.register_handler(index);
     }
 
+    /// Opens the device's store in a new process, as a repair rebuilds it after `damage` has changed its database.
+    pub fn damage_device(&mut self, index: usize, damage: impl FnOnce(&mut Vec<u8>)) {
+        self.disconnect(index);
+        let (guard, clock) = (self.devices[index].guard.clone(), self.devices[index].clock.clone());
+        let options = self.build_options(&guard, &clock);
+        self.devices[index].store = self.get_store(index).salvage_to_memory(&options, damage).unwrap();
+        self.register_handler(index);
+    }
+
     pub fn restart_device(&mut self, index: usize) {
         self.reopen_device(index, None);
     }

@@ -108,8 +108,10 @@ fn an_emptied_or_missing_database_is_damage_and_gives_no_money_back() {
             laptop.run(command).expect_error("damaged");
         }
         spend("eggs").expect_error("damaged");
-        assert_eq!(laptop.run(&["verify"]).expect_json(1)["repair"], "download");
-        laptop.call(&["sync"]);
+        let verification = laptop.run(&["verify"]).expect_json(1);
+        assert_eq!(verification["repair"], "download");
+        // The action's unsent writes survive only if the last process left them in the WAL.
+        laptop.run(&["sync"]).expect_json(i32::from(verification["lost"]["write_count"] != 0));
         assert_eq!(laptop.get_values("synced"), ["1"]);
         assert_eq!(laptop.call(&["budget", "show", "weekly"])["spent"], 400 * (index + 1));
         spend(request_id);

@@ -143,7 +143,7 @@ fn upload_whose_acknowledgements_were_lost_repeats_only_its_first_batch() {
 
 #[test]
 fn large_held_actions_are_compressed_and_a_live_one_waits_behind_few_of_them() {
-    const HELD_COUNT: usize = 60;
+    const HELD_COUNT: usize = 150;
     let mut world = World::create();
     world.round_trip = Duration::from_millis(25);
     let read_item = |index| world.get_store(LAPTOP).get(&format!("memory/conversation/{index:020}")).unwrap().token;
@@ -157,7 +157,7 @@ fn large_held_actions_are_compressed_and_a_live_one_waits_behind_few_of_them() {
     let mut exchange = Exchange::for_cloud().with_round_trip(world.round_trip);
     let messages = exchange.run_step(world.get_store(LAPTOP), Vec::new(), usize::MAX).messages;
     let sent_count = messages.iter().filter(|message| matches!(message, Message::Packed(_))).count();
-    assert!((2..HELD_COUNT / 4).contains(&sent_count), "{sent_count}");
+    assert!((2..15).contains(&sent_count), "{sent_count}");
     assert!(messages.iter().map(Message::get_bulk_bytes).sum::<usize>() < sent_count * 1000 * 10);
     drop(exchange);
 
@@ -167,7 +167,8 @@ fn large_held_actions_are_compressed_and_a_live_one_waits_behind_few_of_them() {
     run_round_trips(&mut world, LAPTOP, 2);
     assert_committed(&world.get_status(LAPTOP, "live"));
     assert!(world.get_store(LAPTOP).get_status().unwrap().held_actions > 0);
-    world.deliver_messages();
+    // Each window is answered between two steps, so the window doubles. A fixed one would take 12 round trips.
+    run_round_trips(&mut world, LAPTOP, 1);
     assert_refused(&world.get_status(LAPTOP, "0"), Reason::StaleRead);
     (1..HELD_COUNT).for_each(|index| assert_committed(&world.get_status(LAPTOP, &index.to_string())));
 }

@@ -20,6 +20,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
+use self::requests::BacklogWindow;
 use super::{
     coordinator::Step,
     entry::Entry,
@@ -75,6 +76,7 @@ pub(crate) struct ActionSession {
     /// Present once the cloud has welcomed the session.
     connection_token: Option<Arc<()>>,
     in_flight: BTreeMap<u64, SentRequest>,
+    backlog_window: BacklogWindow,
     replies: Vec<(SentRequest, core::Result<request::Response>)>,
     /// By request id, with whether the request was a cancellation.
     waiting: BTreeMap<String, (Wait, bool)>,
@@ -119,6 +121,7 @@ impl ActionSession {
         Self {
             connection_token: is_welcomed.then(|| store.actions.connection_token.clone()),
             in_flight: BTreeMap::new(),
+            backlog_window: BacklogWindow::default(),
             replies: Vec::new(),
             waiting: BTreeMap::new(),
             full_position: 0,

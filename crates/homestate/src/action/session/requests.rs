@@ -17,8 +17,32 @@ use crate::{
 
 /// Of the live actions, and of the backlog.
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
-/// A live request waits on the link behind about this much of the backlog, before compression.
-const MAX_BACKLOG_BYTES_IN_FLIGHT: usize = 512 << 10;
+const INITIAL_BACKLOG_WINDOW_BYTES: usize = 512 << 10;
+
+/// Bounds the bytes of the backlog, before compression, behind which a live request waits on the link.
+#[derive(Debug, Default)]
+pub(super) struct BacklogWindow {
+    added_bytes: usize,
+    was_full: bool,
+}
+
+impl BacklogWindow {
+    fn get_bytes(&self) -> usize {
+        INITIAL_BACKLOG_WINDOW_BYTES.saturating_add(self.added_bytes)
+    }
+
+    /// Doubles a full window that was answered entirely between two steps, because the link was then idle.
+    fn begin_step(&mut self, in_flight_bytes: usize) {
+        if std::mem::take(&mut self.was_full) && in_flight_bytes == 0 {
+            self.added_bytes = self.added_bytes.saturating_add(self.get_bytes());
+        }
+    }
+
+    fn check_room(&mut self, in_flight_bytes: usize) -> bool {
+        self.was_full = in_flight_bytes >= self.get_bytes();
+        !self.was_full
+    }
+}
 
 impl ActionSession {
     pub(super) fn collect_requests(
@@ -50,10 +74,13 @@ impl ActionSession {
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
             let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();
+            if !is_live {
+                self.backlog_window.begin_step(byte_count);
+            }
             let busy_ids: BTreeSet<&str> = in_flight.filter_map(|request| request.request_id.as_deref()).collect();
             let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len());
             for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
-                if free_count == 0 || (!is_live && byte_count >= MAX_BACKLOG_BYTES_IN_FLIGHT) {
+                if free_count == 0 || (!is_live && !self.backlog_window.check_room(byte_count)) {
                     break;
                 }
                 let request_id = entry.submission.request_id.as_str();

@@ -105,3 +105,33 @@ profile. The round now keeps those values from the validation. That was not time
   entries, but each node also follows two others, so its WAL would still sync continuously.
 - Callgrind on the whole server first showed 73% of the instructions in TLS handshakes. The slowed servers had made the
   clients hedge, which was the retry overload of `retry-overload.md` and not the gate.
+
+## The logic's share after the move to one thread
+
+Profiles with DWARF call graphs on an 8-core VM, as shares of the servers' samples.
+
+| Work | Gate benchmark | `storm-capacity.toml` at scale 0.2 |
+|---|---|---|
+| Evaluating the messages of a round | 9% | 9% |
+| of which decompressing uploads to validate them | | 3.8% |
+| of which the gate, without the shared scan | 8% | 2.2% |
+| of which item lookups | 3% | 0.6% |
+| `Household::load` | | 0.5% |
+| Building downloads | 1% | 1.2% |
+| The storage scrub | | 7% |
+
+So even free logic would gain about a tenth in either. The validation stays: one undecodable batch in the log would stop
+every other device of the household.
+
+| Option | Before | After | Kept |
+|---|---|---|---|
+| Keep the ledger, the policy and the other single system items between rounds (`gate_cost`, 1 prefix, 8 items, six runs) | 22 to 32 µs, median 30 | 18 to 26 µs, median 23 | yes; about 1% of a commit |
+| The scrub slows to an eighth during a burst of writes | 397 samples, 7% | 106 samples, 1.7% | yes |
+| The shared scan covers the round's upload, and values are encoded without reallocation | 166 samples in the gate and its scan | 139, with the first row's cache | yes |
+
+**Wrong guess:** activations, held records and the archive's hooks had made a reconnect dearer than in 0.1.0. The largest
+item was the scrub, which starts with the node and so runs through a storm after a cold start. Batches under 1 KiB
+were never compressed, so there was nothing to save there.
+
+With these, two alternating runs of that workload gave 8.6 and 8.3 ms per reconnect, against 8.1 and 7.4 ms for 0.1.0. At
+200 reconnects in 7 s the idle cost is a large part of both. The remaining difference was not found in the authority.

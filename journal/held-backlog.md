@@ -1,0 +1,43 @@
+# A backlog of large held actions
+
+## Problem
+
+A laptop returns with hundreds of held actions of hundreds of reads each. A read took about 55 bytes on the link, a live
+request waited behind up to 256 of those actions, and every `wait_for_decision` queried the store after each commit.
+
+## Changes
+
+The reads of a large action are compressed, a window of 512 KiB bounds the backlog in flight, and a waiter wakes only for its
+own action. They were not timed one by one. Only the reads are compressed, because the rest of a request differs between
+sessions and would prevent its resumption.
+
+One busy household of `busy-households.toml` on an 8-core VM, with five cores for its 18 devices. One run each:
+
+| Variant | Longest held decision, excess ms: before | After | Upload amplification: before | After |
+|---|---|---|---|---|
+| No conflicts, a third of the actions, no retries | 304 | -32 | 1.17 | 0.52 |
+| No conflicts, two thirds of the actions, no change to the waiters yet | 12,411, beside other runs | 6,300 | 1.35 | 0.53 |
+| The workload's seed | 270 | 364 | 1.30 | 1.29 |
+| Seed 4712 | 37,504 | 49,259 | 1.38 | 0.52 |
+
+With the workload's own seed nearly every large action reads a conflict, so its device refuses it and the backlog is small.
+
+The table's window was fixed, which probably made the last row worse: a device whose steps are slow needs one step for each
+window. So the window now doubles whenever it is answered entirely between two steps. In that row the gate p99 of the hubs
+and phones fell from 22 s to 10 s.
+
+## What bounds it
+
+**The criteria are missed whenever many large actions are refused.** The application plans each again, which is about 830
+calls of `get`. Those were 71% of the devices' CPU time, two thirds of it in decompressing a 64 KiB frame for one value.
+They take the store's one lock, and the runner starts them on the blocking pool that the sessions' steps use too. With
+seed 4712, 2,500 refusals cost 190 s of CPU time, and the load generator lagged by 1.1 s.
+
+Not tried: smaller frames or a cache of them on the device, priority for a step on the store's lock, and a thread for steps
+outside the application's pool.
+
+**Wrong guess:** the gate's scans or the device's pass over its held actions would dominate. The pass was 2% of the
+devices' CPU time.
+
+A rule still reaches a slow device after an import that precedes it in the log: up to 5.5 s on a watch. Its writer may have
+read the import, so sending it first would break causal order.

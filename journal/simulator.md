@@ -178,10 +178,18 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | Seed 31,377,151, and 2 more of 500,000 | An effect never got an outcome | **Store.** A rebuild lost the action's entry and kept the position through which every effect was known to have one. Seed 113,839 of de2c29d had the same symptom, and was not traced. | A rebuilt store audits from position 0. `effect_whose_entry_a_rebuild_has_lost_…` |
 | Seed 31,055,621, and 1 more | A refund was refused although the charge stayed | **Simulator.** The refusal came from a replaced cluster. | A refusal binds only if the current cluster gave it and no restore followed |
 | Seed 31,124,992 | A device lacked a write | **Simulator.** The cloud appended a retired store's upload after the last sync, from a session whose closure it had not noticed. | The last sync waits until the host is idle |
+| Seed 33,263,800 | P1: a put was neither shown nor superseded | **Checker.** A write without a read supersedes its own device's versions. The put came from a restored original, and the write from its restored copy. | A restored store counts as a copy if its predecessor did |
 | Seed 102,598 | An action's status named versions that its writes did not have | **Store.** A store and its copy both reported one lost commit, and the merge of its records could keep the lost versions. | The record counts its rewrites. No test of its own |
 | Seed 105,269 | An action expired 16 ms early | **Simulator.** Most servers' clocks were wrong, so cluster time was behind when the gate dated the action. | The check allows the lag that a leader's time had |
 | Seed 1,299,965 | P1: a superseded put in the final state | **Checker.** It required a restore to recover writes that only the lost cloud and a removed device had. | `restore_need_not_recover_…` |
 | 10 of 2,000 seeds | Files shorter than the catalog said | **Simulator.** Every disk generated the same file names, which collided after a snapshot. | Each start seeds its disk |
+
+| First seed | Seeds | Commit | Failed |
+|---|---|---|---|
+| 100,000 | 20,000 | de2c29d | 6 |
+| 200,000 | 30,000 | 025c93b | 2 |
+| 30,000,000 | 300,000 | d08b74f | 7 |
+| 31,000,000 | 500,000 | 82ab30a | 6 |
 
 The scenario changed between these runs, so a seed may no longer reproduce its failure.
 

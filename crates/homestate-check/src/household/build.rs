@@ -291,6 +291,7 @@ impl<'a> Builder<'a, '_> {
     /// Adds retirements, removals and restores, and finds the keys that the authority may flag.
     fn add_faults(&mut self) {
         let household = &mut self.household;
+        let mut restores = Vec::new();
         let (mut retention, mut copied_devices) = (DEFAULT_TOMBSTONE_RETENTION, Vec::new());
         for event in household.events {
             match event.operation {
@@ -305,8 +306,13 @@ impl<'a> Builder<'a, '_> {
                 Operation::CloudRestored => household.lost_intervals_ns.push([event.start_ns, event.end_ns]),
                 Operation::OldCloudRunning => household.old_cloud_intervals_ns.push([event.start_ns, event.end_ns]),
                 Operation::DeviceCopied { device, copy } => copied_devices.extend([device, copy]),
+                Operation::DeviceBackup { device, restored_as } => restores.push((device, restored_as)),
                 _ => {}
             }
+        }
+        // A restored store has the same device id as every copy of the store that it replaces.
+        while let Some(index) = restores.iter().position(|(device, _)| copied_devices.contains(device)) {
+            copied_devices.extend([restores.swap_remove(index).1]);
         }
         household.lost_intervals_ns.sort_unstable();
         let delete_count = household.writes.iter().filter(|write| write.value.is_none()).count();

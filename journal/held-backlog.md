@@ -26,6 +26,17 @@ The table's window was fixed, which probably made the last row worse: a device w
 window. So the window now doubles whenever it is answered entirely between two steps. In that row the gate p99 of the hubs
 and phones fell from 22 s to 10 s.
 
+**The doubling did not bring the longest decision back.** With it, the same VM gave 60 s and a gate p99 of 42 s. Then release
+0.1.0 and f3fb2e0 ran seed 4712 at scale 0.25 side by side, on 16 cores each, once:
+
+| | Longest held decision | Gate p99 of the busy household | Device CPU | Load generator lag p99 |
+|---|---|---|---|---|
+| 0.1.0 | 39.5 s | 22.9 s | 229 s | 4.5 s |
+| f3fb2e0 | 49.3 s | 20.1 s | 215 s | 2.6 s |
+
+Both pass the checker. Three runs with a window took 49 to 60 s and two without took 38 and 40 s, so the window probably
+costs this seed a quarter. Remove the cost of `get` below first, and then time the window again.
+
 ## What bounds it
 
 **The criteria are missed whenever many large actions are refused.** The application plans each again, which is about 830

@@ -190,6 +190,8 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | 200,000 | 30,000 | 025c93b | 2 |
 | 30,000,000 | 300,000 | d08b74f | 7 |
 | 31,000,000 | 500,000 | 82ab30a | 6 |
+| 33,000,000 | 400,000 | 4670629 | 1, the checker's: it did not count the restored store of a copy as a copy |
+| 40,000,000 | 1,000,000 | f3fb2e0 | 0 |
 
 The scenario changed between these runs, so a seed may no longer reproduce its failure.
 

@@ -38,6 +38,18 @@ earlier commit gave 1,797 for homestate and 1,845 for PostgreSQL. A profile of t
 flat: 43% in the kernel, led by context switches and wakeups; by thread, 39% in the workers, 37% in
 Raft and 21% in the WAL.
 
+## Against release 0.1.0
+
+Commit fd2f302, 0f8d324 and PostgreSQL 18.6 ran alternately on one idle 32-core VM, three times each, with no wrong answer.
+`docs/performance.md` has the runs. The VM waited 36 s for its host's CPUs in the release's second run, and at most 9 s in the others.
+
+PostgreSQL's figure now includes its vacuum, which adds a fifth. The like-for-like ratio per reconnect, without it, rose from
+4.4 to 5.1. On 8-core VMs at scale 0.2, commit 92170b4 and the release did not differ: 9.33, 9.01, 8.13, 8.77, 7.84 and 10.15 ms
+against 10.47, 9.24, 7.52, 8.74, 8.96 and 7.52 ms.
+
+**Wrong guess: the executor's gain of a third on the gate (`threads.md`) would show against the release.** The medians are 4,507 and
+4,658 commits per CPU second, and the closed loop fell from 8,132 to 6,621 commits a second. The cause was not traced.
+
 ## Choices and wrong guesses
 
 | Choice | Why |

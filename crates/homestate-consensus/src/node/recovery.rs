@@ -133,7 +133,7 @@ impl Replica {
             if reply.as_ref().map(|known| known.term) < state.as_ref().map(|new| new.term) {
                 *reply = state;
             }
-            if !self.is_damaged && !self.is_frozen {
+            if self.has_usable_state() {
                 self.evaluate_round(false, context);
             }
         }

@@ -21,7 +21,7 @@ impl Node {
             return Err(Error::UnknownShard { shard });
         }
         let replica = self.replicas.get(&shard);
-        let has_unusable_data = replica.is_some_and(|replica| replica.is_damaged || replica.is_frozen)
+        let has_unusable_data = replica.is_some_and(|replica| !replica.has_usable_state())
             || replica.is_none() && (self.orphans.contains(&shard) || self.pending_removals.contains_key(&shard))
             || self.snapshots.is_receiving(shard);
         if has_unusable_data {

@@ -91,8 +91,7 @@ impl Node {
             }
             let attempts = attempts.entry((shard, part)).or_default();
             let is_running = incoming.values().any(|running| (running.shard, running.part) == (shard, part));
-            let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_damaged && !replica.is_frozen)
-            else {
+            let Some(replica) = self.replicas.get(&shard).filter(|replica| replica.has_usable_state()) else {
                 continue;
             };
             let members = replica.membership.iter_members().map(ReplicaId::get_node);
@@ -117,8 +116,7 @@ impl Node {
     fn advance_repair(&mut self, transfer_id: u64) {
         let incoming = self.repairs.incoming.get_mut(&transfer_id).expect("checked by the caller");
         let Incoming { shard, part, min_index, offset, .. } = *incoming;
-        let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_damaged && !replica.is_frozen)
-        else {
+        let Some(replica) = self.replicas.get(&shard).filter(|replica| replica.has_usable_state()) else {
             return self.close_repair(transfer_id);
         };
         match &mut incoming.phase {
@@ -153,8 +151,7 @@ impl Node {
         }
         let has_copy = self.replicas.get(&shard).is_some_and(|replica| {
             replica.membership.find_member(from) == Some(recipient)
-                && !replica.is_damaged
-                && !replica.is_frozen
+                && replica.has_usable_state()
                 && replica.get_state_index() >= min_index
         });
         if !has_copy || offset > 0 || self.context.health.damaged_parts.contains(&(shard, part)) {

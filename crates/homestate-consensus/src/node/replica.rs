@@ -121,9 +121,13 @@ impl Replica {
         self.applied_index.max(self.skip_index)
     }
 
+    pub fn has_usable_state(&self) -> bool {
+        !self.is_damaged && !self.is_frozen
+    }
+
     /// Whether the replica may vote and acknowledge.
     pub fn is_participating(&self) -> bool {
-        self.recovery.is_complete && !self.is_damaged && !self.is_frozen
+        self.recovery.is_complete && self.has_usable_state()
     }
 
     pub fn is_ready_leader(&self) -> bool {
@@ -227,7 +231,7 @@ impl Replica {
 
     /// Turns what `raft` has ready into WAL operations, messages and applied entries.
     pub fn process_ready(&mut self, context: &mut Context) {
-        if self.is_damaged || self.is_frozen {
+        if !self.has_usable_state() {
             return;
         }
         self.recovery.release_log_floor(self.get_last_position());

@@ -45,7 +45,7 @@ impl Node {
         for (&shard, replica) in &mut self.replicas {
             replica.expire_retentions(context.get_now_ms());
             let truncated_index = replica.raft.get_log().truncated.index;
-            if replica.applied_index == truncated_index || replica.is_damaged || replica.is_frozen {
+            if replica.applied_index == truncated_index || !replica.has_usable_state() {
                 continue;
             }
             // An applied map precedes the truncation in the WAL.

@@ -63,8 +63,12 @@ The first three are new. The authors had listed the others.
 
 The scenarios reproduced 1, 4, 6 and 9 before their fixes. The tests of 2, 5, 8 and 10 fail with the fix disabled.
 
-Left: a device still drops a watch, without notice, beyond 1,024 commits with reads in 7 days. The simulator runs the
-dispatcher without the wait of fix 1.
+Left: the simulator runs the dispatcher without the wait of fix 1.
+
+A device also dropped a watch beyond 1,024 commits with reads in 7 days. Its watches now stay in the store, with one index
+document per key or prefix read, in commit order. A lookup walks back from the newest commit and stops at the first that the
+write's author had seen, so it reads only concurrent commits. Memory holds a 4 KiB Bloom filter. Rejected by argument: keeping
+the newest 1,024 in memory and indexing the rest saves one row per read and commit, but is two mechanisms.
 
 ## Tests that the redesign changed
 

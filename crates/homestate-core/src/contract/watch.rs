@@ -16,7 +16,7 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-/// Of each device, and in the ring of the cloud service.
+/// The size of the ring.
 pub const MAX_WATCHED_ACTIONS: usize = 1024;
 pub const WATCH_DURATION_MS: i64 = 7 * 24 * 3600 * 1000;
 /// Version 1 had this many slots, so they may be out of order.

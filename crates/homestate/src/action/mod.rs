@@ -44,6 +44,7 @@ mod report;
 mod session;
 mod submission;
 mod version_1;
+mod watch_index;
 
 pub use homestate_core::{
     contract::{

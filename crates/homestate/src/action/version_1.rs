@@ -9,9 +9,9 @@ use rusqlite::Connection;
 use serde::Deserialize;
 
 use super::{
-    contested::{WATCH_PREFIX, Watch},
     entry::{CONTENT_PREFIX, LocalTime, Progress, build_document_name},
     phase::{EffectPhase, Phase},
+    watch_index::Watch,
 };
 use crate::Result;
 
@@ -82,8 +82,7 @@ pub(crate) fn migrate_actions(
     while let Some(row) = rows.next()? {
         let (request_id, reads, position, is_gated, committed_at): (String, ReadSet, Position, bool, LocalTime) =
             postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?;
-        let watch = Watch { request_id, kind: String::new(), reads, position, is_gated, committed_at };
-        write_document(&build_document_name(WATCH_PREFIX, row.get(0)?), &postcard::to_stdvec(&watch)?)?;
+        Watch { request_id, reads, position, is_gated, committed_at }.write_documents(row.get(0)?, &write_document)?;
     }
     drop(rows);
     Ok(connection.execute_batch("DROP TABLE actions; DROP TABLE watched_actions")?)

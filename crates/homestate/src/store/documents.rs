@@ -3,7 +3,7 @@
 //! A document has no other copy, so each row carries its own checksum, by which it is recognized
 //! in a damaged file.
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -43,6 +43,10 @@ fn build_name_bound(prefix: &str) -> String {
     format!("{prefix}{}", char::MAX)
 }
 
+fn decode_row<T: DeserializeOwned>(row: &Row<'_>) -> Result<(String, T)> {
+    Ok((row.get(0)?, postcard::from_bytes(get_blob(row, 1)?)?))
+}
+
 impl StoreTransaction<'_> {
     /// Reads a named local document, which is never replicated.
     pub fn read_document<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
@@ -51,6 +55,10 @@ impl StoreTransaction<'_> {
 
     pub fn write_document<T: Serialize>(&self, name: &str, document: &T) -> Result<()> {
         write_document(self.connection, name, document)
+    }
+
+    pub(crate) fn write_document_bytes(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        write_bytes(self.connection, name, bytes)
     }
 
     pub fn delete_document(&self, name: &str) -> Result<()> {
@@ -63,10 +71,38 @@ impl StoreTransaction<'_> {
         let mut statement = self
             .connection
             .prepare_cached("SELECT name, document FROM documents WHERE name >= ? AND name < ? ORDER BY name")?;
-        let documents = statement.query_and_then((prefix, build_name_bound(prefix)), |row| {
-            Ok((row.get(0)?, postcard::from_bytes(get_blob(row, 1)?)?))
-        })?;
-        documents.collect()
+        statement.query_and_then((prefix, build_name_bound(prefix)), decode_row)?.collect()
+    }
+
+    /// Returns the first document whose name starts with `prefix`.
+    pub(crate) fn find_first_document<T: DeserializeOwned>(&self, prefix: &str) -> Result<Option<(String, T)>> {
+        let query = "SELECT name, document FROM documents WHERE name >= ? AND name < ? ORDER BY name LIMIT 1";
+        self.query_document(query, prefix, &build_name_bound(prefix))
+    }
+
+    /// Returns the last document whose name starts with `prefix` and precedes `end`, which starts with `prefix` too.
+    pub(crate) fn find_last_document<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+        end: Option<&str>,
+    ) -> Result<Option<(String, T)>> {
+        let query = "SELECT name, document FROM documents WHERE name >= ? AND name < ? ORDER BY name DESC LIMIT 1";
+        self.query_document(query, prefix, end.unwrap_or(&build_name_bound(prefix)))
+    }
+
+    fn query_document<T: DeserializeOwned>(&self, query: &str, start: &str, end: &str) -> Result<Option<(String, T)>> {
+        self.connection.prepare_cached(query)?.query_and_then((start, end), decode_row)?.next().transpose()
+    }
+
+    /// Calls `visit` with each name that starts with `prefix`, without reading the documents.
+    pub(crate) fn visit_document_names(&self, prefix: &str, mut visit: impl FnMut(&str)) -> Result<()> {
+        let mut statement =
+            self.connection.prepare_cached("SELECT name FROM documents WHERE name >= ? AND name < ?")?;
+        let mut rows = statement.query((prefix, build_name_bound(prefix)))?;
+        while let Some(row) = rows.next()? {
+            visit(&row.get::<_, String>(0)?);
+        }
+        Ok(())
     }
 
     /// Counts the documents whose names start with `prefix`, without reading them.

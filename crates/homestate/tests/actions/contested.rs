@@ -43,17 +43,38 @@ fn concurrent_edit_contests_even_if_a_later_edit_supersedes_it() {
 }
 
 #[test]
-fn frequent_kind_displaces_no_watch_of_another() {
-    let mut world = World::create();
-    assert_committed(&world.submit_and_sync(LAPTOP, build_reading_action(&world, "trip", "book", "rule/")));
-    for index in 0..MAX_WATCHED_ACTIONS + 2 {
-        let timer = build_reading_action(&world, &index.to_string(), "timer", "timer/");
-        assert_committed(&world.get_store(LAPTOP).submit_action(timer).unwrap());
+fn device_action_is_watched_for_a_week_however_many_follow_it() {
+    for kind in ["book", "timer"] {
+        let mut world = World::create();
+        let submit = |world: &mut World, request_id: &str, prefix: &str| {
+            assert_committed(&world.submit_and_sync(LAPTOP, build_reading_action(world, request_id, kind, prefix)));
+        };
+        submit(&mut world, "expired", "rule/");
+        world.advance_time(4 * DAY_MS);
+        submit(&mut world, "seen", "rule/");
+        world.sync(PHONE);
+        submit(&mut world, "trip", "rule/");
+        let reads = vec![world.get_store(LAPTOP).get("rule/flights").unwrap().token];
+        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("key", kind) }));
+        (0..MAX_WATCHED_ACTIONS + 2).for_each(|index| submit(&mut world, &index.to_string(), "rule/other/"));
+        world.restart_device(LAPTOP);
+        let get_flags = |world: &mut World, index| {
+            world.get_store(index).put("rule/flights", "no red-eye").unwrap();
+            [index, LAPTOP].into_iter().for_each(|index| world.sync(index));
+            ["expired", "seen", "trip", "key", "0"].map(|request_id| world.get_status(LAPTOP, request_id).contested)
+        };
+        assert_eq!(get_flags(&mut world, PHONE), [false, false, true, true, false], "{kind}");
+        world.advance_time(4 * DAY_MS);
+        assert_eq!(get_flags(&mut world, WATCH), [false, true, true, true, false], "{kind}");
+
+        let count_documents = |world: &World| {
+            world.get_store(LAPTOP).read(|transaction| transaction.count_documents("action/watch")).unwrap()
+        };
+        assert_eq!(count_documents(&world), 2 * (MAX_WATCHED_ACTIONS as u64 + 2));
+        world.advance_time(4 * DAY_MS);
+        (0..100).for_each(|index| submit(&mut world, &format!("later{index}"), "timer/"));
+        assert_eq!(count_documents(&world), 2 * 100, "the expired watches are deleted");
     }
-    world.restart_device(LAPTOP);
-    world.get_store(PHONE).put("rule/flights", "no red-eye").unwrap();
-    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
-    assert!(world.get_status(LAPTOP, "trip").contested);
 }
 
 #[test]

@@ -60,7 +60,7 @@ New shards whose initial voter died needed no change: `restore --stalled-shards`
 | Question | Chosen | Rejected on paper |
 |---|---|---|
 | An external id beside a stalled shard | Write-once registers in 15 shards. A creation costs 15 reads and 15 small writes | A fallback directory, or the surviving replica: neither intersects a registration that only the lost replicas had |
-| Ids that 0.1.0 registered once | Such a cluster keeps one copy, until a restore into a new directory registers every id | A background migration needs a marker for each shard that is readable while that shard is stalled |
+| Ids that 0.1.0 registered once | The leader of shard 0 copies them in the background, and then sets one record of the cluster map. Until then a creation needs the first directory's reply | One copy until a restore, which was the first answer. It assumed that a migration needs a marker for each shard, but the cluster map is readable while any shard is stalled |
 | Whether the owner is running | The restore writes an object, and the owner deletes it. That costs one read a second and 3 s for each restore | A heartbeat writes while idle. The old nodes' addresses may be the new nodes' own, or unreachable |
 | The archive's end | A lower bound, written when idle and after 16 segments | A record for each segment doubles the writes. No record in the location survives a rollback of the whole location |
 
@@ -84,7 +84,6 @@ stalled shard.
 - **One committed webhook had no start record after 45 s**, on a healthy leader that logged nothing. It was committed a
   second after a pause of that leader and the move of a follower. About 3,000 further effects did not repeat it, and
   reading found no cause. A later commit with a webhook in that household, or a leader change, would list it again.
-- A cluster that 0.1.0 created keeps one copy of each external id.
 - Only the leader of shard 0 answers a ping.
 - After `stop-archive` with an unreachable store, the location does not say that its archive has ended.
 - The driver has no peer synchronization and no certificate renewal under a wrong clock.

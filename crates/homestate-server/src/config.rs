@@ -113,7 +113,8 @@ impl NodeAddresses {
 pub struct BootstrapConfig {
     pub replication_factor: u8,
     pub initial_shard_count: u32,
-    /// The shards that register each external id. A cluster that release 0.1.0 created has no value, which means 1.
+    /// The shards that register each external id. A cluster that release 0.1.0 created has no value: it uses the default
+    /// count, and copies its earlier ids after the upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub external_id_copy_count: Option<std::num::NonZeroU32>,
     pub initial_nodes: Vec<NodeAddresses>,

@@ -176,6 +176,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(crate::archive::supervise_archive(node.clone()));
+    tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(announcements::report_settings(node.clone()));
     tokio::spawn(announcements::announce_addresses(node.clone()));

@@ -8,6 +8,9 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
+const KEY_PREFIX: &str = "\0external/";
+const LIST_PAGE_ITEMS: usize = 256;
+
 pub fn get_directory_id(shard: u32) -> HouseholdId {
     HouseholdId { shard, suffix: 0 }
 }
@@ -43,6 +46,15 @@ pub fn find_household(view: &mut (impl ItemView + ?Sized), external_id: &str) ->
     system::read_value(view, &build_key(external_id), HouseholdId::min)
 }
 
+pub(super) fn list_external_ids(view: &mut dyn ItemView, after_id: Option<&str>) -> Result<Vec<(String, HouseholdId)>> {
+    let mut entries = Vec::new();
+    for item in view.list_items(KEY_PREFIX, after_id.map(build_key).as_deref(), LIST_PAGE_ITEMS)? {
+        let household = system::decode_item(&item, HouseholdId::min)?;
+        entries.extend(household.map(|household| (item.key[KEY_PREFIX.len()..].to_owned(), household)));
+    }
+    Ok(entries)
+}
+
 fn build_key(external_id: &str) -> String {
-    format!("\0external/{external_id}")
+    format!("{KEY_PREFIX}{external_id}")
 }

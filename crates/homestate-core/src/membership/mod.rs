@@ -52,6 +52,8 @@ pub enum Request {
     ReleaseExternalId { external_id: String, household: HouseholdId },
     /// Operator only, on a [`directory`]. The response is `Done` if the directory does not have the id.
     FindExternalId { external_id: String },
+    /// Operator only, on a [`directory`]. Returns the next ids in order, and none at the end.
+    ListExternalIds { after_id: Option<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ pub enum Response {
     Policy(Option<Vec<u8>>),
     HouseholdId(HouseholdId),
     Done,
+    ExternalIds(Vec<(String, HouseholdId)>),
 }
 
 /// A request that removes a device also calls `contract::handle_event` with `DeviceRemoved`.
@@ -107,6 +110,9 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             validate_name("external id", &external_id)?;
             let household = directory::find_household(context.transaction, &external_id)?;
             Ok(household.map_or(Response::Done, Response::HouseholdId))
+        }
+        Request::ListExternalIds { after_id } => {
+            directory::list_external_ids(context.transaction, after_id.as_deref()).map(Response::ExternalIds)
         }
         Request::ReleaseExternalId { external_id, household } => {
             directory::release_external_id(context.transaction, &external_id, household).map(|()| Response::Done)

@@ -2,10 +2,14 @@
 //!
 //! A directory keeps the first household that it is given for an id, until that household is deleted. The id names the
 //! household that a majority of its directories have. Any two majorities intersect, so there is at most one.
+//!
+//! Release 0.1.0 registered an id only in its first directory. In a cluster that it created, [`replicate_external_ids`]
+//! copies those ids, and until that is complete every reservation needs the first directory's reply.
 
 use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use homestate_consensus::ShardId;
 use homestate_core::{
     HouseholdId,
     membership::{Request, Response, directory::get_directory_id},
@@ -14,6 +18,12 @@ use tokio::time::timeout;
 
 use crate::{Node, NodeError, NodeResult};
 
+/// Any 7 stalled shards leave a majority.
+pub(crate) const EXTERNAL_ID_COPY_COUNT: u32 = 15;
+pub(super) const EXTERNAL_ID_CONCURRENCY: usize = 32;
+/// The record of the cluster map that says that every id of release 0.1.0 is in a majority of its directories.
+const REPLICATED_RECORD: &str = "external_ids_replicated";
+const REPLICATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The wait for each further reply, once a majority of the directories have replied.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -31,7 +41,12 @@ impl Node {
         let majority = directories.len() / 2 + 1;
         let reserve = |candidate| Request::ReserveExternalId { external_id: external_id.to_owned(), candidate };
         let find = Request::FindExternalId { external_id: external_id.to_owned() };
-        let mut replies = self.submit_to_directories(&directories, majority, find).await?;
+        // Read first: the other replies may precede the end of the replication.
+        let needs_first_reply = self.has_unreplicated_external_ids();
+        let mut replies = self.submit_to_directories(&directories, majority, find.clone()).await?;
+        if needs_first_reply && !replies.contains_key(&directories[0]) {
+            replies.extend(self.submit_to_directories(&directories[..1], 1, find).await?);
+        }
         let mut vacant = directories.clone();
         vacant.retain(|directory| replies.get(directory) == Some(&None));
         if find_most_frequent(&replies).is_none() {
@@ -56,10 +71,34 @@ impl Node {
         self.submit_to_directories(&directories, directories.len() / 2 + 1, request).await.map(drop)
     }
 
+    fn has_unreplicated_external_ids(&self) -> bool {
+        self.config.cluster.external_id_copy_count.is_none() && self.get_setting(REPLICATED_RECORD) != Some(true)
+    }
+
+    /// Reserves each id after `after_id` whose first directory is that of `shard`, and advances `after_id`.
+    async fn replicate_directory(self: &Arc<Self>, shard: ShardId, after_id: &mut Option<String>) -> NodeResult<()> {
+        let directory = get_directory_id(shard);
+        loop {
+            let request = Request::ListExternalIds { after_id: after_id.clone() };
+            let mut entries = match self.submit_membership_request(directory, request).await? {
+                Response::ExternalIds(entries) => entries,
+                other => return Err(NodeError::from_unexpected(other)),
+            };
+            let Some(last_id) = entries.last().map(|(external_id, _)| external_id.clone()) else { return Ok(()) };
+            entries.retain(|(external_id, _)| self.list_directories(external_id)[0] == directory);
+            let reserve = |(external_id, household): (String, HouseholdId)| async move {
+                self.reserve_external_id(&external_id, household).await.map(drop)
+            };
+            futures::stream::iter(entries).map(Ok).try_for_each_concurrent(EXTERNAL_ID_CONCURRENCY, reserve).await?;
+            *after_id = Some(last_id);
+        }
+    }
+
     /// Only the initial shards hold directories, so adding shards moves no external id.
     fn list_directories(&self, external_id: &str) -> Vec<HouseholdId> {
         let shard_count = self.config.cluster.initial_shard_count;
-        let copy_count = self.config.cluster.external_id_copy_count.map_or(1, NonZeroU32::get).min(shard_count);
+        let copy_count = self.config.cluster.external_id_copy_count.map_or(EXTERNAL_ID_COPY_COUNT, NonZeroU32::get);
+        let copy_count = copy_count.min(shard_count);
         let first_shard = crc32fast::hash(external_id.as_bytes()) % shard_count;
         (first_shard..first_shard + copy_count).map(|shard| get_directory_id(shard % shard_count)).collect()
     }
@@ -88,6 +127,28 @@ impl Node {
             }
         }
         last_error.filter(|_| replies.len() < required_count).map_or(Ok(replies), Err)
+    }
+}
+
+/// Copies the ids of release 0.1.0 to their other directories, while this node leads shard 0. A new leader starts again.
+pub(crate) async fn replicate_external_ids(node: Arc<Node>) {
+    let shards = 0..node.config.cluster.initial_shard_count;
+    let mut cursors: Vec<(ShardId, Option<String>)> = shards.map(|shard| (shard, None)).collect();
+    while node.has_unreplicated_external_ids() {
+        for (shard, mut after_id) in std::mem::take(&mut cursors) {
+            if node.get_led_term(0).is_none() {
+                cursors.push((shard, after_id));
+            } else if let Err(error) = node.replicate_directory(shard, &mut after_id).await {
+                tracing::warn!(shard, %error, "cannot replicate the shard's external ids; retrying");
+                cursors.push((shard, after_id));
+            }
+        }
+        if !cursors.is_empty() || node.set_setting(REPLICATED_RECORD, &true).await.is_err() {
+            tokio::time::sleep(REPLICATION_RETRY_INTERVAL).await;
+        }
+    }
+    if node.config.cluster.external_id_copy_count.is_none() {
+        tracing::info!("the external ids of release 0.1.0 are replicated");
     }
 }
 

@@ -20,8 +20,11 @@ use axum::Router;
 use homestate_core::contract::Policy;
 pub use hyper::Method;
 
-pub(crate) use self::backup_tasks::BackupTasks;
 use self::routes::{Binary, Routes};
+pub(crate) use self::{
+    backup_tasks::BackupTasks,
+    external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
+};
 pub use self::{
     backup_types::*,
     client::{AdminClient, AdminError},

@@ -23,6 +23,7 @@ use super::{
     Done,
     backup::{is_archive_location, require_archive},
     backup_types::*,
+    external_ids::EXTERNAL_ID_CONCURRENCY,
 };
 use crate::{
     Node, NodeError, NodeResult,
@@ -32,7 +33,6 @@ use crate::{
     state_machine::Entry,
 };
 
-const EXTERNAL_ID_CONCURRENCY: usize = 32;
 const LIST_PAGE_ITEMS: usize = 1024;
 /// An export waits this long for the archive to reach the present. If its store is down, the export fails anyway.
 const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);

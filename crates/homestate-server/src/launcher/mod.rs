@@ -49,8 +49,6 @@ use crate::{
 const MANIFEST_FILE: &str = "cluster.toml";
 const TEST_CONTROLS_FILE: &str = "test-controls.json";
 const SHARDS_PER_NODE: u32 = 8;
-/// Any 7 stalled shards leave a majority.
-const EXTERNAL_ID_COPY_COUNT: u32 = 15;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -158,7 +156,7 @@ impl ClusterDirectory {
         let bootstrap = BootstrapConfig {
             replication_factor: options.replication_factor.unwrap_or(options.nodes.len().min(3) as u8),
             initial_shard_count: options.shard_count.unwrap_or(SHARDS_PER_NODE * options.nodes.len() as u32),
-            external_id_copy_count: NonZeroU32::new(EXTERNAL_ID_COPY_COUNT),
+            external_id_copy_count: NonZeroU32::new(crate::admin::EXTERNAL_ID_COPY_COUNT),
             initial_nodes: options.nodes.clone(),
             revoked_nodes,
         };

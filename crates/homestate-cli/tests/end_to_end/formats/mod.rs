@@ -10,7 +10,7 @@ use std::{
 };
 
 use homestate::action::{FileGuard, HolderId, RollbackGuard};
-use homestate_core::contract::Fingerprint;
+use homestate_core::{contract::Fingerprint, membership::directory::get_directory_id};
 use homestate_server::admin::{BackupPlan, Method, StartBackup};
 use homestate_server::launcher::ClusterOptions;
 use serde_json::json;
@@ -38,6 +38,9 @@ fn start_node(fixtures: &Path, data_directory: Option<&Path>) -> Fixture {
             copy_directory(&fixtures.join(CREDENTIALS_DIRECTORY), destination);
         }
         data_directory.inspect(|source| copy_directory(source, &cluster.get_data_directory(1)));
+        // The release's configuration has no such key.
+        let config = fs::read_to_string(cluster.get_config_path(1)).unwrap();
+        fs::write(cluster.get_config_path(1), config.replace("external_id_copy_count", "# ")).unwrap();
     })
 }
 
@@ -86,6 +89,22 @@ fn node_starts_from_its_checkpoint_and_wal() {
     let config = get_fixture_directory(RELEASE).join("node.toml");
     let checked = fixture.get_device("operator").call(&["server", "--check", "--config", config.to_str().unwrap()]);
     assert_eq!(checked["cluster"]["initial_shard_count"], 2);
+}
+
+#[test]
+fn external_id_is_copied_to_every_directory() {
+    let mut fixture = start_stored_node();
+    let log_path = fixture.cluster.get_directory().get_node_directory(1).join("node.log");
+    wait_until("the ids are replicated", || fs::read_to_string(&log_path).unwrap().contains("0.1.0 are replicated"));
+    let admin = fixture.cluster.build_admin_client().unwrap();
+    for shard in 0..2 {
+        let digest = fixture.runtime.block_on(admin.get_replica_digest(1, get_directory_id(shard))).unwrap();
+        assert_eq!(digest.map(|digest| digest.head.position), Some(1), "the directory of shard {shard}");
+    }
+    fixture.cluster.kill_node(1).unwrap();
+    fixture.cluster.start_node(1).unwrap();
+    fixture.wait_until_healthy();
+    check_household(&join_new_device(&fixture));
 }
 
 #[test]

@@ -17,17 +17,95 @@ async fn create_concurrently(cluster: &Cluster, nodes: &[NodeId], external_id: &
     households[0]
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn external_id_names_one_household_while_shards_are_stalled_and_afterwards() {
-    const SHARD_COUNT: u32 = 24;
+const SHARD_COUNT: u32 = 24;
+const REPLICATED_MESSAGE: &str = "the external ids of release 0.1.0 are replicated";
+
+/// Returns a cluster of six nodes, and the shards that stall without nodes 1 and 2.
+async fn start_cluster() -> (Cluster, Vec<u32>) {
     let nodes = ClusterOptions::for_loopback(6, None).unwrap().nodes;
-    let mut cluster =
+    let cluster =
         Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(SHARD_COUNT))).await;
     let mut stalled_shards = Vec::new();
     for replica in cluster.admin.get_node_status(1).await.unwrap().replicas {
         stalled_shards.extend((replica.voters.contains(&2) && replica.shard < SHARD_COUNT).then_some(replica.shard));
     }
     assert!(!stalled_shards.is_empty());
+    (cluster, stalled_shards)
+}
+
+/// Restarts the cluster with only `running_nodes`. A `copy_count` of `None` is the configuration that 0.1.0 wrote.
+fn restart_with_copy_count(cluster: &mut Cluster, copy_count: Option<u32>, running_nodes: &[NodeId]) {
+    for node in 1..=6 {
+        cluster.processes.kill_node(node).unwrap();
+        let path = cluster.processes.get_directory().get_config_path(node);
+        let replace_line = |line: &str| match copy_count {
+            _ if !line.starts_with("external_id_copy_count") => format!("{line}\n"),
+            Some(count) => format!("external_id_copy_count = {count}\n"),
+            None => String::new(),
+        };
+        let text: String = std::fs::read_to_string(&path).unwrap().lines().map(replace_line).collect();
+        std::fs::write(path, text).unwrap();
+    }
+    running_nodes.iter().for_each(|node| cluster.processes.start_node(*node).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn single_copy_of_an_external_id_is_required_until_it_is_replicated() {
+    let (mut cluster, stalled_shards) = start_cluster().await;
+    restart_with_copy_count(&mut cluster, Some(1), &[1, 2, 3, 4, 5, 6]);
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let mut customers = Vec::new();
+    for external_id in (0..).map(|index| format!("customer-{index}")) {
+        if stalled_shards.contains(&(crc32fast::hash(external_id.as_bytes()) % SHARD_COUNT)) {
+            let household = create_customer(&cluster, &external_id).await;
+            customers.extend((!stalled_shards.contains(&household.shard)).then_some((external_id, household)));
+        }
+        if customers.len() == 8 {
+            break;
+        }
+    }
+
+    // A restarted replica needs both other voters, or the operator's confirmation.
+    restart_with_copy_count(&mut cluster, None, &[3, 4, 5, 6]);
+    for node in 3..=6 {
+        wait_until("the node confirms its disk", async || {
+            let path = "/v1/admin/node/confirm-disk";
+            cluster.admin.call_node::<Value>(node, Method::POST, path, &()).await.is_ok()
+        })
+        .await;
+    }
+    wait_until_stalled(&cluster, &stalled_shards).await;
+    let creation =
+        CreateHousehold { name: "home".into(), external_id: Some(customers[0].0.clone()), ..Default::default() };
+    let client = cluster.admin.with_nodes(vec![(3, cluster.get_node(3).http_address.clone())]);
+    let result = client.call::<HouseholdCreated>(Method::POST, "/v1/admin/households", &creation).await;
+    assert!(result.is_err(), "the id's only copy is stalled, so it must not name a second household");
+
+    [1, 2].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
+    wait_until("the ids are replicated", async || {
+        (3..=6).all(|node| read_log(&cluster, node).contains(REPLICATED_MESSAGE))
+    })
+    .await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    wait_until_stalled(&cluster, &stalled_shards).await;
+    for (external_id, household) in customers {
+        assert_eq!(create_customer(&cluster, &external_id).await, household);
+    }
+}
+
+async fn wait_until_stalled(cluster: &Cluster, expected_shards: &[u32]) {
+    wait_until("only the shared shards are stalled", async || {
+        let status = cluster.admin.get_cluster_status().await;
+        status
+            .is_ok_and(|status| status.stalled_shards.iter().filter(|shard| **shard < SHARD_COUNT).eq(expected_shards))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn external_id_names_one_household_while_shards_are_stalled_and_afterwards() {
+    let (mut cluster, stalled_shards) = start_cluster().await;
     let mut external_ids = (0..).map(|index| format!("customer-{index}"));
     let mut customers = Vec::new();
     while customers.len() < 12 {
@@ -37,12 +115,7 @@ async fn external_id_names_one_household_while_shards_are_stalled_and_afterwards
     }
 
     [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
-    wait_until("only the shared shards are stalled", async || {
-        let mut shards = cluster.admin.get_cluster_status().await.unwrap().stalled_shards;
-        shards.retain(|shard| *shard < SHARD_COUNT);
-        shards == stalled_shards
-    })
-    .await;
+    wait_until_stalled(&cluster, &stalled_shards).await;
     for (external_id, household) in &customers {
         assert_eq!(create_customer(&cluster, external_id).await, *household);
     }

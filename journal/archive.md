@@ -45,6 +45,24 @@ send the webhook. `a_replaced_cluster_archives_nothing_on_a_new_stream_or_after_
 A restored shard writes a manifest before it serves. So a replay never spans generations, and a restore that is
 interrupted leaves nothing that a later one must understand.
 
+## Lost objects
+
+A stream recorded its length when idle and after 16 segments, so up to 16 archived segments could vanish unnoticed. So
+could a whole stream with its one registration, a damaged length counted as 0, and a restored shard that lost its only
+manifest was restored from the previous generation as if that were the end.
+
+| Option | Result |
+|---|---|
+| Write the length beside the segment, concurrently | Rejected on paper. A crash between the two would look like a loss, and every restore after a crash would need `--allow-gaps` |
+| Write each segment twice | Rejected on paper. It repairs a single loss, but doubles the bytes and needs two fences |
+| **Write the length after each segment, before it counts as archived** | Chosen. One small write more for each segment, which a webhook also waits for |
+| **Copies of registrations and generations under `witnesses/`** | Chosen. They are written once for each process and shard |
+| **Lengths in the shard's replicated record** | Chosen. The next leader's registration, `verify-backup` and a shard restore compare them with the location |
+| **The writer reads its length and last registration every 5 s** | Chosen. After a rollback of the location it writes them again, which turns the rollback into a gap |
+| A store that is not awaited and has more of the log proves a loss | Rejected. A peer may have given it that part, so one idle watch would make the restore await every device. Devices are not told the archived position |
+
+What remains is a rollback of the whole location that no node outlives. It is the same as a restore from an old copy.
+
 ## The first backup
 
 Reporting position 0 during a first backup would stall every device for its whole duration. The archive therefore starts

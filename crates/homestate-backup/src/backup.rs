@@ -8,7 +8,9 @@ use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChang
 use crate::{
     BackupError, BackupId, LedShard, Repository, Result, ShardEntry,
     error::ignore_damage,
-    layout::{Chunk, HouseholdBackup, HouseholdState, Manifest, locate_data, locate_manifests},
+    layout::{
+        Chunk, HouseholdBackup, HouseholdState, Manifest, locate_data, locate_manifests, locate_served_generations,
+    },
     repository::run_blocking,
     segment::{IncrementEnd, IncrementReader, READ_BYTES, count_bytes},
 };
@@ -53,8 +55,10 @@ impl Repository {
             manifest.stream_offsets = previous.stream_offsets;
         }
         // The barrier follows the listing, so this replica has whatever the listed segments hold.
-        let ranges = self.find_stream_ranges(shard, &manifest, false).await?;
-        manifest.stream_offsets = ranges.into_iter().map(|(stream, range)| (stream, range.end)).collect();
+        let found =
+            self.find_stream_ranges(shard, &manifest, manifest.get_known_lengths(shard, storage), false).await?;
+        manifest.unbounded_streams = found.unbounded_streams;
+        manifest.stream_offsets = found.ranges.into_iter().map(|(stream, range)| (stream, range.end)).collect();
         target.confirm_leadership().await?;
         manifest.applied_index = storage.get_applied_index(shard);
 
@@ -82,7 +86,9 @@ impl Repository {
             return Err(target.build_interruption("another backup of it was written meanwhile"));
         }
         let name = locate_manifests(shard).build_name([generation.0, sequence]);
-        Ok(uploaded_bytes + self.write_object(name, &manifest).await?.byte_count)
+        let manifest_bytes = self.write_object(name, &manifest).await?.byte_count;
+        self.write_object(locate_served_generations(shard).build_name([generation.0]), &()).await?;
+        Ok(uploaded_bytes + manifest_bytes)
     }
 
     /// Returns the households whose objects are all present and unchanged.
@@ -160,7 +166,7 @@ type ReusableBackups = HashMap<homestate_core::HouseholdId, HouseholdBackup>;
 async fn start_session(target: &impl LedShard, session: ArchiveSession, manifest: &Manifest) -> Result<()> {
     let (shard, storage) = (target.get_shard(), target.get_storage());
     let positions = manifest.households.iter().map(|household| (household.id, household.head.position)).collect();
-    let archived = ArchivedSet { positions, deletion_index: manifest.applied_index };
+    let archived = ArchivedSet { positions, deletion_index: manifest.applied_index, ..ArchivedSet::default() };
     target.commit_entry(ShardEntry::Change(ShardChange::StartArchive(session, archived))).await?;
     let unarchived = storage.list_unarchived(shard);
     let heads = unarchived.households.iter().map(|(household, _)| (household.get_id(), household.get_head().position));

@@ -118,5 +118,5 @@ fn summarize_section(section: &Section) -> (u32, ArchiveSession, ArchivedSet) {
     let ends = section.pieces.iter().filter(|piece| piece.end.is_some());
     let positions = ends.map(|piece| (piece.household, piece.through)).collect();
     let deletion_index = section.deletions.iter().map(|(_, index)| *index).max().unwrap_or(0);
-    (section.shard, section.session, ArchivedSet { positions, deletion_index })
+    (section.shard, section.session, ArchivedSet { positions, deletion_index, ..ArchivedSet::default() })
 }

@@ -26,7 +26,7 @@ impl Repository {
             |base: &Manifest| base.finished_at_ms <= time_ms && !base.deleted_households.contains(&household);
         let base = self.find_base(shard, is_suitable).await?.ok_or(BackupError::TooEarly { shard, time_ms })?;
         let scope = ReplayScope { household: Some(household), until_ms: Some(time_ms), ..ReplayScope::default() };
-        let image = self.replay_shard(shard, base, scope, spool_directory).await?;
+        let image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
         let image = image.households.get(&household).ok_or(BackupError::UnknownHousehold(household))?;
         let mut versions = BTreeMap::new();
         let apply_step = |step| {

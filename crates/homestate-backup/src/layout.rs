@@ -78,8 +78,13 @@ pub(crate) fn locate_generations(shard: u32) -> Directory<1> {
     Directory(format!("{ROOT}/shards/{shard}/generations"))
 }
 
-pub(crate) fn locate_registrations(shard: u32) -> Directory<4> {
-    Directory(format!("{ROOT}/shards/{shard}/streams"))
+/// Each registration is in both directories.
+pub(crate) fn locate_registrations(shard: u32) -> [Directory<4>; 2] {
+    ["shards", "witnesses"].map(|parent| Directory(format!("{ROOT}/{parent}/{shard}/streams")))
+}
+
+pub(crate) fn locate_served_generations(shard: u32) -> Directory<1> {
+    Directory(format!("{ROOT}/witnesses/{shard}/generations"))
 }
 
 /// The generation, then a sequence that is at least the Unix time in milliseconds at which its upload started.
@@ -115,6 +120,8 @@ pub(crate) struct Manifest {
     pub finished_at_ms: u64,
     /// For each stream, the first segment that it may not include.
     pub stream_offsets: BTreeMap<StreamId, u64>,
+    /// The streams that had lost their length before this backup, which covers whatever they lost with it.
+    pub unbounded_streams: Vec<StreamId>,
     pub households: Vec<HouseholdBackup>,
     pub deleted_households: Vec<HouseholdId>,
 }

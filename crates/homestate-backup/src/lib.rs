@@ -13,9 +13,11 @@
 //! | `shards/<shard>/manifests/<generation>-<sequence>` | each household's head and data objects, and the deletions |
 //! | `shards/<shard>/data/<sequence>-<random>` | records, or a household's state at its head |
 //! | `shards/<shard>/generations/<generation>` | the claim of one restore |
-//! | `shards/<shard>/streams/<archive>-<generation>-<stream>-<sequence>` | nothing: the shard joined the stream there |
+//! | `shards/<shard>/streams/<archive>-<generation>-<stream>-<sequence>` | the shard joined the stream there; the lengths of its earlier streams |
+//! | `witnesses/<shard>/streams/...` | a copy of that registration |
+//! | `witnesses/<shard>/generations/<generation>` | nothing: the generation has a manifest |
 //! | `streams/<stream>/<sequence>` | a segment of one node's stream, or a fence |
-//! | `stream-lengths/<stream>` | a lower bound of the stream's length, so that the loss of its end is detected |
+//! | `stream-lengths/<stream>` | the stream's length, which covers every segment that counts as archived |
 //! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
 //! | `stopped/<archive>` | nothing: the cluster went on without that archive |
 //!
@@ -37,6 +39,7 @@ mod schedule;
 mod segment;
 mod shard;
 mod stream;
+mod witness;
 
 pub use self::{
     collect::{Collector, Flush},

@@ -101,9 +101,11 @@ impl Repository {
         stream_use.deleted_count += self.delete_objects(unused_names.collect()).await?;
 
         let oldest_session = sessions.iter().min().copied();
-        for ([archive_id, generation, stream, sequence], object) in
-            self.list_objects(&locate_registrations(shard), None).await?
-        {
+        let mut registrations = Vec::new();
+        for directory in locate_registrations(shard) {
+            registrations.extend(self.list_objects(&directory, None).await?);
+        }
+        for ([archive_id, generation, stream, sequence], object) in registrations {
             if oldest_session.is_some_and(|oldest| [generation, archive_id] < oldest) {
                 stream_use.starts.push((stream, u64::MAX));
                 stream_use.unused_registrations.push(object.name);

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use homestate_core::{
     Cursor, HouseholdId, Position, knowledge::Epoch, membership::directory::is_directory, restore::RestoreSource,
 };
+use homestate_storage::Storage;
 
 use crate::{
     BackupError, BackupId, Repository, Result,
@@ -48,6 +49,12 @@ pub(crate) struct ReplayScope {
     pub until_ms: Option<u64>,
     pub adds_fences: bool,
     pub allows_gaps: bool,
+}
+
+impl ReplayScope {
+    fn tolerate_gap<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        if self.allows_gaps { ignore_damage(result) } else { result.map(Some) }
+    }
 }
 
 pub(crate) struct ShardImage {
@@ -222,26 +229,31 @@ impl Repository {
         Ok(!is_stopped && newest_id.is_some_and(|[generation, _]| generation == session.generation.0))
     }
 
+    /// With `replica`, the archive must have every segment that this copy of the shard knows of.
     pub(crate) async fn replay_shard(
         &self,
         shard: u32,
         base: Manifest,
         scope: ReplayScope,
+        replica: Option<&Storage>,
         spool_directory: &Path,
     ) -> Result<ShardImage> {
-        let ranges = self.find_stream_ranges(shard, &base, scope.adds_fences).await?;
-        let mut is_continuous = self.is_continuous(shard, &base).await?;
+        let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
+        let found = self.find_stream_ranges(shard, &base, known_lengths, scope.adds_fences).await?;
+        let completeness = self.check_newest_generation(shard).await.and(found.check_complete(shard, &base));
+        let is_complete = scope.tolerate_gap(completeness)?.is_some();
+        let mut is_continuous = is_complete && self.is_continuous(shard, &base).await?;
         let (open_parts, increments, deletions) = Default::default();
         let mut tail = Tail { shard, scope, spool: Spool::create(spool_directory)?, open_parts, increments, deletions };
         let (session, base_index) = (base.session, base.applied_index);
-        for (stream, range) in ranges {
+        for (stream, range) in found.ranges {
             let reads = futures::stream::iter(range).map(|sequence| async move {
                 self.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await
             });
             let mut segments = reads.buffered(SEGMENT_PREFETCH_COUNT);
             tail.open_parts.clear();
             while let Some(result) = segments.next().await {
-                let segment = if scope.allows_gaps { ignore_damage(result)? } else { Some(result?) };
+                let segment = scope.tolerate_gap(result)?;
                 is_continuous &= segment.is_some();
                 let Some(Segment::Sections(mut sections)) = segment else { continue };
                 sections.retain(|section| section.shard == shard && Some(section.session) == session);
@@ -259,15 +271,17 @@ impl Repository {
         Ok(image)
     }
 
-    /// Reads and checks everything that a restore of `shard` would use. It writes nothing.
+    /// Reads and checks everything that a restore of `shard` would use. It writes nothing. `replica` is as in a
+    /// replay, so it is `None` for a copy of the archive's location.
     pub async fn verify_shard(
         &self,
         shard: u32,
         backup: Option<BackupId>,
+        replica: Option<&Storage>,
         spool_directory: &Path,
     ) -> Result<VerifyReport> {
         let base = self.read_base(shard, backup).await?;
-        let image = self.replay_shard(shard, base, ReplayScope::default(), spool_directory).await?;
+        let image = self.replay_shard(shard, base, ReplayScope::default(), replica, spool_directory).await?;
         let mut report = VerifyReport { household_count: 0, is_continuous: image.source == RestoreSource::ArchiveEnd };
         for (household, household_image) in &image.households {
             household_image.emit_steps(self, *household, |_| std::future::ready(Ok(()))).await?;

@@ -59,7 +59,7 @@ impl Repository {
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
         let scope = ReplayScope { adds_fences: true, allows_gaps: options.allows_gaps, ..ReplayScope::default() };
         let base = self.read_base(shard, options.backup).await?;
-        let image = self.replay_shard(shard, base, scope, target.get_spool_directory()).await?;
+        let image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
         self.apply_image(target, image, generation).await
     }
 
@@ -148,7 +148,7 @@ impl Repository {
         };
         let base = base.ok_or(BackupError::UnknownHousehold(household))?;
         let scope = ReplayScope { household: Some(household), allows_gaps: options.allows_gaps, ..Default::default() };
-        let mut image = self.replay_shard(household.shard, base, scope, target.get_spool_directory()).await?;
+        let mut image = self.replay_shard(household.shard, base, scope, None, target.get_spool_directory()).await?;
         image.households.remove(&household).ok_or(BackupError::UnknownHousehold(household))
     }
 

@@ -5,26 +5,21 @@
 //! the generation, lists the registrations, and creates a fence at the end of each stream. So a writer either sees the
 //! generation or runs into the fence, and everything that it ever reported as archived precedes the fence.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-};
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use homestate_storage::ArchiveSession;
+use homestate_storage::{ArchiveSession, Storage};
 
 use crate::{
-    BackupError, Repository, Result,
+    BackupError, Flush, Repository, Result,
     catalog::REQUEST_CONCURRENCY,
-    error::ignore_damage,
-    layout::{Manifest, StreamId, locate_registrations, locate_segments, locate_stream_lengths},
+    layout::{StreamId, locate_registrations, locate_segments, locate_stream_lengths},
     repository::encode_object,
     segment::Segment,
 };
 
-/// A stream that is never idle records its length after this many segments.
-const MAX_UNRECORDED_COUNT: u64 = 16;
+type Member = (u32, ArchiveSession);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteOutcome {
@@ -39,107 +34,93 @@ pub struct StreamWriter {
     repository: Repository,
     stream: StreamId,
     next_sequence: u64,
-    recorded_length: u64,
     /// The sessions that have tried to join since the last fence, each with whether it may write.
-    members: HashMap<(u32, ArchiveSession), bool>,
+    members: HashMap<Member, bool>,
+    /// The sequence at which each session first tried to join.
+    first_sequences: HashMap<Member, u64>,
+    /// The last registration that was written. A rollback of the location loses it before any other.
+    last_registration: Option<String>,
 }
 
 impl StreamWriter {
     pub fn new(repository: Repository) -> Self {
-        Self { repository, stream: rand::random(), next_sequence: 0, recorded_length: 0, members: HashMap::new() }
+        let (members, first_sequences, last_registration) = Default::default();
+        Self { repository, stream: rand::random(), next_sequence: 0, members, first_sequences, last_registration }
     }
 
     /// Returns those of `shards` that the next segment may include. A restore has replaced the others.
-    pub async fn join_shards(&mut self, shards: &[(u32, ArchiveSession)]) -> Result<Vec<(u32, ArchiveSession)>> {
+    pub async fn join_shards(&mut self, storage: &Storage, shards: &[Member]) -> Result<Vec<Member>> {
         let candidates: Vec<_> = shards.iter().copied().filter(|key| !self.members.contains_key(key)).collect();
         if !candidates.is_empty() {
-            self.repository.check_mounted().await?;
+            self.register_members(storage, &candidates).await?;
         }
-        let joins = futures::stream::iter(candidates).map(|(shard, session)| self.join_shard(shard, session));
-        let results: Vec<_> = joins.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+        let repository = &self.repository;
+        let checks = futures::stream::iter(candidates).map(|(shard, session)| async move {
+            match repository.check_generation(shard, session.generation).await {
+                Err(error @ BackupError::Fenced { .. }) => {
+                    tracing::error!(%error, "the shard is no longer archived");
+                    Ok(((shard, session), false))
+                }
+                result => result.map(|()| ((shard, session), true)),
+            }
+        });
+        let results: Vec<_> = checks.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
         self.members.extend(results);
         Ok(shards.iter().copied().filter(|key| self.members[key]).collect())
     }
 
-    async fn join_shard(&self, shard: u32, session: ArchiveSession) -> Result<((u32, ArchiveSession), bool)> {
-        let numbers = [session.archive_id, session.generation.0, self.stream, self.next_sequence];
-        self.repository.write_object(locate_registrations(shard).build_name(numbers), &()).await?;
-        match self.repository.check_generation(shard, session.generation).await {
-            Err(error @ BackupError::Fenced { .. }) => {
-                tracing::error!(%error, "the shard is no longer archived");
-                Ok(((shard, session), false))
-            }
-            result => result.map(|()| ((shard, session), true)),
+    /// The length is written first, so a registered stream that has none has lost it.
+    async fn register_members(&mut self, storage: &Storage, members: &[Member]) -> Result<()> {
+        self.repository.check_mounted().await?;
+        self.write_length(self.next_sequence).await?;
+        let mut objects = Vec::new();
+        for &(shard, session) in members {
+            let sequence = *self.first_sequences.entry((shard, session)).or_insert(self.next_sequence);
+            let numbers = [session.archive_id, session.generation.0, self.stream, sequence];
+            let lengths = storage.get_stream_lengths(shard, session);
+            objects
+                .extend(locate_registrations(shard).map(|directory| (directory.build_name(numbers), lengths.clone())));
         }
+        let repository = &self.repository;
+        let writes = futures::stream::iter(objects)
+            .map(|(name, lengths)| async move { repository.write_object(name, &lengths).await });
+        let mut written: Vec<_> = writes.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+        self.last_registration = written.pop().map(|object| object.name);
+        Ok(())
     }
 
-    pub async fn write_segment(&mut self, bytes: Bytes) -> Result<WriteOutcome> {
+    async fn write_length(&self, length: u64) -> Result<()> {
+        self.repository.write_object(locate_stream_lengths().build_name([self.stream]), &length).await.map(drop)
+    }
+
+    /// Writes the segment and then the stream's length, which it adds to `flush.archived`.
+    pub async fn write_segment(&mut self, flush: &mut Flush) -> Result<WriteOutcome> {
         self.repository.check_mounted().await?;
-        let name = locate_segments(self.stream).build_name([self.next_sequence]);
-        let is_written = self.repository.claim_object(&name, bytes).await?;
-        self.next_sequence += 1;
+        let (name, length) = (locate_segments(self.stream).build_name([self.next_sequence]), self.next_sequence + 1);
+        let is_written = self.repository.claim_object(&name, flush.bytes.clone()).await?;
+        self.write_length(length).await?;
+        self.next_sequence = length;
         if !is_written {
             self.members.retain(|_, may_write| !*may_write);
+            return Ok(WriteOutcome::Fenced);
         }
-        Ok(if is_written { WriteOutcome::Written } else { WriteOutcome::Fenced })
+        flush.archived.iter_mut().for_each(|(_, _, archived)| archived.stream_lengths = [(self.stream, length)].into());
+        Ok(WriteOutcome::Written)
     }
 
-    /// Stores the stream's length if it is due. A reader then knows of segments that are no longer listed.
-    pub async fn record_length(&mut self, is_idle: bool) -> Result<()> {
-        if self.next_sequence - self.recorded_length >= if is_idle { 1 } else { MAX_UNRECORDED_COUNT } {
-            self.repository.check_mounted().await?;
-            let name = locate_stream_lengths().build_name([self.stream]);
-            self.repository.write_object(name, &self.next_sequence).await?;
-            self.recorded_length = self.next_sequence;
+    /// Writes the length and the registrations again if the location has lost them, so that a reader misses the
+    /// segments that were lost with them. Returns whether it did so. Otherwise it only reads.
+    pub async fn repair_witnesses(&mut self, storage: &Storage) -> Result<bool> {
+        let Some(registration) = &self.last_registration else { return Ok(false) };
+        if self.repository.has_object(registration).await?
+            && self.repository.read_stream_length(self.stream).await? >= Some(self.next_sequence)
+        {
+            return Ok(false);
         }
-        Ok(())
+        self.register_members(storage, &self.first_sequences.keys().copied().collect::<Vec<_>>()).await.map(|()| true)
     }
 }
 
 pub(crate) fn encode_fence() -> Bytes {
     encode_object(&Segment::Fence)
-}
-
-impl Repository {
-    /// Returns, for each stream of the session, the first segment that `manifest` may not include.
-    pub(crate) async fn find_stream_starts(&self, shard: u32, manifest: &Manifest) -> Result<BTreeMap<StreamId, u64>> {
-        let mut starts = manifest.stream_offsets.clone();
-        let Some(session) = manifest.session else { return Ok(starts) };
-        for [archive_id, generation, stream, sequence] in self.list_numbers(&locate_registrations(shard)).await? {
-            if (archive_id, generation) == (session.archive_id, session.generation.0) {
-                starts.entry(stream).or_insert(sequence);
-            }
-        }
-        Ok(starts)
-    }
-
-    /// Returns 0 if the stream has no intact record of its length.
-    async fn read_stream_length(&self, stream: StreamId) -> Result<u64> {
-        let name = locate_stream_lengths().build_name([stream]);
-        if !self.has_object(&name).await? {
-            return Ok(0);
-        }
-        Ok(ignore_damage(self.read_object(&name).await)?.unwrap_or(0))
-    }
-
-    /// Returns the segments that follow `manifest`. With `adds_fences`, the session can add no more afterwards.
-    pub(crate) async fn find_stream_ranges(
-        &self,
-        shard: u32,
-        manifest: &Manifest,
-        adds_fences: bool,
-    ) -> Result<BTreeMap<StreamId, Range<u64>>> {
-        let starts = futures::stream::iter(self.find_stream_starts(shard, manifest).await?);
-        let ranges = starts.map(|(stream, start)| async move {
-            let directory = locate_segments(stream);
-            let length = self.read_stream_length(stream).await?;
-            let segments = self.list_objects(&directory, start.checked_sub(1).map(|previous| [previous])).await?;
-            let mut end = segments.last_key_value().map_or(start, |([last], _)| last + 1).max(length);
-            while adds_fences && !self.create_object(&directory.build_name([end]), encode_fence()).await? {
-                end += 1;
-            }
-            Ok((stream, start..end))
-        });
-        ranges.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
-    }
 }

@@ -43,7 +43,7 @@ pub use self::{
     reader::{HouseholdHandle, HouseholdReader},
     repair::HouseholdRepair,
     restore::{RestoreEntry, RestoreStep},
-    shard_record::{ArchiveSession, ArchivedSet, ShardChange, ShardPhase, ShardStatus, Unarchived},
+    shard_record::{ArchiveSession, ArchivedSet, ShardChange, ShardPhase, ShardStatus, StreamLengths, Unarchived},
     snapshot::{ShardExport, ShardImport},
     storage::Storage,
 };

@@ -40,12 +40,16 @@ pub struct ShardStatus {
     pub session: Option<ArchiveSession>,
 }
 
+/// Each of the archive's streams, with the number of segments through the last one that has a part of the shard.
+pub type StreamLengths = BTreeMap<u64, u64>;
+
 /// What a session has made durable in the archive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivedSet {
     pub positions: BTreeMap<HouseholdId, Position>,
     /// Every deletion through this Raft index is archived.
     pub deletion_index: u64,
+    pub stream_lengths: StreamLengths,
 }
 
 /// What a session has yet to write.
@@ -82,6 +86,8 @@ pub(crate) struct ShardRecord {
     tombstones: BTreeSet<HouseholdId>,
     /// The Raft index of each deletion that the session has not archived.
     unarchived_deletions: BTreeMap<HouseholdId, u64>,
+    /// Lower bounds, for the last session. They outlive it, so that the shard's restore detects lost segments.
+    stream_lengths: Option<(ArchiveSession, StreamLengths)>,
 }
 
 impl ShardRecord {
@@ -108,6 +114,11 @@ impl ShardState {
             }
         }
         self.record.unarchived_deletions.retain(|_, index| *index > archived.deletion_index);
+        self.record.stream_lengths.take_if(|(other, _)| *other != session);
+        let (_, lengths) = self.record.stream_lengths.get_or_insert((session, StreamLengths::new()));
+        for (&stream, &length) in &archived.stream_lengths {
+            lengths.entry(stream).and_modify(|known| *known = length.max(*known)).or_insert(length);
+        }
     }
 }
 
@@ -161,6 +172,13 @@ impl Storage {
 
     pub fn get_shard_status(&self, shard: u32) -> ShardStatus {
         self.with_shard(shard, |state| state.record.status)
+    }
+
+    pub fn get_stream_lengths(&self, shard: u32, session: ArchiveSession) -> StreamLengths {
+        self.with_shard(shard, |state| match &state.record.stream_lengths {
+            Some((other, lengths)) if *other == session => lengths.clone(),
+            _ => StreamLengths::new(),
+        })
     }
 
     pub fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {

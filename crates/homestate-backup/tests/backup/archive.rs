@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::{node::*, support::*};
 
-async fn start_archive(directory: &TempDir) -> Node {
+pub async fn start_archive(directory: &TempDir) -> Node {
     let node = Node::with_household(&open_directory(directory));
     node.back_up().await;
     node
@@ -108,7 +108,6 @@ async fn missing_newest_segments_stop_a_restore_until_the_next_backup() {
         node.write_items(0..2, 10);
         node.archive_logs().await;
     }
-    node.stream.get_mut().0.record_length(true).await.unwrap();
     let mut segments = list_files(&directory.path().join("homestate-v2/streams"));
     segments.sort();
     for path in segments.into_iter().rev() {

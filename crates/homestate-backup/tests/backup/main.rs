@@ -2,6 +2,7 @@
 
 mod archive;
 mod backups;
+mod lost_objects;
 mod node;
 #[path = "../../../homestate-storage/tests/support/mod.rs"]
 mod support;

@@ -191,10 +191,10 @@ impl Node {
     pub async fn flush_logs(&self, is_acknowledged: bool) -> bool {
         let (writer, collector) = &mut *self.stream.lock().await;
         let sessions = Vec::from_iter(self.storage.get_shard_status(SHARD).session.map(|session| (SHARD, session)));
-        let joined = writer.join_shards(&sessions).await.unwrap();
-        let flush = collector.collect_flush(&self.storage, &joined, read_clock_ms, |_, _| Vec::new());
+        let joined = writer.join_shards(&self.storage, &sessions).await.unwrap();
+        let mut flush = collector.collect_flush(&self.storage, &joined, read_clock_ms, |_, _| Vec::new());
         assert!(flush.bytes.len() < 10 << 20 && !flush.has_read_failure, "{} bytes", flush.bytes.len());
-        if flush.bytes.is_empty() || writer.write_segment(flush.bytes).await.unwrap() == WriteOutcome::Fenced {
+        if flush.bytes.is_empty() || writer.write_segment(&mut flush).await.unwrap() == WriteOutcome::Fenced {
             *collector = Collector::default();
             return false;
         }
@@ -234,7 +234,11 @@ impl Node {
     }
 
     pub async fn verify_backup(&self) -> Result<VerifyReport> {
-        self.repository.verify_shard(SHARD, None, self.directory.path()).await
+        self.repository.verify_shard(SHARD, None, None, self.directory.path()).await
+    }
+
+    pub async fn verify_against_replica(&self) -> Result<VerifyReport> {
+        self.repository.verify_shard(SHARD, None, Some(&self.storage), self.directory.path()).await
     }
 
     pub async fn try_restore(&self, options: ReplayOptions) -> Result<RestoreReport> {

@@ -148,14 +148,22 @@ pub async fn verify_shard(
     State(node): State<Arc<Node>>,
     JsonBody(body): JsonBody<VerifyShard>,
 ) -> NodeResult<Json<BackupProgress>> {
-    let (name, spool_directory) = (format!("verify {body:?}"), node.config.data_directory.clone());
+    let (name, task_node) = (format!("verify {body:?}"), node.clone());
     let task = async move {
-        let repository = open_repository(&body.location).await?;
-        let report = repository.verify_shard(body.shard, body.backup, &spool_directory).await?;
+        let (node, repository) = (task_node, open_repository(&body.location).await?);
+        // A copy of the location is expected to be behind the cluster.
+        let is_archive = node.get_archive_setting().is_some_and(|setting| setting.location == body.location);
+        let replica = is_archive.then_some(&node.storage);
+        let report = repository.verify_shard(body.shard, body.backup, replica, &node.config.data_directory).await?;
         let snapshot_count = if report.is_continuous { 0 } else { report.household_count };
         Ok(BackupProgress { household_count: report.household_count, snapshot_count, ..BackupProgress::default() })
     };
     node.backup_tasks.poll_progress(name, task).await
+}
+
+/// The route runs at the shard's leader, which knows how much was archived.
+pub async fn verify_led_shard(node: State<Arc<Node>>, body: JsonBody<VerifyShard>) -> NodeResult<Json<BackupProgress>> {
+    verify_shard(node, body).await
 }
 
 pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {

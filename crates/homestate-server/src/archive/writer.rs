@@ -16,6 +16,8 @@ use crate::{Node, NodeError, NodeResult, state_machine::Entry};
 
 /// A new leader archives again what was archived within this time.
 const REPLICATION_INTERVAL: Duration = Duration::from_millis(900);
+/// A rollback of the location is noticed within this time.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Writer {
     node: Arc<Node>,
@@ -25,13 +27,15 @@ struct Writer {
     /// The segment whose write may have succeeded, and the time before which it has every commit, if there is one.
     pending: Option<(Flush, Option<Instant>)>,
     unreplicated: HashMap<(ShardId, ArchiveSession), ArchivedSet>,
+    next_audit_at: Instant,
 }
 
 pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
     let (archive, origin) = (&node.archive, Instant::now());
     (*archive.current_at.lock(), *archive.commit_times.lock()) = (Some(origin), Some(Default::default()));
     let (stream, collector, pending, unreplicated) = Default::default();
-    let mut writer = Writer { node: node.clone(), setting, stream, collector, pending, unreplicated };
+    let mut writer =
+        Writer { node: node.clone(), setting, stream, collector, pending, unreplicated, next_audit_at: origin };
     let (mut schedule, mut replicated_at, mut is_failing) = (FlushSchedule::default(), origin, false);
     let get_time_ms = || origin.elapsed().as_millis() as u64;
     loop {
@@ -63,9 +67,9 @@ impl Writer {
         if self.pending.is_none() {
             self.pending = Some(self.collect_flush().await?);
         }
-        let (flush, _) = self.pending.as_ref().expect("set above");
+        let (flush, _) = self.pending.as_mut().expect("set above");
         let outcome = match &mut self.stream {
-            Some(stream) if !flush.bytes.is_empty() => stream.write_segment(flush.bytes.clone()).await?,
+            Some(stream) if !flush.bytes.is_empty() => stream.write_segment(flush).await?,
             _ => WriteOutcome::Written,
         };
         let ((flush, current_at), archive) = (self.pending.take().expect("set above"), &self.node.archive);
@@ -84,6 +88,7 @@ impl Writer {
                 *unreplicated = archived;
             } else {
                 unreplicated.positions.extend(archived.positions);
+                unreplicated.stream_lengths = archived.stream_lengths;
             }
         }
         if current_at.is_some() {
@@ -93,8 +98,12 @@ impl Writer {
         if !flush.bytes.is_empty() {
             archive.progress.send_replace(());
         }
-        if let Some(stream) = &mut self.stream {
-            stream.record_length(flush.bytes.is_empty()).await?;
+        if let Some(stream) = self.stream.as_mut().filter(|_| Instant::now() >= self.next_audit_at) {
+            if stream.repair_witnesses(&self.node.storage).await? {
+                let location = &self.setting.location;
+                tracing::error!(location, "the archive has lost objects; run `cluster backup` to make it restorable");
+            }
+            self.next_audit_at = Instant::now() + AUDIT_INTERVAL;
         }
         Ok(())
     }
@@ -118,7 +127,7 @@ impl Writer {
             Some(stream) => stream,
             None => self.stream.insert(StreamWriter::new(open_repository(&self.setting.location).await?)),
         };
-        let joined = stream.join_shards(&sessions).await?;
+        let joined = stream.join_shards(&node.storage, &sessions).await?;
         let fenced_count = (sessions.len() - joined.len()) as u64;
         node.archive.fenced_shard_count.store(fenced_count, Relaxed);
         let mut collector = std::mem::take(&mut self.collector);

@@ -112,6 +112,7 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
     let list = request_list(&client, &location).await?;
     let backup = args.backup.or(list.backups.last().copied()).context("the location has no complete backup")?;
     ensure!(list.backups.contains(&backup), "the location has no complete backup with id {backup}");
+    let status = client.get_cluster_status().await?;
     let verify_shard = async |shard| {
         let request = VerifyShard {
             run_id: rand::random(),
@@ -120,7 +121,9 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
             shard,
             verification_id: rand::random(),
         };
-        run_step(&client, "/v1/admin/backups/verify", &request).await
+        let has_leader = shard < status.shard_count && !status.stalled_shards.contains(&shard);
+        let path = if has_leader { &format!("/v1/admin/shards/{shard}/verify") } else { "/v1/admin/backups/verify" };
+        run_step(&client, path, &request).await
     };
     let BackupProgress { household_count, snapshot_count, .. } =
         run_shard_steps(0..list.shard_count, "verification", args.concurrency, verify_shard).await?;

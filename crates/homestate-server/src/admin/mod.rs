@@ -113,6 +113,8 @@ fn build_routes() -> Routes {
             "List the complete backups at a location.")
         .add::<VerifyShard, BackupProgress, _>(Method::POST, "/backups/verify", verify_shard,
             "Read and check everything that a restore of one shard would use. Repeat until `done`.")
+        .add::<VerifyShard, BackupProgress, _>(Method::POST, "/shards/{shard}/verify", verify_led_shard,
+            "As `/backups/verify`, and check that the archive has all that the shard's leader knows to be archived.")
         .add::<(), ArchiveStatus, _>(Method::GET, "/archive", get_archive_status,
             "Report where the cluster archives its log.")
         .add::<(), ArchiveStopped, _>(Method::DELETE, "/archive", stop_archive,

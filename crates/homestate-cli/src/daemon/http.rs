@@ -7,8 +7,8 @@ use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    extract::{Path, Request, State},
-    http::{HeaderMap, header, uri::Authority},
+    extract::{FromRequestParts, Path, Request, State},
+    http::{HeaderMap, header, request::Parts, uri::Authority},
     middleware::{self, Next},
     response::{
         IntoResponse, Response,
@@ -72,15 +72,25 @@ async fn authenticate_request(State(token): State<Arc<str>>, request: Request, n
     Ok(next.run(request).await)
 }
 
+/// The backend of the caller that the request names, if it names one.
+pub(super) struct CallerBackend(pub LocalBackend);
+
+impl FromRequestParts<LocalBackend> for CallerBackend {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, backend: &LocalBackend) -> Result<Self> {
+        match parts.headers.get(CALLER_HEADER) {
+            Some(name) => backend.clone().with_caller(name.as_bytes()).map(Self),
+            None => Ok(Self(backend.clone())),
+        }
+    }
+}
+
 async fn handle_operation(
-    State(backend): State<LocalBackend>,
+    CallerBackend(backend): CallerBackend,
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response> {
-    let backend = match request.headers().get(CALLER_HEADER) {
-        Some(name) => backend.with_caller(name.as_bytes())?,
-        None => backend,
-    };
     serve_operation(backend, Scope::Device, &name, request).await
 }
 

@@ -9,7 +9,6 @@ use std::{
 use axum::{
     Json,
     body::Body,
-    extract::State,
     http::header,
     response::{IntoResponse, Response},
 };
@@ -19,17 +18,15 @@ use homestate_api::{Error, ErrorCode, Imported, Result};
 use tokio::{sync::mpsc, task::block_in_place, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::{
-    input::{CHUNK_BYTES, create_spool},
-    local::LocalBackend,
-};
+use super::http::CallerBackend;
+use crate::input::{CHUNK_BYTES, create_spool};
 
 const MAX_IMPORT_BYTES: usize = 1 << 30;
 const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_QUEUED_CHUNKS: usize = 4;
 
 /// The whole body is spooled first, because an import is one transaction.
-pub async fn import_lines(State(backend): State<LocalBackend>, body: Body) -> Result<Json<Imported>> {
+pub async fn import_lines(CallerBackend(backend): CallerBackend, body: Body) -> Result<Json<Imported>> {
     let mut spool = create_spool(backend.get_device().get_directory().unwrap_or(Path::new(".")));
     let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot spool the import: {error}"));
     let build_timeout_error = |_| Error::invalid_input(format!("the body was idle for {IMPORT_IDLE_TIMEOUT:?}"));
@@ -60,7 +57,7 @@ impl Write for ChunkSender {
 }
 
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
-pub async fn export_lines(State(backend): State<LocalBackend>) -> Result<Response> {
+pub async fn export_lines(CallerBackend(backend): CallerBackend) -> Result<Response> {
     let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let export = tokio::task::spawn_blocking(move || {
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(sender));

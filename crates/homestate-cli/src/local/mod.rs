@@ -111,12 +111,13 @@ impl LocalBackend {
     }
 
     pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
-        Ok(Imported { imported_writes: block_in_place(|| self.device.import(input)).map_err(convert_error)? })
+        let result = block_in_place(|| self.device.import_as(self.caller.clone(), input));
+        Ok(Imported { imported_writes: result.map_err(convert_error)? })
     }
 
     /// Blocks until `output` has taken every line.
     pub fn export_lines(&self, output: impl std::io::Write) -> Result<()> {
-        self.device.export(output).map(drop).map_err(convert_error)
+        self.device.export_as(self.caller.clone(), output).map(drop).map_err(convert_error)
     }
 
     /// Returns the device for an operation that needs the cloud.
@@ -223,19 +224,14 @@ impl LocalBackend {
         let convert = |DecodedWrite { key, value, replaces }| homestate::Write { key, value, replaces };
         let (id, writes) = write.decode()?;
         let (device, writes) = (self.device.get_device_id(), writes.into_iter().map(convert).collect::<Vec<_>>());
-        let mut is_saved = false;
-        let mut save = |transaction: &mut StoreTransaction<'_>| {
+        let save = |transaction: &mut StoreTransaction<'_>| {
             self.caller.iter().for_each(|caller| transaction.set_caller(caller.clone()));
-            is_saved = true;
             transaction.save_transaction(&writes)
         };
         let versions = self.device.write(|transaction| match id {
             Some(id) => id.save_once(transaction, device, save),
             None => save(transaction),
         })?;
-        if let Some(caller) = self.caller.as_ref().filter(|_| is_saved) {
-            writes.iter().zip(&versions).for_each(|(write, version)| caller.record_write(&write.key, *version));
-        }
         Ok(WrittenTransaction { versions })
     }
 
@@ -325,21 +321,11 @@ impl LocalBackend {
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        let keys: Vec<String> = request.action.writes.iter().map(|write| write.key.clone()).collect();
-        let status = if !request.offline && !self.is_cloud_disabled {
+        Ok(if !request.offline && !self.is_cloud_disabled {
             self.device.run_action_as(self.caller.clone(), request.action, timeout).await?
         } else {
             self.device.run_action_offline_as(self.caller.clone(), request.action).await?
-        };
-        if let Some(caller) = &self.caller {
-            for (key, version) in keys.iter().zip(&status.write_versions) {
-                // The write of a retried action may have been superseded since.
-                if block_in_place(|| self.device.get(key))?.item.get_version_ids().contains(version) {
-                    caller.record_write(key, *version);
-                }
-            }
-        }
-        Ok(status)
+        })
     }
 
     async fn cancel_action(&self, request_id: &str) -> Result<ActionStatus, Failure> {

@@ -3,10 +3,10 @@
 //! A read is never dropped. It is replaced only when the model reads the same key or prefix again,
 //! or when everything that changed under it is what the model itself wrote.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use homestate_api::{Changes, Get, Item, MAX_PAGE_ITEMS};
+use homestate_api::{ActionState, ActionStatus, Changes, Get, GetActionStatus, Item, MAX_PAGE_ITEMS};
 use homestate_core::{
     Version,
     token::{Coverage, Read, ReadToken, Selector},
@@ -15,8 +15,8 @@ use serde_json::{Value, json};
 
 use crate::target::Target;
 
-/// The version of each key that the model wrote.
-pub type OwnWrites = HashMap<String, Version>;
+/// The key and the version of a write of the model.
+pub type OwnWrite = (String, Version);
 
 #[derive(Default)]
 pub struct ReadLog {
@@ -24,6 +24,8 @@ pub struct ReadLog {
     declared: BTreeMap<(String, bool), ReadToken>,
     /// The latest read of each key, by any tool. A write supersedes exactly that.
     item_tokens: HashMap<String, ReadToken>,
+    /// By request id, the keys of the model's actions whose writes may still appear.
+    expected_writes: HashMap<String, Vec<String>>,
 }
 
 impl ReadLog {
@@ -64,25 +66,59 @@ impl ReadLog {
         reads.map(|(name, is_prefix)| json!({ if *is_prefix { "prefix" } else { "key" }: name })).collect()
     }
 
+    /// Notes that the submitted action writes `keys` when it commits, for [`Self::absorb_action_writes`].
+    pub fn expect_action_writes(&mut self, status: &ActionStatus, keys: Vec<String>) {
+        if !keys.is_empty() {
+            self.expected_writes.insert(status.request_id.clone(), keys);
+        }
+    }
+
+    /// As [`Self::absorb_own_writes`], for the writes of the model's actions that have appeared since the last call.
+    pub async fn absorb_action_writes(&mut self, target: &Target) -> Result<()> {
+        let (mut writes, mut finished_ids) = (Vec::new(), Vec::new());
+        for (request_id, keys) in &self.expected_writes {
+            let status = target.call(GetActionStatus { request_id: request_id.clone() }).await?;
+            let is_finished = match (status.state, status.decided_at_ms) {
+                (ActionState::Held, _) => false,
+                // The gate's decision arrives ahead of the writes.
+                (ActionState::Committed, Some(_)) => {
+                    let point = target.call(Get { key: keys[0].clone() }).await?.token.point;
+                    Some(point.knowledge.cursor.position) > status.decided_at_position
+                }
+                _ => true,
+            };
+            if is_finished {
+                writes.extend(keys.iter().cloned().zip(status.write_versions));
+                finished_ids.push(request_id.clone());
+            }
+        }
+        self.absorb_own_writes(target, &writes).await?;
+        finished_ids.iter().for_each(|request_id| _ = self.expected_writes.remove(request_id));
+        Ok(())
+    }
+
     /// Renews the reads that only `writes` made stale.
-    pub async fn absorb_own_writes(&mut self, target: &Target, writes: &OwnWrites) -> Result<()> {
-        let is_own = |item: &Item| match (&item.token.read.selector, writes.get(&item.key)) {
-            (Selector::Key { versions, .. }, Some(version)) => !item.conflict && versions.contains(version),
-            _ => false,
+    pub async fn absorb_own_writes(&mut self, target: &Target, writes: &[OwnWrite]) -> Result<()> {
+        let own_versions: HashSet<Version> = writes.iter().map(|(_, version)| *version).collect();
+        let is_own = |item: &Item| {
+            !item.conflict && get_versions(&item.token).iter().any(|version| own_versions.contains(version))
         };
         for (key, version) in writes {
             let item = target.call(Get { key: key.clone() }).await?;
             if is_own(&item) {
                 self.record_item_token(item.token);
             } else if let Some(mut token) = self.get_item_token(key).or_else(|| self.get_prefix_token(key)) {
-                // The model has not seen the other versions, so its next write supersedes only this one.
-                let selector = Selector::Key { key: key.clone(), versions: vec![*version], is_absent: false };
-                token.read = Read { selector, is_flagged: false, coverage: Coverage::AllItems };
+                // The model's next write supersedes this version and those that it has seen, but no other.
+                let mut versions = get_versions(&item.token).to_vec();
+                versions.retain(|live| live == version || get_versions(&token).contains(live));
+                let is_flagged = token.read.is_flagged && versions.len() > 1;
+                let selector = Selector::Key { key: key.clone(), versions, is_absent: false };
+                token.read = Read { selector, is_flagged, coverage: Coverage::AllItems };
                 self.item_tokens.insert(key.clone(), token);
             }
         }
         for ((prefix, is_prefix), token) in &mut self.declared {
-            if !is_prefix || !writes.keys().any(|key| key.starts_with(prefix)) {
+            if !is_prefix || !writes.iter().any(|(key, _)| key.starts_with(prefix)) {
                 continue;
             }
             // The list comes first, so that the changes cover everything that its token covers.
@@ -99,5 +135,13 @@ impl ReadLog {
             }
         }
         Ok(())
+    }
+}
+
+/// Returns the versions that the read of a key saw. A prefix token names none.
+fn get_versions(token: &ReadToken) -> &[Version] {
+    match &token.read.selector {
+        Selector::Key { versions, .. } => versions,
+        Selector::Prefix(_) => &[],
     }
 }

@@ -88,6 +88,7 @@ impl Session {
         is_resolution: bool,
     ) -> Result<Value> {
         self.rights.check_write(target, &target.call(ShowPolicy {}).await?, &key, value.is_none()).await?;
+        self.reads.absorb_action_writes(target).await?;
         let replaces = self.reads.get_item_token(&key);
         if is_resolution {
             ensure!(replaces.is_some(), "recall {key:?} or call list_conflicts first, to see every version");
@@ -100,7 +101,7 @@ impl Session {
         ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
         let version = target.call(Write { writes: vec![write], request_id: None }).await?.versions[0];
-        self.reads.absorb_own_writes(target, &[(key.clone(), version)].into()).await?;
+        self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await?;
         let conflict = target.call(Get { key: key.clone() }).await?.conflict;
         Ok(json!({ "key": key, "version": version, "conflict": conflict }))
     }
@@ -130,8 +131,8 @@ impl Session {
             },
         };
         self.attached_reads.insert(request_id, reads);
-        let own_writes = written_keys.into_iter().zip(status.write_versions.iter().copied()).collect();
-        self.reads.absorb_own_writes(target, &own_writes).await?;
+        self.reads.expect_action_writes(&status, written_keys);
+        self.reads.absorb_action_writes(target).await?;
         Ok(self.present_status(status))
     }
 
@@ -153,6 +154,7 @@ impl Session {
         if action.executor == Executor::Default && policy_executor.is_none() && self.effect_command.is_some() {
             action.executor = Executor::Device;
         }
+        self.reads.absorb_action_writes(target).await?;
         match self.attached_reads.get(&action.request_id) {
             Some(reads) => action.reads.extend(reads.iter().cloned()),
             None => action.reads.extend(self.reads.iter_tokens().cloned()),

@@ -1,6 +1,6 @@
 //! A named caller of the daemon supersedes only what it last read.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{http::HttpClient, support::*};
 
@@ -51,4 +51,47 @@ fn the_writes_of_a_callers_action_and_report_keep_what_it_has_not_read() {
     for key in ["seat", "receipt"] {
         assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
     }
+}
+
+#[test]
+fn a_put_supersedes_every_kind_of_earlier_write_of_its_caller() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&[]);
+    let planner = HttpClient::for_daemon(&daemon).with_header("homestate-caller", "planner");
+    let submit = |request_id: &str, writes: Value, is_offline: bool| {
+        let action = json!({ "request_id": request_id, "kind": "book", "writes": writes });
+        planner.post("action/submit", json!({ "action": action, "offline": is_offline }));
+    };
+    for key in ["report", "action", "held", "import"] {
+        planner.post("get", json!({ "key": key }));
+        laptop.call(&["put", key, "unseen"]);
+        let line = json!({ "key": key, "value": "draft" });
+        match key {
+            "report" => {
+                submit(key, json!([]), false);
+                let report = json!({ "outcome": "succeeded", "writes": [line] });
+                planner.post("action/report", json!({ "request_id": key, "report": report }));
+            }
+            "import" => _ = planner.post("import", line),
+            _ => submit(key, json!([line]), key == "held"),
+        }
+        laptop.call(&["sync"]);
+        assert_eq!(laptop.get_values(key), ["draft", "unseen"], "{key}");
+        planner.post("put", json!({ "key": key, "value": "planned" }));
+        assert_eq!(laptop.get_values(key), ["planned", "unseen"], "{key}");
+    }
+}
+
+#[test]
+fn an_export_is_a_read_of_its_caller() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let planner = HttpClient::for_daemon(&daemon).with_header("homestate-caller", "planner");
+    laptop.call(&["put", "seat", "old"]);
+    assert_eq!(planner.fetch("GET", "export", Value::Null).1["value"], "old");
+    laptop.call(&["put", "seat", "unseen"]);
+    planner.post("import", json!({ "key": "seat", "value": "edited" }));
+    assert_eq!(laptop.get_values("seat"), ["edited", "unseen"]);
 }

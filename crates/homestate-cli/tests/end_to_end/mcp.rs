@@ -220,3 +220,18 @@ fn each_session_supersedes_only_what_it_recalled() {
         assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
     }
 }
+
+#[test]
+fn a_session_supersedes_the_write_of_its_action_that_was_held() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "seat", "old"]);
+    let agent = Agent::connect_with(&laptop, &["--offline"]);
+    agent.call_tool("recall", json!({ "key": "seat" }));
+    let writes = json!([{ "key": "seat", "value": "booked" }]);
+    let action = json!({ "request_id": "trip", "kind": "book", "executor": "none", "writes": writes });
+    assert_eq!(agent.call_tool("submit_action", action)["state"], "held");
+    laptop.call(&["sync"]);
+    assert_eq!(laptop.get_values("seat"), ["booked"]);
+    assert_eq!(agent.call_tool("remember", json!({ "key": "seat", "value": "changed" }))["conflict"], false);
+}

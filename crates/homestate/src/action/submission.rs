@@ -62,7 +62,9 @@ impl Store {
         let action = &action;
         let status = self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
-            let (submission, decision) = match evaluate_action(step, entries, action)? {
+            let evaluation = evaluate_action(step, entries, action)?;
+            step.transaction.record_action_writes(action);
+            let (submission, decision) = match evaluation {
                 Evaluation::Known(status) => return Ok(*status),
                 Evaluation::Untracked(submission, status) => {
                     return track_submission(step, entries, *submission).map(|()| *status);

@@ -1,10 +1,13 @@
-//! Remembers what one caller last read, which its writes without a token supersede.
+//! Remembers what one caller last read and what it wrote, which its writes without a token supersede.
 //!
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
+use std::{collections::VecDeque, sync::Arc};
+
 use homestate_core::{
     Cursor, Knowledge, Version,
-    item::{Basis, Item, LiveVersion},
+    contract::{self, Action, ActionId},
+    item::{Basis, Item},
     token::{Coverage, Read, ReadPoint, ReadToken, Selector},
     view::ItemView,
 };
@@ -19,10 +22,45 @@ use crate::Result;
 /// Each write without a token is compared with every remembered listing.
 const MAX_LISTING_COUNT: usize = 256;
 
-/// The reads of one client of a store. The store's own methods use one that belongs to its handle.
+/// The reads and writes of one client of a store. The store's own methods use one that belongs to its handle.
 pub struct Caller {
     capacity: usize,
     table: Mutex<Table>,
+    writes: Mutex<OwnWrites>,
+}
+
+/// Each queue is oldest first. A forgotten write causes a conflict, but no overwrite.
+#[derive(Default)]
+struct OwnWrites {
+    ranges: VecDeque<VersionRange>,
+    /// The key's hash and the request id of each write of an action. The gate may assign its version much later.
+    action_writes: VecDeque<(u64, Arc<str>)>,
+}
+
+/// Consecutive versions of one actor.
+#[derive(Clone, Copy)]
+pub(super) struct VersionRange {
+    first: Version,
+    last_sequence: u64,
+}
+
+impl VersionRange {
+    fn from_version(version: Version) -> Self {
+        Self { first: version, last_sequence: version.sequence }
+    }
+
+    fn contains(&self, version: Version) -> bool {
+        version.actor == self.first.actor && (self.first.sequence..=self.last_sequence).contains(&version.sequence)
+    }
+
+    /// Appends `next` if it follows this range directly, and returns whether it does.
+    fn try_extend(&mut self, next: Self) -> bool {
+        let is_adjacent = next.first.actor == self.first.actor && next.first.sequence == self.last_sequence + 1;
+        if is_adjacent {
+            self.last_sequence = next.last_sequence;
+        }
+        is_adjacent
+    }
 }
 
 /// A read's number orders it among the caller's reads.
@@ -56,9 +94,10 @@ impl Listing {
 }
 
 impl Caller {
-    /// Remembers the reads of at least the last `capacity / 2` keys, and of at most `capacity`.
+    /// Remembers the reads of at least the last `capacity / 2` keys, and of at most `capacity`. It also remembers the
+    /// last `capacity` transactions, and as many writes of actions.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, table: Mutex::default() }
+        Self { capacity, table: Mutex::default(), writes: Mutex::default() }
     }
 
     /// Records a read of a key, or of every item under a prefix.
@@ -70,10 +109,17 @@ impl Caller {
         }
     }
 
-    /// Records the caller's own write, so that its next one supersedes it.
-    pub fn record_write(&self, key: &str, version: Version) {
-        let cursor = self.table.lock().find_read(key).map(|token| token.point.knowledge.cursor);
-        cursor.into_iter().for_each(|cursor| self.record_versions(key, cursor, &[version]));
+    /// Records a write that the caller made in a transaction without [`StoreTransaction::set_caller`].
+    pub fn record_write(&self, _key: &str, version: Version) {
+        self.record_range(VersionRange::from_version(version));
+    }
+
+    fn record_range(&self, range: VersionRange) {
+        let ranges = &mut self.writes.lock().ranges;
+        if !ranges.back_mut().is_some_and(|last| last.try_extend(range)) {
+            ranges.push_back(range);
+        }
+        truncate_front(ranges, self.capacity);
     }
 
     pub(super) fn record_page(&self, token: &ReadToken, bounds: [Option<String>; 2]) {
@@ -132,8 +178,56 @@ impl Table {
 
 impl StoreTransaction<'_> {
     /// Makes the reads and writes of this transaction those of `caller`, and not of the store's handle.
-    pub fn set_caller(&mut self, caller: std::sync::Arc<Caller>) {
+    pub fn set_caller(&mut self, caller: Arc<Caller>) {
         self.caller = Some(caller);
+    }
+
+    /// Attributes the writes of `action`, whenever it commits, to this transaction's caller.
+    pub(crate) fn record_action_writes(&self, action: &Action) {
+        let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return };
+        let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
+        let keys = action.writes.iter().map(|write| xxh3_64(write.key.as_bytes()));
+        writes.action_writes.extend(keys.map(|key_hash| (key_hash, request_id.clone())));
+        truncate_front(&mut writes.action_writes, caller.capacity);
+    }
+
+    /// Attributes `version` to this transaction's caller, which learns of it at the commit.
+    pub(super) fn record_local_write(&mut self, version: Version) {
+        let (Some(caller), range) = (&self.caller, VersionRange::from_version(version)) else { return };
+        let last = self.caller_writes.last_mut();
+        if !last.is_some_and(|(writer, last)| Arc::ptr_eq(writer, caller) && last.try_extend(range)) {
+            self.caller_writes.push((caller.clone(), range));
+        }
+    }
+
+    /// Call it only after the commit, because the versions of a rollback are used again.
+    pub(super) fn publish_caller_writes(&mut self) {
+        self.caller_writes.drain(..).for_each(|(caller, range)| caller.record_range(range));
+    }
+
+    /// Reports whether this transaction's caller caused `version` of `key`, which is a write of this device.
+    fn is_own_write(&mut self, key: &str, version: Version) -> Result<bool> {
+        // The handle has the store to itself.
+        let Some(caller) = self.caller.clone() else { return Ok(true) };
+        if self.caller_writes.iter().any(|(writer, range)| Arc::ptr_eq(writer, &caller) && range.contains(version))
+            || caller.writes.lock().ranges.iter().rev().any(|range| range.contains(version))
+        {
+            return Ok(true);
+        }
+        let key_hash = xxh3_64(key.as_bytes());
+        let request_ids: Vec<Arc<str>> = {
+            let writes = caller.writes.lock();
+            writes.action_writes.iter().rev().filter(|write| write.0 == key_hash).map(|write| write.1.clone()).collect()
+        };
+        for request_id in request_ids {
+            let id = ActionId::new(&request_id, self.store.get_principal().device);
+            let record = contract::get_record(self, &id)?;
+            let commit = record.as_ref().and_then(|record| record.get_commit());
+            if commit.is_some_and(|commit| commit.get_write_versions().contains(&version)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn get_caller(&self) -> &Caller {
@@ -149,13 +243,21 @@ impl StoreTransaction<'_> {
             Err(homestate_core::Error::InvalidInput(_)) => Basis { supersedes: Vec::new(), read_position: 0 },
             basis => basis?,
         };
-        // The handle has the store to itself, so this device's writes are its own, those of its actions too.
-        if self.caller.is_none() && item.versions.iter().any(|live| !basis.supersedes.contains(&live.version)) {
-            let (device, versions) = (self.store.get_principal().device, self.get_item(&item.key)?.versions);
-            let is_known = |live: &&LiveVersion| live.device == device || basis.supersedes.contains(&live.version);
-            let known: Vec<Version> = versions.iter().filter(is_known).map(|live| live.version).collect();
+        if item.versions.iter().any(|live| !basis.supersedes.contains(&live.version)) {
+            let (device, mut known) = (self.store.get_principal().device, Vec::new());
+            for live in self.get_item(&item.key)?.versions {
+                if basis.supersedes.contains(&live.version)
+                    || (live.device == device && self.is_own_write(&item.key, live.version)?)
+                {
+                    known.push(live.version);
+                }
+            }
             basis = item.get_read_basis(&known, basis.read_position, self.state.head.position);
         }
         Ok(Some(basis))
     }
+}
+
+fn truncate_front<T>(queue: &mut VecDeque<T>, capacity: usize) {
+    queue.drain(..queue.len().saturating_sub(capacity));
 }

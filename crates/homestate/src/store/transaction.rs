@@ -1,6 +1,6 @@
 //! One SQLite transaction on the store, as the core's [`ItemView`] and [`Transaction`].
 
-use std::{cell::Cell, ops::ControlFlow};
+use std::{cell::Cell, ops::ControlFlow, sync::Arc};
 
 use homestate_core::{
     self as core, ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
@@ -13,7 +13,9 @@ use homestate_core::{
 use rusqlite::Connection;
 
 use super::{
-    Store, history,
+    Caller, Store,
+    caller::VersionRange,
+    history,
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
     journal, pending, records,
@@ -37,7 +39,9 @@ pub struct StoreTransaction<'a> {
     /// A sync session may read items during a repair.
     pub(super) is_in_session: bool,
     /// `None` for the store's handle.
-    pub(super) caller: Option<std::sync::Arc<super::Caller>>,
+    pub(super) caller: Option<Arc<Caller>>,
+    /// The uncommitted writes of each caller.
+    pub(super) caller_writes: Vec<(Arc<Caller>, VersionRange)>,
     /// A mutation failed halfway, so the transaction must not commit.
     failure: Option<core::Error>,
 }
@@ -61,6 +65,7 @@ impl<'a> StoreTransaction<'a> {
             unterminated_id: None,
             is_in_session: false,
             caller: None,
+            caller_writes: Vec::new(),
             failure: None,
         }
     }
@@ -199,6 +204,7 @@ impl<'a> StoreTransaction<'a> {
             };
             this.unterminated_id = Some(this.add_pending_write(&header, write.value.as_deref().unwrap_or_default())?);
             this.last_local_version = Some(header.version);
+            this.record_local_write(header.version);
             Ok(header.version)
         })
     }

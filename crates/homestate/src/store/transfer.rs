@@ -4,7 +4,10 @@
 //! has one line per version, each with `"conflict": true`, its `"version"` and `"device"`, and
 //! `"deleted": true` for a delete. Importing those lines recreates the conflict.
 
-use std::io::{self, BufRead, Read};
+use std::{
+    io::{self, BufRead, Read},
+    sync::Arc,
+};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
@@ -17,7 +20,7 @@ use homestate_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Store, StoreTransaction, Write,
+    Caller, Store, StoreTransaction, Write,
     index::RowFilter,
     loader::{BULK_READ_ITEMS, BULK_READ_VALUE_BYTES},
 };
@@ -82,8 +85,14 @@ impl Store {
 
     /// Saves every line of `input`, or none if one is invalid, and returns their number. Each line
     /// replicates as a transaction of its own.
-    pub fn import(&self, mut input: impl BufRead) -> Result<u64> {
+    pub fn import(&self, input: impl BufRead) -> Result<u64> {
+        self.import_as(None, input)
+    }
+
+    /// As [`Self::import`]. The writes are those of `caller`, or of this handle if it is `None`.
+    pub fn import_as(&self, caller: Option<Arc<Caller>>, mut input: impl BufRead) -> Result<u64> {
         self.write(|transaction| {
+            transaction.caller = caller;
             let (mut text, mut conflict_key, mut write_count) = (Vec::new(), None, 0);
             for line_number in 1u64.. {
                 text.clear();
@@ -108,9 +117,15 @@ impl Store {
 
     /// Writes one snapshot of all items to `output`, and returns the number of lines. A slow `output` delays no
     /// read or write of the store.
-    pub fn export(&self, mut output: impl io::Write) -> Result<u64> {
+    pub fn export(&self, output: impl io::Write) -> Result<u64> {
+        self.export_as(None, output)
+    }
+
+    /// As [`Self::export`]. It is a read of every item by `caller`, or by this handle if that is `None`.
+    pub fn export_as(&self, caller: Option<Arc<Caller>>, mut output: impl io::Write) -> Result<u64> {
         self.read_snapshot(|transaction| {
-            transaction.check_complete()?;
+            transaction.caller = caller;
+            let token = transaction.get_prefix_token("")?;
             let (mut after_key, mut line_count) = (None, 0);
             loop {
                 let (mut items, is_exhausted) = transaction.find_items(
@@ -126,9 +141,12 @@ impl Store {
                 }
                 match items.pop().filter(|_| !is_exhausted) {
                     Some(last) => after_key = Some(last.key),
-                    None => return Ok(output.flush().map(|()| line_count)?),
+                    None => break,
                 }
             }
+            output.flush()?;
+            transaction.get_caller().record_read(&token);
+            Ok(line_count)
         })
     }
 }

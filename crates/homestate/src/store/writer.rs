@@ -105,6 +105,7 @@ impl Writer {
                 // A failed commit may still be on disk, so its versions must not be used again.
                 *last_local_version = None;
                 database::run_statement(connection, "COMMIT")?;
+                transaction.publish_caller_writes();
                 if let Some(files) = &store.files {
                     files.monitor.record_commit(transaction.state.build_witness(transaction.last_local_version));
                 }

@@ -1,7 +1,9 @@
 //! A write without a token supersedes only what its caller last read.
 
+use std::sync::Arc;
+
 use homestate::{
-    Options, PageRequest, Store,
+    Caller, Options, PageRequest, Store, Write,
     action::{Action, ActionWrite},
 };
 
@@ -78,4 +80,26 @@ fn a_key_that_was_not_read_or_is_forgotten_is_overwritten() {
     let read_many = |store: &Store| "abcdefghijk".chars().for_each(|name| drop(store.get(&format!("seat/{name}"))));
     run_race(&mut network, "seat/a", read_many, |store| _ = store.put("seat/a", "laptop").unwrap());
     assert_values_everywhere(&network, "seat/a", &["laptop"]);
+}
+
+#[test]
+fn a_caller_supersedes_its_own_writes_but_not_a_reused_version() {
+    let network = create_network();
+    let (store, caller) = (&network.stores[LAPTOP], Arc::new(Caller::new(16)));
+    let put_all = |keys: &[&str]| {
+        store.write(|transaction| {
+            transaction.set_caller(caller.clone());
+            keys.iter().try_for_each(|key| transaction.save_transaction(&[Write::put(*key, "caller")]).map(drop))
+        })
+    };
+    let count_versions = || store.get("seat/a").unwrap().item.versions.len();
+    caller.record_read(&store.get("seat/a").unwrap().token);
+    put_all(&["seat/a", "seat/a"]).unwrap();
+    put_all(&["seat/a"]).unwrap();
+    assert_eq!(count_versions(), 1);
+    // The empty key rolls the transaction back, and the handle's write takes its version.
+    put_all(&["seat/a", ""]).unwrap_err();
+    store.put("seat/a", "handle").unwrap();
+    put_all(&["seat/a"]).unwrap();
+    assert_eq!(count_versions(), 2);
 }

@@ -24,7 +24,7 @@ pub struct ActorEntry {
 
 /// The part of a replica's log that has positions.
 ///
-/// It is self-contained: a write is dropped only if a write with a position supersedes it.
+/// A write is dropped only if a write with a position supersedes it, or one of [`Self::get_required_writes`].
 pub trait LogSource: ItemView {
     /// Returns the end of the log.
     fn get_head(&mut self) -> Result<Cursor>;
@@ -46,6 +46,31 @@ pub trait LogSource: ItemView {
 
     /// Returns the actor table entries whose position is greater than `after`.
     fn get_actor_changes(&mut self, after: Position) -> Result<Vec<ActorEntry>>;
+
+    /// Returns the writes without a position that supersede values which this replica never received. While there
+    /// are any, each change of the head raises the compaction horizon to it.
+    fn get_required_writes(&mut self) -> Result<VersionVector> {
+        Ok(VersionVector::default())
+    }
+
+    /// Returns what a new replica that has the writes `held` must not receive, because writes without a position
+    /// supersede it.
+    fn plan_withholding(&mut self, _held: &VersionVector) -> Result<Withholding> {
+        Ok(Withholding::default())
+    }
+
+    /// Returns those of the writes `required`, and of their dependencies, that have no position and are not in `held`.
+    /// They form one transaction, in which a superseded put is an [`crate::batch::Operation::Retire`].
+    fn read_required(&mut self, _required: &VersionVector, _held: &VersionVector) -> Result<Option<Batch>> {
+        Ok(None)
+    }
+}
+
+/// The positions that a catch-up omits, and the writes without a position that must therefore end it.
+#[derive(Debug, Default)]
+pub struct Withholding {
+    pub positions: RoaringTreemap,
+    pub required_writes: VersionVector,
 }
 
 /// A live write without its value.
@@ -85,7 +110,8 @@ pub trait Replica: LogSource {
     /// after `max_raw_bytes`.
     fn read_unpositioned(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> Result<Option<Batch>>;
 
-    /// Applies writes that have no position. This replica has all their dependencies.
+    /// Applies writes that have no position. This replica has their dependencies, unless an actor's sequences do not
+    /// continue its own, which is an error.
     fn apply_unpositioned(&mut self, batch: &Batch) -> Result<()>;
 
     /// Applies the writes and assignments of `chunk` that follow the head, and moves the head to
@@ -97,6 +123,9 @@ pub trait Replica: LogSource {
     fn add_early_ledgers(&mut self, ledgers: Vec<EarlyLedger>);
 
     fn get_staged(&mut self) -> Result<Option<StagedCatchUp>>;
+
+    /// Returns the [`LogChunk::required_writes`] of all staged chunks.
+    fn get_staged_required_writes(&mut self) -> Result<VersionVector>;
 
     /// Stores `chunk` (writes, assignments and epochs) invisibly, and records `staged` as the new
     /// state. The chunk may overlap what is staged or visible.
@@ -114,7 +143,8 @@ pub trait Replica: LogSource {
     ///
     /// Staged writes are applied unless the actor table, as it was before this call, covers them.
     /// Afterwards a write with a position is superseded unless `live_positions` has it, and a
-    /// write that `end.actors` covers and that still has no position is dropped.
+    /// write that `end.actors` covers and that still has no position is dropped. Then it applies `end.writes`, and fails
+    /// if a required write of a staged chunk is still missing.
     fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> Result<()>;
 
     /// Handles a restored cloud whose log agrees with this one only through `fork`.

@@ -137,7 +137,9 @@ impl Message {
             Self::Log(chunk) => chunk.get_encoded_bytes(),
             Self::Fragment(fragment) => fragment.bytes.len(),
             Self::Packed(packed) => packed.get_bulk_bytes(),
-            Self::Writes(writes) => writes.batch.get_encoded_bytes(),
+            Self::Writes(Writes { batch, .. }) | Self::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => {
+                batch.get_encoded_bytes()
+            }
             _ => 0,
         }
     }
@@ -163,6 +165,8 @@ pub struct Hello {
     pub features: Features,
     pub knowledge: Knowledge,
     pub staged: Option<StagedCatchUp>,
+    /// The [`LogChunk::required_writes`] of `staged`. Only a sender that has them can resume it.
+    pub staged_required_writes: VersionVector,
     /// What the device holds of a message from the same counterpart.
     pub partial: Option<PartialMessage>,
     /// The requests that follow the backlog. The authority starts the download once it has answered
@@ -232,8 +236,8 @@ pub struct EarlyLedger {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StagedCatchUp {
     pub through: Cursor,
-    /// A staged write was omitted only if a write at or before this cursor supersedes it, so any
-    /// sender whose log contains it can finish the catch-up. A restored cloud's may not.
+    /// A staged write was omitted only if a write at or before this cursor supersedes it, or a required write. So any
+    /// sender that has both can finish the catch-up. A restored cloud may not.
     pub required_head: Cursor,
 }
 
@@ -250,6 +254,8 @@ pub struct LogChunk {
     /// Present if superseded writes may be omitted, so that the chunk must be staged. See
     /// [`StagedCatchUp::required_head`].
     pub required_head: Option<Cursor>,
+    /// Writes without a position that supersede omitted ones. The catch-up must not become visible without them.
+    pub required_writes: VersionVector,
 }
 
 impl LogChunk {
@@ -264,6 +270,10 @@ pub struct CatchUpEnd {
     pub live_positions: Bytes,
     /// The changes to the actor table since the receiver's visible cursor.
     pub actors: Vec<ActorEntry>,
+    /// As [`LogChunk::required_writes`].
+    pub required_writes: VersionVector,
+    /// Those of `required_writes` that the receiver lacks. They depend on `head`.
+    pub writes: Option<Batch>,
     pub head: Cursor,
 }
 

@@ -57,7 +57,8 @@ impl LogReceiver {
 
     pub fn receive_catch_up_end(&self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
         if end.head.position <= replica.get_head()?.position {
-            return check_repetition(replica, end.head);
+            check_repetition(replica, end.head)?;
+            return end.writes.as_ref().map_or(Ok(()), |batch| replica.apply_unpositioned(batch));
         }
         let is_complete = |StagedCatchUp { through, required_head }| {
             through == end.head

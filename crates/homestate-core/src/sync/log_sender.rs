@@ -2,6 +2,7 @@
 //!
 //! A prefix of a compacted log is not causally closed. From behind the compaction horizon the
 //! chunks are therefore marked for staging, and the catch-up ends with the live positions.
+//! A device's catch-up also ends with its writes without a position that supersede omitted ones.
 
 use super::{
     PinnedEnds,
@@ -13,7 +14,7 @@ use crate::{
     knowledge::VersionVector,
     log::LogSource,
     record::Record,
-    wire::{CatchUpEnd, Hello, LogChunk, Message, encode_positions},
+    wire::{CatchUpEnd, Hello, LogChunk, Message, StagedCatchUp, encode_positions},
 };
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -21,11 +22,13 @@ const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// So it is this small for a receiver whose last session was interrupted.
 const MAX_VOLATILE_CHUNK_RAW_BYTES: usize = 32 << 10;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Staging {
     /// The receiver's visible cursor.
     visible_position: Position,
     live_filter: Option<LiveFilter>,
+    /// Writes without a position that supersede omitted ones.
+    required_writes: VersionVector,
     /// If present, the catch-up ends with this, and not at the head of the log.
     pinned_end: Option<CatchUpEnd>,
 }
@@ -56,15 +59,19 @@ impl LogSender {
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
             && log.contains_cursor(staged.through)?
+            && super::get_seen(log, &hello.staged_required_writes)?.contains_all(&hello.staged_required_writes)
         {
-            sender.start_staging();
+            sender.get_or_start_staging().required_writes = hello.staged_required_writes.clone();
             sender.sent_position = staged.through.position;
         }
         // A new replica must not learn what the household has deleted or overwritten.
         if sent_position == 0 && hello.reupload.is_none() {
-            let (head, positions) = (sender.initial_head, log.get_live_positions()?);
-            if positions.len() < head {
-                sender.get_or_start_staging().live_filter = Some(LiveFilter { head, positions, is_strict: true });
+            let withholding = log.plan_withholding(&sender.held)?;
+            let (head, positions) = (sender.initial_head, log.get_live_positions()? - withholding.positions);
+            if positions.len() < head || !withholding.required_writes.is_empty() {
+                let staging = sender.get_or_start_staging();
+                staging.live_filter = Some(LiveFilter { head, positions, is_strict: true });
+                staging.required_writes.extend(withholding.required_writes.iter());
             }
         }
         Ok(sender)
@@ -74,7 +81,7 @@ impl LogSender {
     pub fn needs_pinned_end(&self, hello: &Hello) -> bool {
         hello.partial.is_some_and(|partial| partial.extent == Extent::Fixed)
             && hello.reupload.is_none()
-            && hello.staged.is_some_and(|staged| staged.through.position == self.sent_position)
+            && hello.staged.map_or(self.initial_head == 0, |staged| staged.through.position == self.sent_position)
             && self.staging.is_some()
     }
 
@@ -86,14 +93,20 @@ impl LogSender {
         hello: &Hello,
         pinned: &mut PinnedEnds,
     ) -> Result<bool> {
-        let (Some(staging), Some(staged)) = (&mut self.staging, hello.staged) else { return Ok(false) };
-        let is_begun =
-            |end: &&CatchUpEnd| end.head == staged.through && staged.required_head.position <= end.head.position;
+        let Some(staging) = &mut self.staging else { return Ok(false) };
+        let cursor = hello.knowledge.cursor;
+        let staged = hello.staged.unwrap_or(StagedCatchUp { through: cursor, required_head: cursor });
+        let is_begun = |end: &&CatchUpEnd| {
+            end.head == staged.through
+                && staged.required_head.position <= end.head.position
+                && end.required_writes.contains_all(&hello.staged_required_writes)
+                && (end.head.position > 0 || !self.held.contains_all(&end.required_writes))
+        };
         staging.pinned_end = pinned.iter_ends(staging.visible_position).find(is_begun).cloned();
         if staging.pinned_end.is_some() {
             return Ok(false);
         }
-        let end = build_catch_up_end(log, staging.visible_position)?;
+        let end = staging.build_end(log)?;
         pinned.insert_end(staging.visible_position, staging.pinned_end.insert(end).clone());
         Ok(true)
     }
@@ -113,7 +126,7 @@ impl LogSender {
 
     /// Records that the receiver shows the log through `position`.
     pub fn advance(&mut self, position: Position) {
-        if position >= self.sent_position {
+        if position >= self.sent_position.max(1) {
             (self.sent_position, self.staging) = (position, None);
         }
     }
@@ -125,7 +138,7 @@ impl LogSender {
 
     fn get_or_start_staging(&mut self) -> &mut Staging {
         let visible_position = self.sent_position;
-        self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, live_filter: None, pinned_end: None }))
+        self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, ..Staging::default() }))
     }
 
     /// Sends the rest of the log as a staged catch-up without the writes that are superseded now.
@@ -150,19 +163,26 @@ impl LogSender {
             && let Some(end) = &staging.pinned_end
         {
             // Since the end was built, a compaction may have dropped an unsent write that it lists as live.
-            if self.sent_position < end.head.position && self.sent_position < log.get_compaction_horizon()? {
+            // Its required writes can be read only at the head that they depend on.
+            if (self.sent_position < end.head.position && self.sent_position < log.get_compaction_horizon()?)
+                || (end.head != head && !end.required_writes.is_empty())
+            {
                 staging.pinned_end = None;
             } else {
                 head = end.head;
             }
         }
         if self.sent_position >= head.position {
-            let Some(staging) = self.staging.take() else { return Ok(None) };
-            let end = staging.pinned_end.map_or_else(|| build_catch_up_end(log, staging.visible_position), Ok)?;
+            let Some(mut staging) = self.staging.take() else { return Ok(None) };
+            let mut end = staging.pinned_end.take().map_or_else(|| staging.build_end(log), Ok)?;
+            end.writes = log.read_required(&end.required_writes, &self.held)?;
             return Ok(Some(Message::CatchUpEnd(end)));
         }
         if self.sent_position < log.get_compaction_horizon()? {
             self.start_staging();
+        }
+        if let Some(staging) = &mut self.staging {
+            staging.required_writes.extend(log.get_required_writes()?.iter());
         }
         if let Some(partial @ &PartialMessage { extent: Extent::Log { through }, .. }) = partial
             && self.can_end_chunk(log, through)?
@@ -212,6 +232,7 @@ impl LogSender {
             after: epochs.get_cursor(after),
             through: epochs.get_cursor(selection.through),
             required_head: self.staging.is_some().then_some(head),
+            required_writes: self.staging.as_ref().map(|staging| staging.required_writes.clone()).unwrap_or_default(),
             epochs: epochs.get_range(after, selection.through).to_vec(),
             records,
             assignments,
@@ -219,8 +240,18 @@ impl LogSender {
     }
 }
 
-fn build_catch_up_end(log: &mut (impl LogSource + ?Sized), visible_position: Position) -> Result<CatchUpEnd> {
-    let mut actors = log.get_actor_changes(visible_position)?;
-    actors.retain(|entry| entry.device != DeviceId::PRIVATE);
-    Ok(CatchUpEnd { head: log.get_head()?, live_positions: encode_positions(&log.get_live_positions()?), actors })
+impl Staging {
+    /// Returns the end of the catch-up without its `writes`, which are never stored with a pinned end.
+    fn build_end(&mut self, log: &mut (impl LogSource + ?Sized)) -> Result<CatchUpEnd> {
+        let mut actors = log.get_actor_changes(self.visible_position)?;
+        actors.retain(|entry| entry.device != DeviceId::PRIVATE);
+        self.required_writes.extend(log.get_required_writes()?.iter());
+        Ok(CatchUpEnd {
+            live_positions: encode_positions(&log.get_live_positions()?),
+            actors,
+            required_writes: self.required_writes.clone(),
+            writes: None,
+            head: log.get_head()?,
+        })
+    }
 }

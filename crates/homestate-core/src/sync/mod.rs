@@ -23,7 +23,7 @@ pub use self::{
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};
 
 /// Checks that `view` has the predecessor of each actor's first write in `batch`.
-pub(crate) fn check_sequences(view: &mut (impl ItemView + ?Sized), batch: &Batch) -> Result<()> {
+pub fn check_sequences(view: &mut (impl ItemView + ?Sized), batch: &Batch) -> Result<()> {
     for range in batch.versions.get_actors() {
         let highest_sequence = view.get_highest_sequence(range.actor)?;
         if range.first_sequence > highest_sequence + 1 {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
-    LogSender, check_sequences,
+    LogSender,
     fragments::FragmentReceiver,
     log_receiver::{LogReceiver, build_divergence_error},
     packing::{is_link_slow, unpack_message},
@@ -16,12 +16,13 @@ use super::{
 };
 use crate::{
     Cursor, Error, Position, Result, Version,
+    batch::Batch,
     escrow::HolderId,
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
     request::{Request, Response},
     restore::{self, Generation},
-    wire::{CloseReason, Features, Fragment, FragmentKind, Hello, Message, Welcome, Writes},
+    wire::{CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, Message, Welcome, Writes},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -275,6 +276,10 @@ impl Session {
         if self.kind == SessionKind::Peer {
             let Some(log_sender) = &mut self.log_sender else { return Ok(None) };
             if let Some(message) = log_sender.poll_message(replica, partial)? {
+                if let Message::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) = &message {
+                    log_sender.add_held(batch.versions.iter_last_versions());
+                    exchange.uploader.record_sent(batch, self.now_ms);
+                }
                 return Ok(Some(message));
             }
         }
@@ -337,6 +342,7 @@ impl Session {
             Message::CatchUpEnd(end) => {
                 self.log_receiver.receive_catch_up_end(replica, &end)?;
                 self.advance_log_sender(end.head.position);
+                end.writes.iter().for_each(|batch| self.confirm_writes(batch));
             }
             Message::Writes(writes) if is_peer => self.receive_writes(replica, &writes)?,
             Message::Seen(seen) => self.acknowledge(seen.iter()),
@@ -387,6 +393,7 @@ impl Session {
             | Message::FrameProgress
             | Message::Log(_)
             | Message::Writes(_)
+            | Message::CatchUpEnd(CatchUpEnd { writes: Some(_), .. })
             | Message::Packed(_) => true,
             _ => false,
         };
@@ -405,6 +412,7 @@ impl Session {
             features: Features::SUPPORTED,
             knowledge: replica.get_knowledge()?,
             staged: replica.get_staged()?,
+            staged_required_writes: replica.get_staged_required_writes()?,
             partial: self.fragment_receiver.describe_partial(),
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32,
@@ -446,12 +454,15 @@ impl Session {
         if !replica.contains_cursor(writes.cursor)? {
             return Err(build_divergence_error());
         }
-        check_sequences(replica, &writes.batch)?;
         replica.apply_unpositioned(&writes.batch)?;
-        let last_versions: VersionVector = writes.batch.versions.iter_last_versions().collect();
+        self.confirm_writes(&writes.batch);
+        Ok(())
+    }
+
+    fn confirm_writes(&mut self, batch: &Batch) {
+        let last_versions: VersionVector = batch.versions.iter_last_versions().collect();
         self.acknowledge(last_versions.iter());
         self.control_messages.push_back(Message::Seen(last_versions));
-        Ok(())
     }
 
     fn rewind(&mut self, replica: &mut (impl Replica + ?Sized), head: Position, epochs: &EpochHistory) -> Result<()> {
@@ -490,7 +501,9 @@ impl Session {
 fn count_user_writes(message: &Message) -> u64 {
     match message {
         Message::Log(chunk) => chunk.records.iter().map(|record| record.batch.count_user_writes() as u64).sum(),
-        Message::Writes(writes) => writes.batch.count_user_writes() as u64,
+        Message::Writes(Writes { batch, .. }) | Message::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => {
+            batch.count_user_writes() as u64
+        }
         _ => 0,
     }
 }

@@ -208,6 +208,11 @@ impl Uploader {
             resumed => resumed,
         };
         let Some(batch) = batch else { return Ok(Upload::Exhausted) };
+        self.record_sent(&batch, now_ms);
+        Ok(Upload::Message(Box::new(Message::Writes(Writes { cursor: replica.get_head()?, batch }))))
+    }
+
+    pub fn record_sent(&mut self, batch: &Batch, now_ms: u64) {
         let last_versions: VersionVector = batch.versions.iter_last_versions().collect();
         self.delivered.extend(last_versions.iter());
         self.in_flight.push_back(SentBatch {
@@ -215,6 +220,5 @@ impl Uploader {
             byte_count: batch.get_encoded_bytes(),
             sent_at_ms: now_ms,
         });
-        Ok(Upload::Message(Box::new(Message::Writes(Writes { cursor: replica.get_head()?, batch }))))
     }
 }

@@ -98,7 +98,18 @@ impl LogGenerator {
         let through = Cursor { epoch: EPOCH.id, position: positions.get_last() };
         let after = std::mem::replace(&mut self.head, through);
         let epochs = if after.position == 0 { vec![EPOCH] } else { Vec::new() };
-        (LogChunk { after, through, required_head: None, epochs, records: vec![], assignments: vec![] }, positions)
+        (
+            LogChunk {
+                after,
+                through,
+                required_head: None,
+                required_writes: Default::default(),
+                epochs,
+                records: vec![],
+                assignments: vec![],
+            },
+            positions,
+        )
     }
 
     /// Adds a put, or a delete if `value` is `None`, that supersedes the last write with this `index`.

@@ -125,9 +125,17 @@ mod tests {
         let (features, generation, seen, partial) = Default::default();
         let welcome = Message::Welcome(homestate_core::wire::Welcome { features, generation, head: 9, seen, partial });
         let build_chunk = |position| {
-            let (after, epochs, records, assignments, required_head) = Default::default();
+            let (after, epochs, records, assignments, required_head, required_writes) = Default::default();
             let through = homestate_core::Cursor { position, ..after };
-            Message::Log(homestate_core::wire::LogChunk { through, after, epochs, records, assignments, required_head })
+            Message::Log(homestate_core::wire::LogChunk {
+                through,
+                after,
+                epochs,
+                records,
+                assignments,
+                required_head,
+                required_writes,
+            })
         };
         let messages = [welcome.clone(), build_chunk(8), build_chunk(9), Message::BacklogEnd, welcome];
         let is_awaiting = messages.map(|message| {

@@ -60,6 +60,9 @@ pub(super) struct ChunkWriter<'a, 'b> {
     /// Writes at or before this position are stored already.
     start: Position,
     is_staged: bool,
+    /// The last write from a record did not end its transaction, so no assigned write does. That transaction may
+    /// lack a value that it supersedes later, and enclose writes that this store has with their original boundaries.
+    is_transaction_open: bool,
     builder: RecordBuilder,
     summary: ChunkSummary,
 }
@@ -82,8 +85,8 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
         parts.retain(|part| part.get_positions().get_last() > start);
         parts.sort_by_key(|part| part.get_positions().get_first());
 
-        let mut writer =
-            Self { transaction, start, is_staged, builder: Default::default(), summary: Default::default() };
+        let (is_transaction_open, builder, summary) = Default::default();
+        let mut writer = Self { transaction, start, is_staged, is_transaction_open, builder, summary };
         let mut remaining = &parts[..];
         while !remaining.is_empty() {
             let overlapping;
@@ -155,6 +158,7 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
             match &run[0] {
                 (position, Source::Record(header, value)) => {
                     let was_pending = self.delete_pending_copy(header.version)?;
+                    self.is_transaction_open = !header.ends_transaction;
                     self.store_write(*position, header, value, was_pending)?;
                 }
                 (_, Source::Pending(first)) => self.store_assigned(*first, run)?,
@@ -173,6 +177,8 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
                 last_missing_index = Some(index - 1);
             }
             (next_index, found_count) = (index + 1, found_count + 1);
+            let header =
+                WriteHeader { ends_transaction: header.ends_transaction && !self.is_transaction_open, ..header };
             self.store_write(run[index].0, &header, value, true)
         })?;
         // This store dropped these writes as superseded, before a restored cloud received them again.

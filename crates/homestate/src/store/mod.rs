@@ -41,6 +41,7 @@ mod state;
 mod status;
 mod transaction;
 mod transfer;
+mod withholding;
 mod writer;
 
 use std::{

@@ -4,11 +4,11 @@ use std::ops::ControlFlow;
 
 use homestate_core::{
     self as core, Cursor, Position, Version,
-    batch::{Batch, BatchBuilder},
+    batch::{Batch, BatchBuilder, Entry, Operation},
     knowledge::{EpochHistory, VersionVector},
-    log::{ActorEntry, LogSource, Replica},
+    log::{ActorEntry, LogSource, Replica, Withholding},
     record::Record,
-    sync::PinnedEnds,
+    sync::{PinnedEnds, check_sequences},
     system,
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},
@@ -58,6 +58,18 @@ impl LogSource for StoreTransaction<'_> {
     fn get_actor_changes(&mut self, after: Position) -> core::Result<Vec<ActorEntry>> {
         Ok(self.state.actors.read_entries(self.connection, after)?)
     }
+
+    fn get_required_writes(&mut self) -> core::Result<VersionVector> {
+        Ok(self.read_required_writes()?.visible)
+    }
+
+    fn plan_withholding(&mut self, held: &VersionVector) -> core::Result<Withholding> {
+        Ok(self.select_withheld(held)?)
+    }
+
+    fn read_required(&mut self, required: &VersionVector, held: &VersionVector) -> core::Result<Option<Batch>> {
+        Ok(self.read_required_batch(required, held)?)
+    }
 }
 
 impl Replica for StoreTransaction<'_> {
@@ -73,18 +85,25 @@ impl Replica for StoreTransaction<'_> {
     }
 
     fn apply_unpositioned(&mut self, batch: &Batch) -> core::Result<()> {
+        check_sequences(self, batch)?;
         Ok(self.run_mutation(|this| {
             this.end_local_transaction()?;
             let mut seen = VersionVector::default();
             for range in batch.versions.get_actors() {
                 seen.insert(Version { actor: range.actor, sequence: this.get_highest_sequence(range.actor)? });
             }
-            batch.visit_writes(|entry, value| {
-                if !seen.contains(entry.header.version) {
-                    this.add_pending_write(&entry.header, value)?;
+            let (mut unterminated_id, mut lacks_value) = (None, false);
+            batch.visit_writes(|Entry { header, .. }, value| {
+                if !seen.contains(header.version) {
+                    let id = this.add_pending_write(&header, value)?;
+                    unterminated_id = (!header.ends_transaction).then_some(id);
+                    lacks_value |= header.operation == Operation::Retire;
+                } else if let Some(id) = unterminated_id.take_if(|_| header.ends_transaction) {
+                    pending::end_transaction(this.connection, id)?;
                 }
-                Ok(())
-            })
+                Ok::<_, crate::Error>(())
+            })?;
+            if lacks_value { this.add_required_writes(&batch.versions.iter_last_versions().collect()) } else { Ok(()) }
         })?)
     }
 
@@ -102,9 +121,15 @@ impl Replica for StoreTransaction<'_> {
                 Some(_) => this.discard_staged()?,
                 None => {}
             }
+            let lacks_values = !this.state.unpositioned.is_empty() && !this.get_required_writes()?.is_empty();
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
-            if this.record_positioned_actors(summary.actors.values())? {
+            let has_dropped_writes = this.record_positioned_actors(summary.actors.values())?;
+            if lacks_values {
+                this.state.compaction_horizon = chunk.through.position;
+                this.update_required_writes(|_| {})?;
+            }
+            if has_dropped_writes {
                 this.rebuild_overlay(None)
             } else if summary.has_purge_horizon {
                 this.reapply_pending_writes()
@@ -123,6 +148,10 @@ impl Replica for StoreTransaction<'_> {
         Ok(self.state.staged)
     }
 
+    fn get_staged_required_writes(&mut self) -> core::Result<VersionVector> {
+        Ok(if self.state.staged.is_some() { self.read_required_writes()?.staged } else { VersionVector::default() })
+    }
+
     fn stage_chunk(&mut self, chunk: &LogChunk, staged: StagedCatchUp) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
             this.end_local_transaction()?;
@@ -131,7 +160,7 @@ impl Replica for StoreTransaction<'_> {
                 ChunkWriter::store_chunk(this, chunk, start)?;
             }
             this.state.staged = Some(staged);
-            Ok(())
+            this.update_required_writes(|required| required.staged.extend(chunk.required_writes.iter()))
         })?)
     }
 
@@ -140,6 +169,7 @@ impl Replica for StoreTransaction<'_> {
             if this.state.staged.take().is_some() {
                 this.unstage_records(Position::MAX)?;
                 history::delete_epochs_after(this.connection, this.state.head.position)?;
+                this.update_required_writes(|_| {})?;
             }
             Ok(())
         })?)
@@ -156,10 +186,14 @@ impl Replica for StoreTransaction<'_> {
     fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
             this.flush_index()?;
+            let mut required = this.get_staged_required_writes()?;
+            required.extend(end.required_writes.iter());
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
             this.state.is_reuploading = false;
             this.record_positioned_actors(&end.actors)?;
-            this.rebuild_overlay(Some(live_positions))
+            this.rebuild_overlay(Some(live_positions))?;
+            end.writes.iter().try_for_each(|batch| this.apply_unpositioned(batch))?;
+            this.add_required_writes(&required)
         })?)
     }
 

@@ -9,7 +9,10 @@ use std::{
     },
 };
 
-use homestate::{BootTime, Clock, Options, Store, SystemClock, Write};
+use homestate::{
+    BootTime, Clock, Options, Store, SystemClock, Write,
+    core::log::{LogSource, Replica},
+};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -77,6 +80,73 @@ fn a_new_replica_receives_no_superseded_value_from_the_cloud_or_a_peer() {
         assert_eq!(network.stores[HUB].list("").unwrap().items, network.stores[LAPTOP].list("").unwrap().items);
         assert_eq!(count_stored(directory.path(), &superseded), 0, "from {peer:?}");
     }
+}
+
+/// Counts the `values` that the store's log or pending writes hold once they are decompressed.
+fn count_decompressed(store: &Store, values: &[Vec<u8>]) -> usize {
+    let batches = store.write(|transaction| {
+        let records = transaction.read_records(0, usize::MAX)?.into_iter().map(|record| record.batch);
+        Ok(records.chain(transaction.read_unpositioned(&Default::default(), usize::MAX)?).collect::<Vec<_>>())
+    });
+    let bytes: Vec<u8> = batches.unwrap().iter().flat_map(|batch| batch.values.decompress().unwrap()).collect();
+    values.iter().filter(|value| bytes.windows(value.len()).any(|window| window == *value)).count()
+}
+
+/// Puts 40 values that compress, syncs the first `synced_count`, supersedes every fourth offline, and returns those.
+fn supersede_offline(network: &mut Network, synced_count: usize) -> Vec<Vec<u8>> {
+    let values: Vec<_> = (0..40).map(|index| format!("secret number {index}. ").repeat(20).into_bytes()).collect();
+    for (index, value) in values.iter().enumerate() {
+        network.stores[LAPTOP].put(&format!("note/{index}"), value).unwrap();
+        if index + 1 == synced_count {
+            network.sync_cloud(LAPTOP);
+        }
+    }
+    for index in (0..values.len()).step_by(4) {
+        let key = format!("note/{index}");
+        let write = if index % 8 == 0 { Write::delete(key) } else { Write::put(key, "new") };
+        network.stores[LAPTOP].save_write(write).unwrap();
+    }
+    values.into_iter().step_by(4).collect()
+}
+
+fn list_values(store: &Store) -> Vec<(String, Vec<bytes::Bytes>)> {
+    store.list("").unwrap().items.iter().map(|item| (item.key.clone(), item.iter_values().cloned().collect())).collect()
+}
+
+#[test]
+fn a_new_replica_receives_no_value_that_an_unsent_write_supersedes_and_can_relay_and_upload_the_rest() {
+    for synced_count in [0, 20, 40] {
+        let (mut network, clock) = (Network::new(3), Arc::new(ManualClock(AtomicI64::new(0))));
+        let directories = [PHONE, HUB].map(|index| create_store(&mut network, index, &clock));
+        let superseded = supersede_offline(&mut network, synced_count);
+        let expected = list_values(&network.stores[LAPTOP]);
+        assert_eq!(count_decompressed(&network.stores[LAPTOP], &superseded), superseded.len());
+        for (directory, (index, peer)) in directories.iter().zip([(PHONE, LAPTOP), (HUB, PHONE)]) {
+            network.try_sync(index, Some(peer)).unwrap();
+            assert_eq!(list_values(&network.stores[index]), expected);
+            assert_eq!(count_decompressed(&network.stores[index], &superseded), 0, "{synced_count} synced");
+            assert_eq!(count_stored(directory.path(), &superseded), 0, "{synced_count} synced");
+        }
+        network.sync_cloud(HUB);
+        create_store(&mut network, LAPTOP, &clock);
+        network.sync_all();
+        assert!(network.stores.iter().all(|store| list_values(store) == expected));
+    }
+}
+
+#[test]
+fn the_cloud_restarts_a_catch_up_from_which_a_peer_withheld_live_values() {
+    let mut network = Network::new(2);
+    supersede_offline(&mut network, 40);
+    let connection_index = network.connect(PHONE, Some(LAPTOP));
+    while network.coverage.staged_chunk_count == 0 {
+        (0..2).for_each(|side| _ = network.run_step(connection_index, side, usize::MAX).unwrap());
+    }
+    network.run_step(connection_index, 0, usize::MAX).unwrap();
+    network.disconnect(connection_index);
+    assert!(network.stores[PHONE].write(|transaction| Ok(transaction.get_staged()?)).unwrap().is_some());
+    network.sync_cloud(PHONE);
+    assert_eq!(list_values(&network.stores[PHONE]).len(), 40);
 }
 
 #[test]

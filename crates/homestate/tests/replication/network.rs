@@ -45,6 +45,7 @@ pub struct Coverage {
     pub fragment_count: u64,
     pub keepalive_count: u64,
     pub elided_value_count: usize,
+    pub required_batch_count: u64,
     pub rewind_count: u64,
     pub interrupted_reupload_count: u64,
     pub delivered_bytes: u64,
@@ -284,7 +285,8 @@ impl Coverage {
             }
             Message::Fragment(Fragment { kind: FragmentKind::Windowed { .. }, .. }) => self.fragment_count += 1,
             Message::Fragment(Fragment { kind: FragmentKind::Remainder { .. }, .. }) => self.remainder_count += 1,
-            Message::CatchUpEnd(_) => {
+            Message::CatchUpEnd(end) => {
+                self.required_batch_count += u64::from(end.writes.is_some());
                 self.catch_up_end_count += 1;
                 self.peer_catch_up_count += u64::from(is_peer);
             }

@@ -12,7 +12,7 @@ use homestate::{
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 
 use crate::{
-    network::{Coverage, Network},
+    network::{Coverage, Network, build_principal},
     reference::{Reference, ReferenceWrite},
 };
 
@@ -30,6 +30,8 @@ struct Faults {
     has_bulk_values: bool,
     /// Each replica has a caller whose reads are remembered, and whose writes have no token.
     has_callers: bool,
+    /// An empty store replaces a replica, and connects to a peer first.
+    enrolls: bool,
 }
 
 /// What the test remembers about one replica.
@@ -131,6 +133,7 @@ impl History {
         match self.random.random_range(0..100) {
             0..8 if self.faults.has_callers => self.read_as_caller(index),
             8..16 if self.faults.has_callers => self.write_as_caller(index),
+            96..100 if self.faults.enrolls => self.enroll_replica(index, peer),
             0..22 => self.save_transaction(index),
             22..26 => self.read_item(index),
             26..36 => {
@@ -175,6 +178,14 @@ impl History {
             },
             _ => self.deliver_messages(),
         }
+    }
+
+    fn enroll_replica(&mut self, index: usize, peer: usize) {
+        self.trace(format_args!("replace {index} by an empty store, and connect it to {peer}"));
+        let store = Store::create_in_memory(build_principal(index), &self.network.build_options()).unwrap();
+        self.observers[index] = Observer::new(&store);
+        self.network.replace_store(index, store);
+        self.network.connect(index, Some(peer));
     }
 
     fn back_up_or_restore_store(&mut self, index: usize) {
@@ -414,6 +425,14 @@ fn fragments_and_elided_values_match_the_reference() {
     let results = run_seeds(Faults { has_bulk_values: true, ..faults });
     assert!(results.iter().any(|(coverage, _)| coverage.fragment_count > 0));
     assert!(results.iter().any(|(coverage, _)| coverage.elided_value_count > 0));
+}
+
+#[test]
+fn new_replicas_that_lack_withheld_values_match_the_reference() {
+    let faults = Faults { enrolls: true, ..Faults::default() };
+    for faults in [faults, Faults { purges: true, restores_stores: true, restores_cloud: true, ..faults }] {
+        assert!(run_seeds(faults).iter().any(|(coverage, _)| coverage.required_batch_count > 5));
+    }
 }
 
 #[test]

@@ -1,0 +1,183 @@
+//! Keeps from a new replica the values that pending writes supersede.
+//!
+//! A value may be withheld only if the write that supersedes it becomes visible in the same step. Those writes are
+//! the receiver's *required writes*. They end its catch-up, as one transaction. Until they have positions its log is
+//! not self-contained, so it serves that log only as a staged catch-up that ends with them too.
+//!
+//! A pending put is withheld only if its own device supersedes it. The authority may find another device's write
+//! unauthorized, and then keeps the put's value, which it must be able to get from any replica.
+
+use std::ops::ControlFlow;
+
+use homestate_core::{
+    self as core, DeviceId, Version,
+    batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    knowledge::VersionVector,
+    limits::{MAX_TRANSACTION_BYTES, WRITE_OVERHEAD_BYTES},
+    log::Withholding,
+    system::is_system_key,
+    view::ItemView,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    StoreTransaction,
+    index::{self, KeyRange, RowFilter},
+    pending,
+};
+use crate::Result;
+
+const DOCUMENT_NAME: &str = "required-writes";
+/// A relay's own writes may precede the required ones that it received. The authority takes a batch of this size.
+const MAX_RELAYED_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct RequiredWrites {
+    /// They supersede values that the visible log or the pending writes lack. Each is pending.
+    pub visible: VersionVector,
+    /// They supersede values that the staged catch-up lacks.
+    pub staged: VersionVector,
+}
+
+/// The first pending writes in the order of their arrival, which depend on no later one.
+#[derive(Default)]
+struct PendingPrefix {
+    write_count: usize,
+    /// The size without the withheld values.
+    raw_bytes: usize,
+    /// The device and the value length of each put that is not withheld.
+    puts: FxHashMap<Version, (DeviceId, usize)>,
+    /// Each withheld write, pending or not, with the number of writes through the one that supersedes it.
+    withheld: FxHashMap<Version, usize>,
+}
+
+impl PendingPrefix {
+    fn push_write(&mut self, header: &WriteHeader<'_>, value_bytes: usize) {
+        self.write_count += 1;
+        self.raw_bytes += header.key.len() + value_bytes + WRITE_OVERHEAD_BYTES * (1 + header.supersedes.len());
+        if is_system_key(header.key) {
+            return;
+        }
+        for version in &header.supersedes {
+            if self.puts.get(version).is_none_or(|(device, _)| *device == header.device) {
+                self.raw_bytes -= self.puts.remove(version).map_or(0, |(_, value_bytes)| value_bytes);
+                self.withheld.entry(*version).or_insert(self.write_count);
+            }
+        }
+        if header.operation == Operation::Put {
+            self.puts.insert(header.version, (header.device, value_bytes));
+        }
+    }
+}
+
+impl StoreTransaction<'_> {
+    pub(super) fn read_required_writes(&self) -> Result<RequiredWrites> {
+        Ok(self.read_document(DOCUMENT_NAME)?.unwrap_or_default())
+    }
+
+    /// Applies `change`, and forgets the visible writes that have positions and the staged ones of an ended catch-up.
+    pub(super) fn update_required_writes(&mut self, change: impl FnOnce(&mut RequiredWrites)) -> Result<()> {
+        let mut required = self.read_required_writes()?;
+        let was_empty = required.visible.is_empty() && required.staged.is_empty();
+        change(&mut required);
+        required.visible = self.select_unpositioned(required.visible.iter())?;
+        required.staged.retain(|_| self.state.staged.is_some());
+        match (required.visible.is_empty() && required.staged.is_empty(), was_empty) {
+            (true, true) => Ok(()),
+            (true, false) => self.delete_document(DOCUMENT_NAME),
+            (false, _) => self.write_document(DOCUMENT_NAME, &required),
+        }
+    }
+
+    /// Makes `required` part of the visible required writes. Fails if this store lacks one of them.
+    pub(super) fn add_required_writes(&mut self, required: &VersionVector) -> Result<()> {
+        for version in required.iter() {
+            if self.get_highest_sequence(version.actor)? < version.sequence {
+                return Err(
+                    core::Error::Protocol(format!("the catch-up requires {version}, and ends without it")).into()
+                );
+            }
+        }
+        self.update_required_writes(|stored| stored.visible.extend(required.iter()))
+    }
+
+    fn select_unpositioned(&self, versions: impl Iterator<Item = Version>) -> Result<VersionVector> {
+        let mut unpositioned = VersionVector::default();
+        for version in versions {
+            if self.state.actors.read_sequence(self.connection, version.actor)? < version.sequence {
+                unpositioned.insert(version);
+            }
+        }
+        Ok(unpositioned)
+    }
+
+    fn scan_pending(&self, visit: impl FnMut(WriteHeader<'_>, &[u8]) -> Result<ControlFlow<()>>) -> Result<()> {
+        pending::scan_writes(self.connection, &self.state.unpositioned, &VersionVector::default(), visit)
+    }
+
+    /// Selects the shortest prefix of the pending writes that withholds all that one transaction can.
+    pub(super) fn select_withheld(&mut self, held: &VersionVector) -> Result<Withholding> {
+        self.end_local_transaction()?;
+        self.flush_index()?;
+        let (mut prefix, mut withholding) = (PendingPrefix::default(), Withholding::default());
+        let (mut later_versions, mut selected_count, mut has_new_withheld) = (VersionVector::default(), 0, false);
+        self.scan_pending(|header, value| {
+            let withheld_count = prefix.withheld.len();
+            prefix.push_write(&header, value.len());
+            later_versions.insert(header.version);
+            has_new_withheld |= prefix.withheld.len() > withheld_count && !held.contains(header.version);
+            if header.ends_transaction && has_new_withheld && prefix.raw_bytes <= MAX_TRANSACTION_BYTES {
+                withholding.required_writes.extend(std::mem::take(&mut later_versions).iter());
+                (selected_count, has_new_withheld) = (prefix.write_count, false);
+            }
+            let is_full = prefix.write_count * WRITE_OVERHEAD_BYTES > MAX_TRANSACTION_BYTES;
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        if selected_count > 0 {
+            let is_withheld = |version| prefix.withheld.get(&version).is_some_and(|count| *count <= selected_count);
+            index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
+                let puts = row.entries.iter().filter(|entry| entry.value_bytes.is_some() && is_withheld(entry.version));
+                withholding.positions.extend(puts.filter_map(|entry| entry.get_position()));
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(withholding)
+    }
+
+    /// Returns the pending writes through the last of `required`, except those in `held`, as one transaction.
+    pub(super) fn read_required_batch(
+        &mut self,
+        required: &VersionVector,
+        held: &VersionVector,
+    ) -> Result<Option<Batch>> {
+        self.end_local_transaction()?;
+        let missing = self.select_unpositioned(required.iter().filter(|version| !held.contains(*version)))?;
+        if missing.is_empty() {
+            return Ok(None);
+        }
+        let (mut prefix, mut missing_count) = (PendingPrefix::default(), missing.iter().count());
+        self.scan_pending(|header, value| {
+            prefix.push_write(&header, value.len());
+            missing_count -= usize::from(missing.get_sequence(header.version.actor) == header.version.sequence);
+            let is_complete = missing_count == 0 && header.ends_transaction;
+            Ok(if is_complete { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        if prefix.raw_bytes > MAX_RELAYED_BYTES {
+            let cause = "this device has too many unsent writes to serve a catch-up; sync it with the cloud first";
+            return Err(core::Error::Protocol(cause.to_owned()).into());
+        }
+        let (mut builder, mut remaining_count) = (BatchBuilder::default(), prefix.write_count);
+        self.scan_pending(|header, value| {
+            if !held.contains(header.version) {
+                let is_withheld = header.operation == Operation::Put && prefix.withheld.contains_key(&header.version);
+                let (operation, value) =
+                    if is_withheld { (Operation::Retire, &[][..]) } else { (header.operation, value) };
+                builder.push(&WriteHeader { operation, ends_transaction: false, ..header }, value);
+            }
+            remaining_count -= 1;
+            Ok(if remaining_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok((!builder.is_empty()).then(|| builder.finish()))
+    }
+}

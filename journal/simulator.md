@@ -175,7 +175,7 @@ Storage and the WAL take a path that carries its file system, which changed few 
 | Seed 30,000,022, and 4 more of 300,000 that were not all traced | A shard stalled | **Store.** The checkpoint that ends an installation failed, so the node gave up its replica. Another node then lost its disk. | The replica stays frozen until a later checkpoint succeeds, and the installation then completes. `voter_whose_installation_failed_in_its_checkpoint_…` |
 | Seed 30,168,479 | Replicas differed at the end | **Simulator.** A node reports damage at its next tick, and the comparison came first. | It waits for that tick |
 | Seed 30,256,109 | P6: a needless stale refusal | **Checker.** A commit that a restore then lost had written the key. | Accepted under the conditions of the `duplicate` refusal. `commit_that_a_restore_lost_justifies_a_stale_refusal_…` |
-| Seed 31,377,151, and 2 more of 500,000 | An effect never got an outcome | **Store.** A rebuild lost the action's entry and kept the position through which every effect was known to have one. Seed 113,839 of de2c29d had the same symptom, and was not traced. | A rebuilt store audits from position 0. `effect_whose_entry_a_rebuild_has_lost_…` |
+| Seed 31,377,151, and 2 more of 500,000 | An effect never got an outcome | **Store.** A rebuild lost the action's entry and kept the position through which every effect was known to have one. | A rebuilt store audits from position 0. `effect_whose_entry_a_rebuild_has_lost_…` |
 | Seed 31,055,621, and 1 more | A refund was refused although the charge stayed | **Simulator.** The refusal came from a replaced cluster. | A refusal binds only if the current cluster gave it and no restore followed |
 | Seed 31,124,992 | A device lacked a write | **Simulator.** The cloud appended a retired store's upload after the last sync, from a session whose closure it had not noticed. | The last sync waits until the host is idle |
 | Seed 33,263,800 | P1: a put was neither shown nor superseded | **Checker.** A write without a read supersedes its own device's versions. The put came from a restored original, and the write from its restored copy. | A restored store counts as a copy if its predecessor did |
@@ -208,3 +208,17 @@ Five bugs were seeded in de2c29d, one at a time. The first undoes the fix for th
 The last is barely found. The exhaustive model and the tests of the restore rules are the better check of such a rule.
 
 Two checks had been loosened. The outbox's tombstones are no longer subtracted from the retention: a needless flag is accepted only if the log shows a purge, or if a restore may have lost one. A `duplicate` refusal against a lost commit is still possible, because the refusal overtakes the log, but it is no longer accepted once the refused device has synchronized before the restore.
+
+## Three seeds that had not been traced
+
+Each passed on later commits, which proves nothing, because every change shifts the random stream. Each was run again on a
+commit on which it fails, with print statements added.
+
+| Seed | Commit and `--kinds` | Finding | Cause | State |
+|---|---|---|---|---|
+| 113,839 | de2c29d | An effect never got an outcome | **Store.** The guard advanced once per open. The backup was of an open store that had sent an action and had never completed a sync. So its restore was not detected, and its first audit of forgotten effects was skipped as a new device's. | d655253 advances the guard for each new action. That line alone, applied to de2c29d, gives the same commit the outcome `unknown`. `effect_becomes_unknown_if_the_backup_is_of_an_open_store_…` |
+| 4,000,805 | de2c29d, with `enrollment,removal,cloud-restore,old-cluster,service,refund` | P1: a read returned a version that no client wrote | **Simulator.** The version was a provisional attempt of the cloud service, which a restore lost. Only a device whose removal was under way had received it, so no report retired it. The history had only the last attempt. | The history has the attempts. |
+| 31,124,992 | 82ab30a | One device's final state lacked four writes | **Simulator.** A retired store's session still had a backlog of fragments in its socket. The host read the upload behind them after the last pings of all three devices, and the slowest had not downloaded it at the comparison. | The drain waits until the host is idle. |
+
+Wrong guesses: 113,839 was assumed to share the cause of 31,377,151, but its seed damages no store. An earlier attempt did not
+reproduce 4,000,805 because it ran on a later commit.

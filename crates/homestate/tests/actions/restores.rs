@@ -299,6 +299,21 @@ fn effect_that_a_restored_store_has_forgotten_becomes_unknown() {
 }
 
 #[test]
+fn effect_becomes_unknown_if_the_backup_is_of_an_open_store_that_never_synchronized() {
+    let mut world = World::create_with_shares([0; 3]);
+    let tablet = world.enroll_device();
+    world.submit(tablet, Action::new("sent-before-the-backup", "book"));
+    world.open_link(tablet);
+    world.step_device(tablet, Vec::new());
+    let backup = world.take_backup(tablet);
+    world.effect_outcome = None;
+    world.submit_and_sync(tablet, build_trip("trip", 300));
+    world.reopen_device(tablet, Some(&backup));
+    [tablet, tablet, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));
+}
+
+#[test]
 fn effect_whose_entry_a_rebuild_has_lost_becomes_unknown() {
     const FILL_BYTE: u8 = b'z';
     let mut world = World::create_with_shares([0; 3]);

@@ -302,12 +302,16 @@ fn effect_that_a_restored_store_has_forgotten_becomes_unknown() {
 fn effect_becomes_unknown_if_the_backup_is_of_an_open_store_that_never_synchronized() {
     let mut world = World::create_with_shares([0; 3]);
     let tablet = world.enroll_device();
-    world.submit(tablet, Action::new("sent-before-the-backup", "book"));
-    world.open_link(tablet);
-    world.step_device(tablet, Vec::new());
+    let send_without_reply = |world: &mut World, request_id| {
+        world.submit(tablet, build_trip(request_id, 300));
+        world.open_link(tablet);
+        world.step_device(tablet, Vec::new());
+        world.run_rounds();
+        world.disconnect(tablet);
+    };
+    send_without_reply(&mut world, "earlier-trip");
     let backup = world.take_backup(tablet);
-    world.effect_outcome = None;
-    world.submit_and_sync(tablet, build_trip("trip", 300));
+    send_without_reply(&mut world, "trip");
     world.reopen_device(tablet, Some(&backup));
     [tablet, tablet, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));

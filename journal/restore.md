@@ -43,12 +43,23 @@ These were argued, not measured against each other.
 | Disks rolled back without a restore | A counter within the generation, raised when a store that has seen the current value diverges | Treating every divergence as a new loss restarts the hold for each late store |
 | An owner during the hold | No invite, removal or policy change | The model holds only removals. A thief's invite would outlive the thief's own removal |
 
+## Dormant households
+
+Only a round deactivated a store, so a household that nobody used awaited its last stores after every restore.
+
+| Option | Result |
+|---|---|
+| A periodic scan, or one at each leader change | Rejected on paper. It reads every household from disk |
+| A restore drops the stores that were idle when the archive ended | Rejected on paper. It is safe only if the clocks of all leaders agree, and an idle node writes no end time |
+| One logged horizon for each shard | Rejected on paper. A round that was prepared before the horizon and commits after it serves a store that the archive shows as inactive |
+| **Each household's next deactivation in the shard's replicated record** | Chosen. The leader reads a household when that time comes and runs an ordinary round, so the model's rule is unchanged. A household without active stores leaves the schedule until its log grows |
+
 ## Wrong guesses
 
 - Deactivation had to stop during a hold, so that no timeout ends it. It need not: the awaited set is copied when the
   generation begins, and a later generation inherits it.
 - A restore could skip the stores that had been idle too long. The refresh of a store's time may be in the lost log, so
-  only a logged deactivation counts. A household that is wholly dormant therefore awaits its last active stores.
+  only a logged deactivation counts.
 - Removing the clock from decisions also removed the floor under the gate's time. An action that had expired before a
   restore committed on a cluster whose clock was behind. The restore's own time is now that floor, and identifies nothing.
 - An unarchived grant could be dropped when ledgers merge. Its holder may already have released it, which leaves a debt.

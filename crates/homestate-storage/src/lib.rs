@@ -23,6 +23,7 @@ mod checkpoint;
 mod error;
 mod format;
 mod household;
+mod idle_checks;
 mod index;
 mod maintenance;
 mod options;
@@ -39,6 +40,7 @@ pub use self::{
     blocking::RunBlocking,
     error::{Result, StorageError},
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
+    idle_checks::IdleCheck,
     options::StorageOptions,
     reader::{HouseholdHandle, HouseholdReader},
     repair::HouseholdRepair,

@@ -8,7 +8,11 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{HouseholdHandle, Storage, storage::ShardState};
+use crate::{
+    HouseholdHandle, Storage,
+    idle_checks::{IdleCheck, IdleCheckSchedule},
+    storage::ShardState,
+};
 
 /// The period in which one generation of a shard writes to one archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,6 +79,7 @@ pub enum ShardChange {
     StopArchive(ArchiveSession),
     /// One household is about to be restored in this generation.
     ReserveGeneration(Generation),
+    RecordIdleChecks(Vec<IdleCheck>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -88,13 +93,24 @@ pub(crate) struct ShardRecord {
     unarchived_deletions: BTreeMap<HouseholdId, u64>,
     /// Lower bounds, for the last session. They outlive it, so that the shard's restore detects lost segments.
     stream_lengths: Option<(ArchiveSession, StreamLengths)>,
+    idle_checks: IdleCheckSchedule,
 }
 
 impl ShardRecord {
     pub fn add_tombstone(&mut self, household: HouseholdId, index: u64) {
         self.tombstones.insert(household);
         self.archived_positions.remove(&household);
+        self.idle_checks.set_time(household, None);
         self.unarchived_deletions.insert(household, index);
+    }
+
+    fn record_idle_check(&mut self, IdleCheck { household, head, next_time_ms }: IdleCheck) {
+        let time_ms = match self.archived_positions.get(&household) {
+            None => None,
+            // A store may have been activated since the check.
+            Some(&position) => next_time_ms.or((position > head).then_some(0)),
+        };
+        self.idle_checks.set_time(household, time_ms);
     }
 }
 
@@ -110,7 +126,10 @@ impl ShardState {
         for (&household, &position) in &archived.positions {
             if self.is_visible(household) && !self.record.unarchived_deletions.contains_key(&household) {
                 let known_position = self.record.archived_positions.entry(household).or_default();
-                *known_position = position.max(*known_position);
+                if position > *known_position {
+                    *known_position = position;
+                    self.record.idle_checks.add_household(household);
+                }
             }
         }
         self.record.unarchived_deletions.retain(|_, index| *index > archived.deletion_index);
@@ -158,6 +177,9 @@ impl Storage {
                     state.record_progress(session, &archived);
                 }
                 ShardChange::RecordProgress(session, archived) => state.record_progress(session, &archived),
+                ShardChange::RecordIdleChecks(checks) => {
+                    checks.into_iter().for_each(|check| state.record.record_idle_check(check));
+                }
                 ShardChange::StopArchive(session) => status.session = status.session.filter(|other| *other != session),
                 ShardChange::BeginRestore(_) | ShardChange::FinishRestore | ShardChange::StartArchive(..) => {}
             }
@@ -206,6 +228,11 @@ impl Storage {
         self.with_shard(shard, |state| {
             state.record.tombstones.iter().copied().filter(|household| !state.is_visible(*household)).collect()
         })
+    }
+
+    /// Returns up to `limit` households of `shard` that may have an idle store at `now_ms`.
+    pub fn list_due_idle_checks(&self, shard: u32, now_ms: i64, limit: usize) -> Vec<HouseholdId> {
+        self.with_shard(shard, |state| state.record.idle_checks.list_due(now_ms, limit))
     }
 
     /// Returns what the archive lacks of `shard`. It does no I/O.

@@ -4,7 +4,7 @@ use std::fs;
 
 use homestate_backup::*;
 use homestate_core::{log::LogSource, system::is_system_key};
-use homestate_storage::ShardChange;
+use homestate_storage::{IdleCheck, ShardChange};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
@@ -213,4 +213,29 @@ async fn an_export_has_the_items_of_its_time_across_backups_and_compactions() {
     }
     let result = node.repository.export_household(HOUSEHOLD, early_ms, directory.path()).await;
     assert!(matches!(result, Err(BackupError::TooEarly { .. })));
+}
+
+#[tokio::test]
+async fn a_household_is_checked_for_idle_stores_when_due_and_not_once_it_has_none() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    let record_check = |node: &Node, head, next_time_ms| {
+        let checks = vec![IdleCheck { household: HOUSEHOLD, head, next_time_ms }];
+        node.storage.apply_shard_change(SHARD, node.get_next_index(), ShardChange::RecordIdleChecks(checks));
+    };
+    let is_due = |node: &Node, now_ms| node.storage.list_due_idle_checks(SHARD, now_ms, 10) == [HOUSEHOLD];
+    let get_head = |node: &Node| node.storage.get_household(HOUSEHOLD).unwrap().get_head().position;
+    assert!(is_due(&node, 0));
+    let checked_head = get_head(&node);
+    record_check(&node, checked_head, Some(500));
+    node.write_items(0..1, 10);
+    node.archive_logs().await;
+    assert_eq!((is_due(&node, 499), is_due(&node, 500)), (false, true));
+    record_check(&node, checked_head, None);
+    assert!(is_due(&node, 0), "the later write may be an activation");
+    record_check(&node, get_head(&node), None);
+    assert!(!is_due(&node, i64::MAX));
+    node.write_items(0..1, 10);
+    node.archive_logs().await;
+    assert!(is_due(&node, 0));
 }

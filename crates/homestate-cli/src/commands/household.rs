@@ -169,7 +169,8 @@ fn format_report(report: &HouseholdReport) -> String {
     lines.extend(report.external_id.iter().map(|id| format!("external id: {id}")));
     lines.extend(report.restore_hold.iter().map(|devices| format!("the gate is held until {devices:?} synchronize")));
     lines.extend(report.devices.iter().map(|device| {
-        let state = if device.removed { ", removed" } else { "" };
+        let activity = if report.active_devices.contains(&device.device) { ", active" } else { "" };
+        let state = if device.removed { ", removed" } else { activity };
         format!("device {} {:?} of {} ({}{state})", device.device, device.name, device.member, device.role)
     }));
     lines.extend(report.budgets.iter().map(|budget| {

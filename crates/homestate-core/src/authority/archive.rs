@@ -2,13 +2,12 @@
 
 use super::{
     Authority,
-    overlay::Overlay,
     round::Evaluator,
     session::{Phase, Session},
 };
 use crate::{
     DeviceId, Position, Result,
-    restore::{ACTIVATIONS_KEY, Activation, Activations, ArchiveProgress, Generation, Observation, StoreId},
+    restore::{ACTIVATIONS_KEY, Activation, ArchiveProgress, Generation, Observation, StoreId, read_activations},
     system,
     wire::{Hello, KEEPALIVE_INTERVAL_MS, Message},
 };
@@ -130,11 +129,6 @@ impl Authority {
     pub fn set_store_idle_timeout_ms(&mut self, timeout_ms: u64) {
         self.store_idle_timeout_ms = timeout_ms;
     }
-}
-
-/// No device holds the item, so it never has concurrent versions.
-pub(super) fn read_activations(overlay: &mut Overlay<'_>) -> Result<Activations> {
-    Ok(system::read_value(overlay, ACTIVATIONS_KEY, |first, _| first)?.unwrap_or_default())
 }
 
 impl Evaluator<'_> {

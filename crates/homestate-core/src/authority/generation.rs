@@ -1,6 +1,6 @@
 //! Begins a restore in a household's log, whether an operator announced it or a device's cursor revealed it.
 
-use super::{Household, archive::read_activations, overlay::Overlay, round::Evaluator};
+use super::{Household, overlay::Overlay, round::Evaluator};
 use crate::{
     DeviceId, EpochId, Principal, Result, Role, contract,
     log::HouseholdLog,
@@ -69,7 +69,7 @@ impl Evaluator<'_> {
     }
 
     fn begin_restore(&mut self, id: RestoreId, source: RestoreSource) -> Result<()> {
-        let active_stores = read_activations(&mut self.overlay)?.list_stores();
+        let active_stores = restore::read_activations(&mut self.overlay)?.list_stores();
         let position = self.overlay.get_knowledge()?.cursor.position;
         self.apply_restore_input(Input::Begin { id, source, position, now_ms: self.overlay.now_ms, active_stores })
     }

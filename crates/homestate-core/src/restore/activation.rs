@@ -9,7 +9,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::StoreId;
-use crate::{Position, system::SystemValue};
+use crate::{
+    DeviceId, Position, Result,
+    system::{self, SystemValue},
+    view::ItemView,
+};
 
 pub(crate) const ACTIVATIONS_KEY: &str = "\0activations";
 /// Past this many, the stores that were connected least recently are deactivated early.
@@ -46,6 +50,28 @@ pub(crate) struct Observation<'a> {
     pub idle_timeout_ms: u64,
 }
 
+/// No device holds the item, so it never has concurrent versions.
+pub(crate) fn read_activations(view: &mut (impl ItemView + ?Sized)) -> Result<Activations> {
+    Ok(system::read_value(view, ACTIVATIONS_KEY, |first, _| first)?.unwrap_or_default())
+}
+
+pub fn list_active_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
+    let mut devices: Vec<_> = read_activations(view)?.0.keys().map(|store| store.device).collect();
+    devices.dedup();
+    Ok(devices)
+}
+
+/// Returns the earliest time at which a round deactivates a store that has no session, if any store is active.
+pub fn find_next_deactivation_ms(view: &mut (impl ItemView + ?Sized), idle_timeout_ms: u64) -> Result<Option<i64>> {
+    Ok(read_activations(view)?.0.values().map(|entry| entry.get_deactivation_ms(idle_timeout_ms)).min())
+}
+
+impl Entry {
+    fn get_deactivation_ms(&self, idle_timeout_ms: u64) -> i64 {
+        self.seen_at_ms.saturating_add_unsigned(idle_timeout_ms.saturating_add(idle_timeout_ms / REFRESH_DIVISOR + 1))
+    }
+}
+
 impl Activations {
     pub fn get_activation(&self, store: StoreId) -> Option<Activation> {
         self.0.get(&store).map(|entry| entry.activation)
@@ -74,9 +100,9 @@ impl Activations {
             has_changed |= self.0.insert(store, entry) != Some(entry);
         }
         let store_count = self.0.len();
-        let max_age_ms = idle_timeout_ms.saturating_add(refresh_interval_ms);
         self.0.retain(|store, entry| {
-            connected_stores.contains(store) || (get_age_ms(entry) <= max_age_ms && !is_abandoned(*store))
+            connected_stores.contains(store)
+                || (now_ms < entry.get_deactivation_ms(idle_timeout_ms) && !is_abandoned(*store))
         });
         while self.0.len() > MAX_STORES {
             let disconnected = self.0.iter().filter(|(store, _)| !connected_stores.contains(store));

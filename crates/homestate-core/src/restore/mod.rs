@@ -19,10 +19,11 @@ mod state;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    activation::{ACTIVATIONS_KEY, Activation, Activations, Observation},
+    activation::{ACTIVATIONS_KEY, Activation, Activations, Observation, read_activations},
     state::RestoreState,
 };
 pub use self::{
+    activation::{find_next_deactivation_ms, list_active_devices},
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };

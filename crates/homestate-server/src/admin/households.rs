@@ -176,6 +176,7 @@ pub async fn inspect_household(
             open_invite_count: invites.iter().filter(is_open).count(),
             budgets: escrow::list_budget_statuses(log, None)?,
             pending_effect_count: contract::get_outbox(log)?.len(),
+            active_devices: restore::list_active_devices(log)?,
             restore_hold: restore::inspect_hold(log)?,
         }))
     });

@@ -176,6 +176,8 @@ pub struct HouseholdReport {
     pub open_invite_count: usize,
     pub budgets: Vec<BudgetStatus>,
     pub pending_effect_count: usize,
+    /// The devices with an active store, which a restore from the archive would await.
+    pub active_devices: Vec<DeviceId>,
     /// After a restore, the devices that must synchronize before the gate reopens.
     pub restore_hold: Option<Vec<DeviceId>>,
 }

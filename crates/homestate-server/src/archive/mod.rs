@@ -3,6 +3,7 @@
 //! The cluster map says where the archive is, and each shard's replicated record says how far it has got. Only the
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
+mod deactivation;
 mod led_shard;
 mod setting;
 mod supervisor;

@@ -6,7 +6,9 @@ use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ShardChange, ShardPhase};
 use tokio::task::JoinSet;
 
-use super::{ArchivePhase, ArchiveSetting, NodeShard, open_repository, writer::run_writer};
+use super::{
+    ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, open_repository, writer::run_writer,
+};
 use crate::{Node, NodeResult, state_machine::Entry};
 
 /// A change that failed is tried again after this long.
@@ -30,6 +32,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             if let Some(setting) = &active {
                 writer.spawn(run_writer(node.clone(), setting.clone()));
                 writer.spawn(archive_settings(node.clone(), setting.location.clone()));
+                writer.spawn(deactivate_idle_stores(node.clone()));
                 writer.spawn(answer_pings(node.clone(), setting.location.clone()));
             }
         }

@@ -11,7 +11,7 @@ use homestate_core::{
     log::HouseholdLog,
     record::Append,
     request::Response,
-    restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
+    restore::ArchiveProgress,
     wire::{CloseReason, Message},
 };
 use tokio::sync::oneshot;
@@ -70,8 +70,7 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn get_store_idle_timeout_ms(&self) -> u64 {
-        let timeout_s = self.node.config.store_idle_timeout_s;
-        timeout_s.map_or(DEFAULT_STORE_IDLE_TIMEOUT_MS, |timeout_s| u64::from(timeout_s.get()) * 1000)
+        self.node.get_store_idle_timeout_ms()
     }
 
     fn get_disk_allowance(&self) -> Option<u64> {

@@ -82,3 +82,26 @@ async fn household_is_exported_deleted_and_restored_by_interrupted_commands_unde
     assert_eq!(reader.get("note").unwrap().item.versions.len(), 1);
     load.finish(&cluster.admin).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dormant_household_deactivates_its_store_under_a_new_leader_and_is_restored_without_a_hold() {
+    let mut cluster = Cluster::start_with(|options| options.store_idle_timeout_s = 3.try_into().ok()).await;
+    let (location, root) = (Location::create(), tempfile::tempdir().unwrap());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let device = join_device(&cluster.admin, household, root.path()).await;
+    device.sync().await.unwrap();
+    drop(device);
+    let leader = cluster.inspect_household(household).await.leader;
+    cluster.processes.kill_node(leader).unwrap();
+    // An inspection runs no round.
+    wait_until("the store is deactivated", async || {
+        cluster.inspect_household(household).await.active_devices.is_empty()
+    })
+    .await;
+    wait_for_leaders(&cluster).await;
+    location.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+    assert_eq!(cluster.inspect_household(household).await.restore_hold, None);
+}

@@ -186,6 +186,9 @@ fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns:
     if is_prefix && (household.may_purge || household.lost_intervals_ns.iter().any(may_be_lost)) {
         return true;
     }
+    if household.losses.has_lost_write(record.replica, record.end_ns..=time_ns) {
+        return true;
+    }
     record.keys.clone().any(|key| {
         let was_present = record.find_item(key).is_some();
         let mut reachable = registers.find_reachable(key, GATE, time_ns);
@@ -193,6 +196,7 @@ fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns:
         // Only a put makes an absent-key read stale, and a copied value is one.
         (was_present && household.may_have_marker(key))
             || household.may_have_copy(key, time_ns)
+            || household.losses.is_key_affected(key, time_ns)
             || registers
                 .list_between(key, seen, &reachable)
                 .any(|write| is_prefix || was_present || registers.is_put(write))

@@ -28,7 +28,7 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
             let item = items.next_if(|item| item.key == key);
             if let Some(write) = registers.find_missing(key, item, held, Author::Replica(read.replica), time_ns) {
                 add_finding("neither shows nor supersedes the", write);
-            } else if let Some(item) = item {
+            } else if let Some(item) = item.filter(|_| !household.losses.is_key_affected(key, time_ns)) {
                 let superseded = registers.find_superseded(key, held);
                 if let Some(&write) = item.writes.iter().find(|&&write| superseded.contains(registers.get_dot(write))) {
                     add_finding("shows the superseded", write);

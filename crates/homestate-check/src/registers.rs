@@ -150,7 +150,10 @@ impl<'a> Registers<'a> {
         time_ns: u64,
     ) -> Option<usize> {
         let omissible = self.find_omissible(key, item, replica, time_ns);
-        self.list_between(key, &omissible, held).find(|write| item.is_none_or(|item| !item.writes.contains(write)))
+        self.list_between(key, &omissible, held).find(|write| {
+            item.is_none_or(|item| !item.writes.contains(write))
+                && !self.household.losses.may_be_absent(*write, time_ns)
+        })
     }
 
     /// Returns the writes to `key` that the writes in `held` certainly supersede.
@@ -192,7 +195,10 @@ impl<'a> Registers<'a> {
         let (key, transaction) = (record.key, self.household.get_transaction(write));
         let (past, time_ns) = match transaction.action {
             Some(action) => {
-                let first_reply = self.household.actions[action].replies.first();
+                let (record, losses) = (&self.household.actions[action], &self.household.losses);
+                let is_known =
+                    !losses.may_have_lost_action(transaction.client, record.submitted_ns..=transaction.end_ns);
+                let first_reply = record.replies.first().filter(|_| is_known);
                 (&self.knowledge.submission_clocks[action], first_reply.map_or(transaction.end_ns, |reply| reply.0))
             }
             None => (&self.knowledge.pasts[record.transaction], transaction.end_ns),

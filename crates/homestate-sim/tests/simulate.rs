@@ -27,6 +27,8 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         "device.copy",
         "device.damage",
         "device.late_enrollment",
+        "device.lost_action",
+        "device.lost_writes",
         "gate.fresh_from",
         "gate.refund",
         "service.action",

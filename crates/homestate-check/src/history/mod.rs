@@ -126,6 +126,9 @@ pub enum Operation {
     FreshFrom { action: ActionId, device: Option<DeviceIndex> },
     /// A restore may not await every store, because some are new or idle. It still recovers what the cloud held.
     InactiveStores,
+    /// The store was damaged at `start_ns`, and by `end_ns` its repair had reported a loss: of the unsent writes
+    /// `lost`, or of local records.
+    DeviceRepaired { device: DeviceIndex, lost: Vec<Version> },
 }
 
 /// A put or a delete.

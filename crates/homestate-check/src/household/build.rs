@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
+use super::losses::Losses;
 use super::versions::VersionResolver;
 use super::{ActionRecord, Author, GATE, Household, ReadRecord, Status, Transaction, WriteRecord};
 use crate::connectivity::{Connectivity, NEVER};
@@ -46,6 +47,7 @@ impl<'a> Household<'a> {
                 old_cloud_intervals_ns: Vec::new(),
                 copied_keys: Default::default(),
                 may_purge: false,
+                losses: Losses::default(),
                 retired_keys: Default::default(),
                 removal_times_ns: Default::default(),
             },
@@ -56,6 +58,7 @@ impl<'a> Household<'a> {
         builder.add_faults();
 
         let Builder { mut household, key_indexes, read_items, report, .. } = builder;
+        household.losses = Losses::build(&household);
         let mut resolver = VersionResolver::new(&household, key_indexes, report);
         for (read, items) in read_items.into_iter().enumerate() {
             household.reads[read].items = resolver.resolve_items(&mut household, read, items, report);

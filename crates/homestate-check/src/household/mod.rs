@@ -2,6 +2,7 @@
 //! identifier to its read, and each action to its replies.
 
 mod build;
+mod losses;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::connectivity::Connectivity;
+use crate::connectivity::{Connectivity, NEVER};
 use crate::history::{
     Action, ActionState, DeviceIndex, Event, Operation, Replica, Selector, SyncDirection, ValueHash, Version,
 };
@@ -137,6 +138,7 @@ pub struct Household<'a> {
     pub copied_keys: FxHashSet<usize>,
     /// There are more deletes than the household must keep tombstones for.
     pub may_purge: bool,
+    pub losses: losses::Losses,
     /// Keys that a retired device wrote.
     retired_keys: FxHashSet<usize>,
     /// By key that a removed device wrote: the start of the first such removal.
@@ -146,7 +148,7 @@ pub struct Household<'a> {
 impl Household<'_> {
     /// Returns true if the authority may flag `key` without a concurrent write.
     pub fn may_have_marker(&self, key: usize) -> bool {
-        self.may_purge || self.retired_keys.contains(&key)
+        self.may_purge || self.retired_keys.contains(&key) || self.losses.is_key_affected(key, NEVER)
     }
 
     /// Returns true if the authority may keep a value of `key` beside a removed device's write by `time_ns`.
@@ -160,6 +162,23 @@ impl Household<'_> {
             matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
                 if Replica::Device(device) == replica && direction != SyncDirection::Upload)
         })
+    }
+
+    /// Returns true if the two stores are one, or restores and copies lead to both from one store.
+    fn is_same_device(&self, left: Replica, right: Replica) -> bool {
+        let find_parent = |store: &Replica| {
+            self.events.iter().find_map(|event| match event.operation {
+                Operation::DeviceBackup { device, restored_as: child }
+                | Operation::DeviceCopied { device, copy: child }
+                    if Replica::Device(child) == *store =>
+                {
+                    Some(Replica::Device(device))
+                }
+                _ => None,
+            })
+        };
+        let find_root = |store| std::iter::successors(Some(store), find_parent).last();
+        find_root(left) == find_root(right)
     }
 
     pub fn is_retired(&self, replica: Replica) -> bool {

@@ -112,6 +112,10 @@ impl<'a> VersionResolver<'a> {
         if let Some(&write) = self.by_version.get(&(key, version)) {
             return Ok(write);
         }
+        let is_rewrite = |write: &usize| (household.writes[*write].key, household.writes[*write].value) == (key, value);
+        if let Some(write) = household.losses.iter_rewritten().find(is_rewrite).filter(|_| value.is_some()) {
+            return Ok(write);
+        }
         let candidates = self.by_value.get(&(key, value)).map_or(&[][..], |writes| writes);
         let is_rejected = |write: usize| household.get_transaction(write).status == Status::Rejected;
         let unresolved =

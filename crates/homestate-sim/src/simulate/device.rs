@@ -9,7 +9,6 @@ use homestate::{
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
 use parking_lot::Mutex;
-use rand::{Rng as _, rngs::SmallRng};
 
 use super::history::History;
 use crate::fleet::household::{convert_state, convert_version};
@@ -79,6 +78,8 @@ pub struct SimulatedDevice {
     pub held: BTreeMap<ActionId, String>,
     /// The actions that the store may have forgotten, by a restore or by damage.
     pub forgotten_actions: Vec<ActionId>,
+    /// The time of the damage whose repair has not been checked.
+    pub damage_ns: Option<u64>,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
@@ -130,6 +131,7 @@ impl SimulatedDevice {
             submitted: Vec::new(),
             held: BTreeMap::new(),
             forgotten_actions: Vec::new(),
+            damage_ns: None,
         }
     }
 
@@ -167,17 +169,10 @@ impl SimulatedDevice {
         Ok(())
     }
 
-    /// Overwrites a part of the database or cuts it, and opens it in a new process. Its connections must be closed.
-    pub fn damage_store(&mut self, random: &mut SmallRng) -> Result<()> {
-        let options = build_options(&self.clock, self.guard.clone(), random.random());
-        let damage = |bytes: &mut Vec<u8>| {
-            let start = random.random_range(0..bytes.len());
-            let end = bytes.len().min(start + random.random_range(1..10_000));
-            if random.random_bool(0.2) { bytes.truncate(start) } else { random.fill(&mut bytes[start..end]) }
-        };
+    /// Opens the store in a new process, after `damage` has changed its database. Its connections must be closed.
+    pub fn salvage_store(&mut self, seed: u64, damage: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let options = build_options(&self.clock, self.guard.clone(), seed);
         self.store = register_handler(self.store.salvage_to_memory(&options, damage)?);
-        self.forgotten_actions.extend(self.submitted.drain(..).map(|(_, description)| description.id));
-        self.reads.clear();
         Ok(())
     }
 
@@ -228,7 +223,7 @@ impl SimulatedDevice {
 
     /// Records the decisions that have arrived.
     pub fn record_decisions(&mut self, history: &mut History) -> Result<()> {
-        for (action, request_id) in self.held.clone() {
+        for (action, request_id) in self.held.clone().into_iter().filter(|_| self.damage_ns.is_none()) {
             let status = self.store.get_action_status(&request_id)?;
             if status.state != ActionState::Held {
                 self.held.remove(&action);

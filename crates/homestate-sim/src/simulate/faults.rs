@@ -22,10 +22,7 @@ impl Household {
         let index = self.random.random_range(0..self.devices.len());
         if self.random.random_bool(0.25) && !self.devices[index].store.is_repairing() {
             let fresh_device = self.choose_fresh_device(index)?;
-            let (workload, device) = (&mut self.workload, &mut self.devices[index]);
-            let (random, history) = (&mut self.random, &mut self.history);
-            Client { workload, device, random, history, fresh_device, was_cloud_restored: cloud.was_restored() }
-                .run_operation()?;
+            self.build_client(cloud, index, fresh_device).run_operation()?;
         }
         if self.kinds.contains(Kind::Service) && self.random.random_bool(0.05) {
             self.service.start_operation(self.id, cloud, &self.workload, &mut self.random, &mut self.history)?;
@@ -34,6 +31,17 @@ impl Household {
             self.inject_fault(cloud, index)?;
         }
         Ok(())
+    }
+
+    pub(super) fn build_client(
+        &mut self,
+        cloud: &Cloud,
+        index: usize,
+        fresh_device: Option<(DeviceId, Option<u32>)>,
+    ) -> Client<'_> {
+        let (workload, device) = (&mut self.workload, &mut self.devices[index]);
+        let (random, history) = (&mut self.random, &mut self.history);
+        Client { workload, device, random, history, fresh_device, was_cloud_restored: cloud.was_restored() }
     }
 
     /// Returns a device for an action's `fresh_from`, and its history index unless its store may be replaced or copied.
@@ -101,23 +109,6 @@ impl Household {
         Ok(())
     }
 
-    /// The store has nothing that only it holds, so it must come back whole, as the same replica.
-    fn damage_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
-        let device = &self.devices[index];
-        let is_removed = self.history.outcomes.removed_devices.contains(&device.get_id());
-        if is_removed
-            || !device.held.is_empty()
-            || device.store.get_status()?.unsynced_writes > 0
-            || self.may_hold_only_copy(cloud)?
-        {
-            return Ok(());
-        }
-        self.history.count_event("device.damage");
-        self.device_restore_ms = Some(cloud.now_ms);
-        self.close_connections(|connection| connection.involves_device(index));
-        self.devices[index].damage_store(&mut self.random)
-    }
-
     /// Takes a backup, or restores the one that exists.
     fn advance_device_restore(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         if !self.devices[index].has_backup() {
@@ -136,7 +127,7 @@ impl Household {
     }
 
     /// Reports whether a store may hold the only copy of a decision, because a restored cloud has not received it yet.
-    fn may_hold_only_copy(&mut self, cloud: &mut Cloud) -> Result<bool> {
+    pub(super) fn may_hold_only_copy(&mut self, cloud: &mut Cloud) -> Result<bool> {
         let Some(archive) = cloud.archive.as_mut().filter(|_| cloud.cluster.generation > 0) else { return Ok(false) };
         let is_held =
             archive.is_from_earlier_cluster || restore::get_awaited_devices(archive.logs.get_log(self.id))?.is_some();

@@ -134,7 +134,7 @@ impl Household {
                 socket.close();
             }
         }
-        Ok(())
+        (0..self.devices.len()).try_for_each(|index| self.check_repair(cloud, index))
     }
 
     /// An effect succeeds, fails without happening, or is interrupted by a crash before or after it happens.

@@ -16,7 +16,7 @@ pub enum Kind {
     DeviceRestore,
     /// A store is copied without its guard, and both keep working.
     DeviceCopy,
-    /// Pages of a store that has nothing unsent are overwritten or cut off.
+    /// Parts of a store are overwritten or cut off, with its unsent writes and held actions.
     DeviceDamage,
     /// The cloud is restored from an archive that lags or is unavailable.
     CloudRestore,

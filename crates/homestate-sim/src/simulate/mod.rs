@@ -7,6 +7,7 @@
 mod archive;
 mod cloud;
 mod cluster;
+mod damage;
 mod device;
 mod faults;
 mod history;

@@ -73,6 +73,11 @@ impl OutcomeChecker {
         }
     }
 
+    /// A store that has lost the action counts its expiry from this submission.
+    pub fn record_resubmission(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.had_link = true);
+    }
+
     pub fn record_cancellation(&mut self, id: ActionId) {
         self.actions.entry(id).and_modify(|action| action.is_cancelled = true);
     }

@@ -223,6 +223,17 @@ impl Client<'_> {
         self.device.record_decisions(self.history)
     }
 
+    /// After a restore of the store, the application may have forgotten the action too.
+    pub fn resubmit_action(&mut self, id: history::ActionId) -> Result<()> {
+        self.device.revision += 1;
+        self.device.held.remove(&id);
+        self.history.outcomes.record_resubmission(id);
+        match self.device.submitted.iter().find(|(_, description)| description.id == id).cloned() {
+            Some((action, description)) => self.submit_action(action, description),
+            None => Ok(()),
+        }
+    }
+
     fn submit_action(&mut self, action: Action, description: history::Action) -> Result<()> {
         let (id, start_ns) = (description.id, self.history.read_clock_ns());
         let status = self.device.store.submit_action(action)?;

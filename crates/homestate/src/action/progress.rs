@@ -208,6 +208,10 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
 fn end_abandoned_effect(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<()> {
     let (Some(commit), Some(effect)) = (record.get_commit(), entry.progress.phase.get_effect()) else { return Ok(()) };
     let (outcome, cause) = match (effect, commit.process) {
+        // Damage has lost the write of the outcome.
+        (EffectPhase::Finished, Some(process)) if commit.outcome.is_none() && process.holder == step.process.holder => {
+            (Outcome::Unknown, None)
+        }
         (EffectPhase::Finished, _) => return Ok(()),
         (EffectPhase::Started { nonce }, _) if nonce == step.process.nonce => return Ok(()),
         (EffectPhase::Started { .. }, _) => (Outcome::Unknown, None),

@@ -289,6 +289,27 @@ fn a_damaged_write_comes_back_from_a_peer_and_a_relayed_one_from_its_author() {
 }
 
 #[test]
+fn a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal() {
+    let mut network = Network::new(3);
+    network.sync_all();
+    let lost_version = network.stores[PHONE].put("limit", "max=1000").unwrap();
+    let following_version = network.stores[PHONE].put("seat", "aisle").unwrap();
+    network.try_sync(PHONE, Some(LAPTOP)).unwrap();
+    network.stores[LAPTOP].put("limit", "max=2000").unwrap();
+    damage_text(&mut network, LAPTOP, "max=1000");
+    network.sync_cloud(LAPTOP);
+    let lost = network.stores[LAPTOP].get_losses().unwrap().writes;
+    assert_eq!(lost.iter().map(|write| write.version).collect::<Vec<_>>(), [lost_version, following_version]);
+    network.try_sync(PHONE, Some(LAPTOP)).unwrap();
+    network.sync_all();
+    for store in &network.stores {
+        let mut values = read_values(store, "limit");
+        values.sort();
+        assert_eq!([values, read_values(store, "seat")], [vec!["max=1000", "max=2000"], vec!["aisle"]]);
+    }
+}
+
+#[test]
 fn writes_after_a_lost_one_still_supersede_each_other() {
     let mut network = Network::new(2);
     let lost_version = network.stores[LAPTOP].put("limit", "max=1000").unwrap();

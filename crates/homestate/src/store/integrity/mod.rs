@@ -8,13 +8,14 @@
 //!
 //! A rebuild [`salvage`]s what has no other copy, the documents and the pending writes, into a new
 //! database with an empty log. That store shows nothing until a sync has fetched the log again and
-//! [`repair`] has put the pending writes back.
+//! [`replay`] has put the pending writes back.
 
 mod cells;
 mod image;
 mod monitor;
 pub(super) mod page;
 mod repair;
+mod replay;
 mod salvage;
 pub(super) mod spare;
 pub(super) mod vfs;

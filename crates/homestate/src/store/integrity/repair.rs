@@ -1,14 +1,9 @@
 //! Verifies an open store, and takes a damaged one through its repair.
 
-use std::{collections::BTreeMap, os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
+use std::{os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
 
-use bytes::Bytes;
 use homestate_core::{
-    Version,
-    batch::Operation,
     damage::{Losses, Repair, Verification},
-    item::{Basis, PreparedWrite},
-    knowledge::VersionVector,
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -16,6 +11,7 @@ use rusqlite::Connection;
 use super::{
     image::{Image, PageSource, get_page_offset},
     page::{self, Condition},
+    replay,
     salvage::{self, Salvage},
 };
 use crate::{
@@ -23,7 +19,6 @@ use crate::{
     store::{
         database, documents,
         files::{BULK_CACHE_KIB, Files},
-        pending::{self, PendingRow},
         writer::Writer,
     },
 };
@@ -85,18 +80,23 @@ impl Store {
                 salvage::salvage_image(image, &files.directory, &files.monitor.get_witness(), &target)?;
                 return Ok(Verification {
                     repair: Some(Repair::Download),
-                    lost: predict_losses(&target)?,
+                    lost: self.predict_losses(&target)?,
                     ..verification
                 });
             }
         }
         let connection = writer.get_idle_connection()?;
         if self.is_repairing() {
-            (verification.repair, verification.lost) = (Some(Repair::Download), predict_losses(connection)?);
+            (verification.repair, verification.lost) = (Some(Repair::Download), self.predict_losses(connection)?);
         } else if verification.repair.is_none() {
             verification.lost = documents::read_document(connection, LOSSES_DOCUMENT)?.unwrap_or_default();
         }
         Ok(verification)
+    }
+
+    fn predict_losses(&self, salvaged: &Connection) -> Result<Losses> {
+        let salvage = documents::read_document(salvaged, salvage::DOCUMENT_NAME)?.unwrap_or_default();
+        replay::predict_losses(salvaged, self.get_principal().device, salvage)
     }
 
     /// Returns what the last repair could not bring back.
@@ -215,91 +215,11 @@ impl StoreTransaction<'_> {
 
     fn restore_writes(&mut self, salvage: Salvage) -> Result<Losses> {
         self.state.is_repairing = false;
-        let (connection, mut seen) = (self.connection, VersionVector::default());
-        for Version { actor, .. } in salvage.pending.iter() {
-            seen.insert(Version { actor, sequence: self.get_highest_sequence(actor)? });
-        }
-        let mut new_versions = BTreeMap::new();
-        let losses = visit_intact_transactions(connection, salvage, seen, |rows| {
-            self.restore_transaction(rows, &mut new_versions)
-        })?;
-        database::run_statement(connection, "DELETE FROM salvaged")?;
+        let losses = self.replay_writes(salvage)?;
+        database::run_statement(self.connection, "DELETE FROM salvaged")?;
         self.delete_document(salvage::DOCUMENT_NAME)?;
         self.write_document(LOSSES_DOCUMENT, &losses)?;
         self.write_document(MARKER_DOCUMENT, &())?;
         Ok(losses)
     }
-
-    /// A gap in an actor's sequences would make every replica drop an intact copy of the lost write as a
-    /// duplicate. So this device's writes after a gap get `new_versions`, and another's are left to their author.
-    fn restore_transaction(
-        &mut self,
-        rows: &[PendingRow<'_>],
-        new_versions: &mut BTreeMap<Version, Version>,
-    ) -> Result<()> {
-        let headers = rows.iter().map(PendingRow::decode_header).collect::<Result<Vec<_>>>()?;
-        let Version { actor, sequence } = headers[0].version;
-        let seen_sequence = self.get_highest_sequence(actor)?;
-        let is_own = headers[0].device == self.store.get_principal().device;
-        let mut superseded = headers.iter().flat_map(|header| &header.supersedes);
-        let keeps_versions =
-            sequence <= seen_sequence + 1 && !(is_own && superseded.any(|version| new_versions.contains_key(version)));
-        for (header, row) in headers.iter().zip(rows).filter(|(header, _)| header.version.sequence > seen_sequence) {
-            if keeps_versions {
-                self.add_pending_write(header, &row.value)?;
-            } else if is_own && header.operation != Operation::Retire {
-                let supersedes = header.supersedes.iter().map(|version| *new_versions.get(version).unwrap_or(version));
-                let write = PreparedWrite {
-                    key: header.key.to_owned(),
-                    value: (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value)),
-                    basis: Basis { supersedes: supersedes.collect(), read_position: header.read_position },
-                };
-                new_versions.insert(header.version, self.add_local_write(&write)?);
-            }
-        }
-        self.end_local_transaction()
-    }
-}
-
-/// Returns what the repair of a salvaged store loses if no other replica has it.
-fn predict_losses(connection: &Connection) -> Result<Losses> {
-    let salvage: Salvage = documents::read_document(connection, salvage::DOCUMENT_NAME)?.unwrap_or_default();
-    let confirmed = salvage.confirmed.clone();
-    visit_intact_transactions(connection, salvage, confirmed, |_| Ok(()))
-}
-
-/// Calls `visit` in arrival order with each salvaged transaction that has all its writes. Returns the
-/// pending writes that are in none of them and that `seen` does not cover.
-fn visit_intact_transactions(
-    connection: &Connection,
-    salvage: Salvage,
-    mut seen: VersionVector,
-    mut visit: impl FnMut(&[PendingRow<'_>]) -> Result<()>,
-) -> Result<Losses> {
-    let Salvage { pending, mut keys, lost_documents, is_incomplete, .. } = salvage;
-    let mut losses = Losses { records: lost_documents.into_iter().collect(), is_incomplete, ..Losses::default() };
-    let mut add_losses = |seen: &VersionVector, keys: &BTreeMap<Version, String>, Version { actor, sequence: end }| {
-        for version in (seen.get_sequence(actor) + 1..end).map(|sequence| Version { actor, sequence }) {
-            losses.add_write(version, keys.get(&version).map(String::as_str));
-        }
-    };
-    let mut rows: Vec<PendingRow<'_>> = Vec::new();
-    pending::scan_salvaged(connection, |row| {
-        let follows = |last: &PendingRow<'_>| last.id + 1 == row.id && !row.starts_transaction;
-        if !rows.last().is_some_and(follows) {
-            rows.clear();
-        }
-        // The key of a write whose transaction turns out to be broken is needed for the report.
-        keys.insert(row.version, row.decode_header()?.key.to_owned());
-        let ends_transaction = row.ends_transaction;
-        rows.push(row);
-        if ends_transaction && rows[0].starts_transaction {
-            add_losses(&seen, &keys, rows[0].version);
-            seen.extend(rows.iter().map(|row| row.version).inspect(|version| drop(keys.remove(version))));
-            visit(&std::mem::take(&mut rows))?;
-        }
-        Ok(())
-    })?;
-    pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
-    Ok(losses)
 }

@@ -1,0 +1,95 @@
+//! What the repair of a damaged store may change, given the losses that it reported.
+
+use std::ops::RangeInclusive;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Household, Status};
+use crate::connectivity::NEVER;
+use crate::history::{Operation, Replica, SyncDirection, Version};
+
+#[derive(Default)]
+pub struct Losses {
+    /// By write: the time from which a read may omit it, and whether a final state may too.
+    absences: FxHashMap<usize, (u64, bool)>,
+    /// The writes that the repair may have saved again under new versions.
+    rewritten: FxHashSet<usize>,
+    /// By key of an absent or rewritten write: the time of the first such damage.
+    damage_times_ns: FxHashMap<usize, u64>,
+    /// Each repaired store, with the time of the damage and whether it lost a write.
+    repairs: Vec<(Replica, u64, bool)>,
+}
+
+impl Losses {
+    pub fn build(household: &Household) -> Self {
+        let mut losses = Self::default();
+        for event in household.events {
+            if let Operation::DeviceRepaired { device, lost } = &event.operation {
+                losses.add_repair(household, Replica::Device(*device), lost, event.start_ns);
+                losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
+            }
+        }
+        losses
+    }
+
+    /// Any unsent write of the device may follow a lost one, and so get a new version.
+    fn add_repair(&mut self, household: &Household, store: Replica, lost: &[Version], damage_ns: u64) {
+        let upload_ns = find_last_upload(household, store, damage_ns);
+        for (index, write) in household.writes.iter().enumerate().filter(|_| !lost.is_empty()) {
+            let transaction = household.get_transaction(index);
+            let is_own = household.is_same_device(transaction.client, store);
+            if write.version.is_some_and(|version| lost.contains(&version)) {
+                let is_final = is_own || household.is_retired(transaction.client);
+                let absence = self.absences.entry(index).or_insert((damage_ns, is_final));
+                *absence = (absence.0.min(damage_ns), absence.1 || is_final);
+            } else if is_own
+                && transaction.status != Status::Rejected
+                && transaction.start_ns < damage_ns
+                && (transaction.client != store || transaction.end_ns >= upload_ns)
+            {
+                self.rewritten.insert(index);
+            } else {
+                continue;
+            }
+            let first_ns = self.damage_times_ns.entry(write.key).or_insert(damage_ns);
+            *first_ns = damage_ns.min(*first_ns);
+        }
+    }
+
+    /// `time_ns` is `NEVER` for a final state.
+    pub fn may_be_absent(&self, write: usize, time_ns: u64) -> bool {
+        let absence = self.absences.get(&write);
+        absence.is_some_and(|&(damage_ns, is_final)| damage_ns <= time_ns && (is_final || time_ns != NEVER))
+    }
+
+    pub fn iter_rewritten(&self) -> impl Iterator<Item = usize> {
+        self.rewritten.iter().copied()
+    }
+
+    /// Returns true if, by `time_ns`, a write to `key` can have a second version, or can have lost its successor.
+    pub fn is_key_affected(&self, key: usize, time_ns: u64) -> bool {
+        self.damage_times_ns.get(&key).is_some_and(|&damage_ns| damage_ns <= time_ns)
+    }
+
+    /// Returns true if `store` was damaged within `times_ns`, so that a token from before can cover a lost write.
+    pub fn has_lost_write(&self, store: Replica, times_ns: RangeInclusive<u64>) -> bool {
+        self.repairs
+            .iter()
+            .any(|(replica, damage_ns, has_lost)| *replica == store && times_ns.contains(damage_ns) && *has_lost)
+    }
+
+    /// Returns true if `store` was damaged within `times_ns`, so that it can take a resubmission for a new action.
+    pub fn may_have_lost_action(&self, store: Replica, times_ns: RangeInclusive<u64>) -> bool {
+        self.repairs.iter().any(|(replica, damage_ns, _)| *replica == store && times_ns.contains(damage_ns))
+    }
+}
+
+/// Returns the start of the last upload of `store` that completed before `time_ns`, or 0 if a restore may have lost it.
+fn find_last_upload(household: &Household, store: Replica, time_ns: u64) -> u64 {
+    let uploads = household.events.iter().filter(|event| {
+        matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
+            if Replica::Device(device) == store && direction != SyncDirection::Download)
+    });
+    let is_restored = household.lost_intervals_ns.iter().any(|&[_, restore_ns]| restore_ns < time_ns);
+    uploads.filter(|event| event.end_ns < time_ns && !is_restored).map(|event| event.start_ns).max().unwrap_or(0)
+}

@@ -1,0 +1,76 @@
+//! Damage to a device's store, and what its application does after the repair.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use homestate::{Error, action::ActionState::Refused};
+use homestate_check::history::Operation;
+use homestate_core::Error::NotFound;
+use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{choose, cloud::Cloud, household::Household};
+use crate::fleet::household::convert_version;
+
+/// Parts of the rows that have no other copy: unsent writes, actions and escrow counters.
+const TARGETS: [&[u8]; 5] = [b"rule/", b"note/", b"action/", b"\0action", b"escrow"];
+
+/// Cuts the database, overwrites a range of it, or overwrites a few bytes at one of the `TARGETS`.
+fn damage_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
+    let target = choose(random, &TARGETS);
+    let offsets: Vec<_> = memchr::memmem::find_iter(bytes, target).collect();
+    let (start, max_length) = match offsets.choose(random).filter(|_| random.random()) {
+        Some(&offset) => (offset, 20),
+        None if random.random_bool(0.2) => return bytes.truncate(random.random_range(0..bytes.len())),
+        None => (random.random_range(0..bytes.len()), 10_000),
+    };
+    let end = bytes.len().min(start + random.random_range(1..max_length));
+    random.fill(&mut bytes[start..end]);
+}
+
+impl Household {
+    pub(super) fn damage_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        let is_removed = self.history.outcomes.removed_devices.contains(&self.devices[index].get_id());
+        if is_removed || self.may_hold_only_copy(cloud)? {
+            return Ok(());
+        }
+        self.history.count_event("device.damage");
+        self.device_restore_ms = Some(cloud.now_ms);
+        self.close_connections(|connection| connection.involves_device(index));
+        let (device, random) = (&mut self.devices[index], &mut self.random);
+        device.damage_ns = Some(self.history.read_clock_ns());
+        device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
+        // A refusal that the store has lost is not final, so the application does not repeat such an action.
+        let store = &device.store;
+        let is_refused =
+            |request_id: &str| store.get_action_status(request_id).is_ok_and(|status| status.state == Refused);
+        device.submitted.retain(|(action, _)| !is_refused(&action.request_id));
+        device.salvage_store(random.random(), |bytes| damage_bytes(bytes, random))
+    }
+
+    /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
+    pub(super) fn check_repair(&mut self, cloud: &Cloud, index: usize) -> Result<()> {
+        let device = &mut self.devices[index];
+        let Some(damage_ns) = device.damage_ns.take_if(|_| !device.store.is_repairing()) else { return Ok(()) };
+        let losses = device.store.get_losses()?;
+        self.history.log(format_args!("the repair of {:?} lost {losses}", device.get_replica()));
+        if !losses.is_empty() {
+            let versions = losses.writes.iter().map(|write| convert_version(write.version)).collect();
+            self.history
+                .record_since(damage_ns, Operation::DeviceRepaired { device: device.history_index, lost: versions });
+        }
+        if losses.write_count > 0 {
+            self.history.count_event("device.lost_writes");
+            // A put is refused if its token names a lost write.
+            device.reads.clear();
+        }
+        let submitted = device.submitted.iter().map(|(_, description)| description.id);
+        for id in submitted.chain(device.held.keys().copied()).collect::<BTreeSet<_>>() {
+            if let Err(Error::Core(NotFound(_))) = self.devices[index].store.get_action_status(&id.to_string()) {
+                ensure!(!losses.is_empty(), "the repair lost action {id}, and reported no loss");
+                self.history.count_event("device.lost_action");
+                self.build_client(cloud, index, None).resubmit_action(id)?;
+            }
+        }
+        self.devices[index].record_decisions(&mut self.history)
+    }
+}

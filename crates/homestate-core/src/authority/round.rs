@@ -105,24 +105,19 @@ impl<'a> Evaluator<'a> {
         if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
             return Ok(());
         }
-        let mut overflow = contract::ServiceWatches::default();
-        if watches.has_overflow(now_ms) {
-            let (user_keys, mut oldest_read) = (SelectorSet { prefixes: vec![""], ..Default::default() }, u64::MAX);
-            overlay.visit_headers(&user_keys, |header| {
-                if header.device != DeviceId::CLOUD {
-                    oldest_read = oldest_read.min(header.read_position);
-                }
-            });
-            overflow = watches.load_overflow(overlay, oldest_read, now_ms)?;
-        }
-        let mut request_ids = std::collections::BTreeSet::new();
-        for watches in [&*watches, &overflow] {
-            overlay.visit_headers(&watches.build_selectors(), |header| {
-                request_ids.extend(watches.find_contested(header).map(str::to_owned));
-            });
+        let (user_keys, mut oldest_read) = (SelectorSet { prefixes: vec![""], ..Default::default() }, u64::MAX);
+        overlay.visit_headers(&user_keys, |header| {
+            if header.device != DeviceId::CLOUD {
+                oldest_read = oldest_read.min(header.read_position);
+            }
+        });
+        if oldest_read == u64::MAX {
+            return Ok(());
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            request_ids.iter().try_for_each(|request_id| watches.mark_contested(overlay, request_id))
+            watches.mark_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
+                overlay.visit_headers(selectors, visit)
+            })
         })
     }
 

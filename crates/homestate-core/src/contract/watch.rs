@@ -2,7 +2,9 @@
 //!
 //! The reads of the service's last commits are a ring of system items, so that a commit rewrites one
 //! slot and a new leader finds them. The authority compares them with the headers of the devices' writes.
-//! A watch that loses its slot before it expires moves to a queue, which only a write with an older read loads.
+//! A watch that loses its slot before it expires moves to a queue, which only a write with an older read scans.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,8 @@ const VERSION_1_SLOT_COUNT: usize = 128;
 const WATCH_COUNT_KEY: &str = "\0watch";
 /// Holds [`Overflow`]. The key of a queued watch appends its index.
 const OVERFLOW_KEY: &str = "\0watch-overflow";
+/// Bounds the queued watches that are in memory at once.
+const OVERFLOW_PAGE_LENGTH: usize = 256;
 /// Longer reads are watched as their common prefix, which may mark an action that was not contested.
 const MAX_WATCHED_NAME_BYTES: usize = 16 << 10;
 
@@ -186,41 +190,53 @@ impl ServiceWatches {
     }
 
     /// Reports whether an unexpired watch has left the ring.
-    pub fn has_overflow(&self, now_ms: i64) -> bool {
+    fn has_overflow(&self, now_ms: i64) -> bool {
         self.overflow.end_index > 0 && now_ms.saturating_sub(self.overflow.committed_at_ms) <= WATCH_DURATION_MS
     }
 
-    /// Returns the watches outside the ring whose commits a reader at `read_position` had not seen.
-    pub fn load_overflow(&self, view: &mut dyn ItemView, read_position: Position, now_ms: i64) -> Result<Self> {
-        let mut watches = Vec::new();
-        for index in (self.overflow.first_index..self.overflow.end_index).rev() {
-            let mut unseen = read_watches(view, &Overflow::build_key(index))?;
-            unseen.retain(|watch| watch.position >= read_position && !watch.is_expired(now_ms));
-            if unseen.is_empty() {
-                break;
-            }
-            watches.extend(unseen.into_iter().map(|watch| (index, watch)));
-        }
-        Ok(Self { watches, ..Self::default() })
-    }
-
-    pub fn build_selectors(&self) -> SelectorSet<'_> {
-        SelectorSet::for_reads(self.watches.iter().flat_map(|(_, watch)| &watch.reads))
-    }
-
-    /// Returns the request ids of the actions that `write` contests.
-    pub fn find_contested<'a>(&'a self, write: &WriteHeader<'_>) -> impl Iterator<Item = &'a str> {
-        let is_contested = move |watch: &&Watch| write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1);
-        self.watches.iter().map(|(_, watch)| watch).filter(is_contested).map(|watch| watch.request_id.as_str())
-    }
-
-    /// Marks the action in its record, and stops watching it.
-    pub fn mark_contested(&mut self, transaction: &mut dyn Transaction, request_id: &str) -> Result<()> {
-        self.watches.retain(|(_, watch)| watch.request_id != request_id);
-        let id = ActionId::new(request_id, DeviceId::CLOUD);
-        let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) else {
-            return Ok(());
+    /// Marks the actions that the new writes of `transaction` contest, and stops watching them. `oldest_read` is the
+    /// lowest read position among those writes, and `visit_writes` visits the ones that match its selectors.
+    pub fn mark_contested<T: Transaction>(
+        &mut self,
+        transaction: &mut T,
+        oldest_read: Position,
+        now_ms: i64,
+        visit_writes: impl Fn(&T, &SelectorSet<'_>, &mut dyn FnMut(&WriteHeader<'_>)),
+    ) -> Result<()> {
+        let is_unseen = |watch: &Watch| watch.position >= oldest_read && !watch.is_expired(now_ms);
+        let find_contested = |transaction: &T, mut watches: Vec<&Watch>| {
+            let mut request_ids = BTreeSet::new();
+            let selectors = SelectorSet::for_reads(watches.iter().flat_map(|watch| &watch.reads));
+            visit_writes(transaction, &selectors, &mut |write| {
+                let is_contested =
+                    |watch: &mut &Watch| write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1);
+                request_ids.extend(watches.extract_if(.., is_contested).map(|watch| watch.request_id.clone()));
+            });
+            request_ids
         };
-        apply_transition(transaction, &id, record, Transition::Contest).map(drop)
+        let unseen = self.watches.iter().map(|(_, watch)| watch).filter(|watch| is_unseen(watch));
+        let mut request_ids = find_contested(transaction, unseen.collect());
+        self.watches.retain(|(_, watch)| !request_ids.contains(&watch.request_id));
+        // Newest first, up to the first watch that every writer had seen.
+        let mut indexes = (self.overflow.first_index..self.overflow.end_index).rev();
+        let mut has_more = self.has_overflow(now_ms);
+        while has_more {
+            let mut page = Vec::new();
+            while has_more && page.len() < OVERFLOW_PAGE_LENGTH {
+                let previous_length = page.len();
+                if let Some(index) = indexes.next() {
+                    page.extend(read_watches(transaction, &Overflow::build_key(index))?.into_iter().filter(is_unseen));
+                }
+                has_more = page.len() > previous_length;
+            }
+            request_ids.extend(find_contested(transaction, page.iter().collect()));
+        }
+        for request_id in request_ids {
+            let id = ActionId::new(&request_id, DeviceId::CLOUD);
+            if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) {
+                apply_transition(transaction, &id, record, Transition::Contest)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -116,7 +116,7 @@ fn service_action_is_watched_for_a_week_however_many_follow_it() {
     submit(&mut world, "seen", "rule/");
     world.sync(PHONE);
     submit(&mut world, "trip", "rule/");
-    (0..MAX_WATCHED_ACTIONS + 2).for_each(|index| submit(&mut world, &index.to_string(), "timer/"));
+    (0..2 * MAX_WATCHED_ACTIONS).for_each(|index| submit(&mut world, &index.to_string(), "timer/"));
     let get_flags = |world: &mut World, index| {
         world.get_store(index).put("rule/flights", "no red-eye").unwrap();
         [index, LAPTOP].into_iter().for_each(|index| world.sync(index));

@@ -7,6 +7,7 @@ mod postgres;
 mod report;
 mod work;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -63,6 +64,12 @@ struct Arguments {
     client_count: usize,
     #[arg(long, default_value_t = 10.0)]
     gate_duration_s: f64,
+    /// homestate's gate clients have no store, and wait this long before each action. For profiles and scaling tests.
+    #[arg(long, value_name = "DELAY_MS")]
+    thin_clients: Option<u64>,
+    /// The cores of each server. Defaults to the workload's.
+    #[arg(long)]
+    server_core_count: Option<NonZeroUsize>,
     /// The directory with the `homestate` and `homestate-sim` binaries.
     #[arg(long, env = "HOMESTATE_BIN", value_name = "DIR")]
     homestate_bin: Option<PathBuf>,
@@ -147,7 +154,7 @@ fn main() -> Result<()> {
         ensure!(value.is_finite() && value > 0.0, "{name} is {value}, expected a number above 0");
     }
     let work = Work::load(&arguments.workload, arguments.scale)?;
-    let cores = Cores::assign(work.workload.servers.cores_each)?;
+    let cores = Cores::assign(arguments.server_core_count.map_or(work.workload.servers.cores_each, usize::from))?;
     os::restrict_cores(&cores.clients)?;
     let environment = Environment { arguments, cores, work };
     let report = tokio::runtime::Runtime::new()?.block_on(async {

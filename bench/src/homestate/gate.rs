@@ -15,6 +15,7 @@ use homestate_sim::fleet::os;
 use tokio::process::{Child, Command};
 
 use super::find_program;
+use super::thin_client::ThinClient;
 use crate::gate::{self, AMOUNT, BUDGET_LIMIT, ITEM_COUNT, Servers};
 use crate::report::Measurements;
 use crate::{Environment, SERVER_COUNT};
@@ -71,6 +72,11 @@ impl Servers for Cluster {
     }
 }
 
+fn build_action(request_id: &str, reads: Vec<ReadToken>) -> Action {
+    let spend = Some(Spend { budget: BUDGET_NAME.into(), amount: AMOUNT });
+    Action { reads, spend, ..Action::new(request_id, "booking") }
+}
+
 struct GateClient {
     device: Device,
     keys: Vec<String>,
@@ -109,11 +115,7 @@ impl GateClient {
 
     async fn run_action(&self, reads: Vec<ReadToken>) -> Result<ActionStatus> {
         let request_id = self.commit_count.to_string();
-        self.device.submit_action(Action {
-            reads,
-            spend: Some(Spend { budget: BUDGET_NAME.into(), amount: AMOUNT }),
-            ..Action::new(&request_id, "booking")
-        })?;
+        self.device.submit_action(build_action(&request_id, reads))?;
         Ok(tokio::time::timeout(STATE_TIMEOUT, self.device.wait_for_decision(&request_id)).await??)
     }
 
@@ -140,6 +142,26 @@ impl gate::Client for GateClient {
     }
 }
 
+/// Thin clients commit in place of the devices, which then catch up.
+async fn measure_thin_clients(
+    environment: &Environment,
+    cluster: &Cluster,
+    clients: &mut [GateClient],
+    delay: Duration,
+) -> Result<Measurements> {
+    clients.iter().for_each(|client| client.device.stop_background_sync());
+    let action = build_action("template", Vec::new());
+    let connections = clients.iter().map(|client| ThinClient::connect(&client.device, &client.keys, &action, delay));
+    let mut thin_clients = try_join_all(connections).await?;
+    let measurements = gate::measure_commits(environment, cluster, &mut thin_clients).await?;
+    for (client, thin_client) in clients.iter_mut().zip(thin_clients) {
+        client.commit_count = thin_client.commit_count;
+        client.device.start_background_sync();
+    }
+    try_join_all(clients.iter().map(|client| client.device.sync())).await?;
+    Ok(measurements)
+}
+
 pub async fn run_gate(environment: &Environment) -> Result<Measurements> {
     let data_directory = environment.create_data_directory()?;
     // Device stores are memory-backed, so that they do not compete for the servers' disk.
@@ -147,7 +169,10 @@ pub async fn run_gate(environment: &Environment) -> Result<Measurements> {
     let cluster = Cluster::start(environment, &data_directory.path().join("cluster")).await?;
     let create_client = |index| GateClient::create(environment, &cluster.admin, device_directory.path(), index);
     let mut clients = try_join_all((0..environment.arguments.client_count).map(create_client)).await?;
-    let measurements = gate::measure_commits(environment, &cluster, &mut clients).await?;
+    let measurements = match environment.arguments.thin_clients.map(Duration::from_millis) {
+        Some(delay) => measure_thin_clients(environment, &cluster, &mut clients, delay).await?,
+        None => gate::measure_commits(environment, &cluster, &mut clients).await?,
+    };
     try_join_all(clients.into_iter().map(GateClient::verify_state)).await?;
     cluster.stop().await?;
     Ok(measurements)

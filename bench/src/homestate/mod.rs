@@ -1,6 +1,7 @@
 //! homestate itself, through its release binaries and the device library.
 
 mod gate;
+mod thin_client;
 
 pub use gate::run_gate;
 

@@ -17,9 +17,11 @@ use crate::{
 
 const CHUNK_BYTES: usize = 4 << 20;
 /// A household is backed up in full again once its chunks are this many times its stored size,
-/// which bounds the time of a restore and the age of deleted values in new backups.
+/// which bounds the time of a restore.
 const MAX_CHAIN_AMPLIFICATION: u64 = 2;
 const MAX_INCREMENT_COUNT: usize = 256;
+/// No backup reuses an older object, because it may hold values that have since been deleted.
+const MAX_REUSE_AGE_MS: u64 = 30 * 24 * 3600 * 1000;
 
 impl Repository {
     /// Uploads what the shard has gained since its newest backup here, or everything if `is_full`, and returns the
@@ -129,7 +131,7 @@ impl Repository {
         uploaded_bytes: &mut u64,
     ) -> Result<HouseholdBackup> {
         let (id, mut reader, mut chunks) = (household.get_id(), IncrementReader::new(0, true), Vec::new());
-        if let Some(previous) = previous {
+        if let Some(previous) = previous.filter(|previous| !is_expired(previous, sequence)) {
             let (previous_head, handle) = (previous.head, household.clone());
             if previous_head == household.get_head() {
                 return Ok(previous);
@@ -177,6 +179,14 @@ async fn start_session(target: &impl LedShard, session: ArchiveSession, manifest
         true => Ok(()),
         false => Err(target.build_interruption("its archive was stopped or replaced")),
     }
+}
+
+/// `sequence` is the Unix time of the new backup. The limit varies by household, so that they do not all expire at once.
+fn is_expired(previous: &HouseholdBackup, sequence: u64) -> bool {
+    let max_age_ms = MAX_REUSE_AGE_MS - previous.id.suffix % (MAX_REUSE_AGE_MS / 2);
+    let directory = locate_data(previous.id.shard);
+    let mut names = previous.iter_objects().filter_map(|object| directory.parse_name(&object.name));
+    names.any(|[written_at_ms, _]| sequence.saturating_sub(written_at_ms) > max_age_ms)
 }
 
 fn is_extensible(previous: &HouseholdBackup, stored_bytes: u64) -> bool {

@@ -59,6 +59,24 @@ async fn backups_to_s3_are_incremental() {
 }
 
 #[tokio::test]
+async fn a_superseded_value_leaves_the_backups_of_an_idle_household() {
+    let directory = TempDir::new().unwrap();
+    let mut node = Node::with_household(&open_directory(&directory));
+    let count_bytes = || list_files(directory.path()).iter().map(|path| path.metadata().unwrap().len()).sum::<u64>();
+    node.write_items(0..20, 10_000);
+    node.back_up().await;
+    node.write_items(0..20, 10);
+    node.compact_household();
+    for (day, is_value_kept) in [(1, true), (14, true), (31, false)] {
+        node.clock_offset_ms = day * 24 * 3600 * 1000;
+        node.back_up().await;
+        node.prune_backups(1).await;
+        assert_eq!(count_bytes() > 100_000, is_value_kept, "day {day}: {} bytes", count_bytes());
+    }
+    Node::new(&node.repository).restore(&node.expected).await;
+}
+
+#[tokio::test]
 async fn a_backup_neither_follows_a_concurrent_one_nor_extends_another_log() {
     let directory = TempDir::new().unwrap();
     let [mut node, mut forked] = [(); 2].map(|()| Node::with_household(&open_directory(&directory)));

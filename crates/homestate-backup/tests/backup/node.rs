@@ -38,6 +38,7 @@ pub fn open_directory(directory: &TempDir) -> Repository {
 pub struct Node {
     directory: TempDir,
     pub cluster: ClusterId,
+    pub clock_offset_ms: u64,
     pub repository: Repository,
     pub storage: Storage,
     /// The reference for `HOUSEHOLD`.
@@ -69,7 +70,7 @@ impl LedShard for Node {
     }
 
     fn get_time_ms(&self) -> Result<i64> {
-        Ok(read_clock_ms() as i64)
+        Ok((read_clock_ms() + self.clock_offset_ms) as i64)
     }
 
     async fn confirm_leadership(&self) -> Result<()> {
@@ -120,10 +121,21 @@ impl Node {
         let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
         storage.advance(SHARD, 1);
         let (cluster, remaining_entry_count) = (rand::random(), usize::MAX.into());
-        let (expected, pause, beginning) = Default::default();
+        let (expected, pause, beginning, clock_offset_ms) = Default::default();
         let (stream, repository) =
             ((StreamWriter::new(repository.clone()), Collector::default()).into(), repository.clone());
-        Self { directory, cluster, repository, storage, expected, remaining_entry_count, pause, beginning, stream }
+        Self {
+            directory,
+            cluster,
+            clock_offset_ms,
+            repository,
+            storage,
+            expected,
+            remaining_entry_count,
+            pause,
+            beginning,
+            stream,
+        }
     }
 
     /// Returns a node whose household has one enrolled device.

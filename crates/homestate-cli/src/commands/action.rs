@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use homestate_api::{
     Action, ActionList, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListActions, Outcome,
-    RefundAction, Report, ReportOutcome, StreamEffects, SubmitAction, parse_json,
+    RefundAction, Report, ReportOutcome, ShowPolicy, StreamEffects, SubmitAction, parse_json,
 };
+use homestate_core::contract::Executor;
 
 use crate::{
     exec::ExecArgs,
@@ -79,8 +80,12 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs) -> R
         ActionCommand::Submit { file, offline, timeout, exec } => {
             let action: Action = read_json(&file, "action")?;
             let filter = StreamEffects { request_id: Some(action.request_id.clone()), kind: None };
+            let (target, command) = (open_target()?, exec.build_command());
+            if command.is_some() && lacks_executor(&target, &action).await? {
+                eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");
+            }
             let request = SubmitAction { action, offline, timeout_s: timeout.map(|timeout| timeout.as_secs_f64()) };
-            open_target()?.call_with_handler(request, exec.build_command(), filter).await?
+            target.call_with_handler(request, command, filter).await?
         }
         ActionCommand::Explain { file } => {
             let action = read_json(&file, "action")?;
@@ -109,6 +114,12 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs) -> R
         ActionState::Refused => 4,
     };
     Ok(output)
+}
+
+/// Reports whether neither `action` nor its kind's policy names an executor.
+async fn lacks_executor(target: &Target, action: &Action) -> Result<bool> {
+    Ok(action.executor == Executor::Default
+        && target.call(ShowPolicy {}).await?.take_kind(&action.kind).is_none_or(|kind| kind.executor.is_none()))
 }
 
 async fn list_all_actions(target: &Target) -> Result<ActionList> {

@@ -60,6 +60,22 @@ fn held_action_waits_for_a_handler_and_can_be_cancelled() {
 }
 
 #[test]
+fn handler_of_an_action_that_names_no_executor_gets_a_warning() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for (request_id, executor, has_warning) in
+        [("a", None, true), ("b", Some("none"), false), ("c", Some("device"), false)]
+    {
+        let mut action = json!({ "request_id": request_id, "kind": "note" });
+        executor.into_iter().for_each(|executor| action["executor"] = executor.into());
+        let result = laptop.submit_action(&action, &["--exec", RECORDING_HANDLER]);
+        result.expect_json(0);
+        assert_eq!(result.stderr.contains("--exec does not run"), has_warning, "{}", result.stderr);
+    }
+    assert_eq!(fixture.read_effects(), ["c"]);
+}
+
+#[test]
 fn outcomes_reports_and_refunds_settle_the_budget() {
     let fixture = Fixture::start();
     let [laptop] = fixture.join_owners(["laptop"]);

@@ -71,8 +71,9 @@ fn get_boot_id() -> u128 {
 
 #[cfg(any(target_os = "macos", target_os = "ios"))]
 fn read_boot_uuid() -> Option<String> {
-    use sysctl::Sysctl;
-    sysctl::Ctl::new("kern.bootsessionuuid").and_then(|control| control.value_string()).ok()
+    use sysctl::{Ctl, CtlType, Sysctl};
+    // With the type given, the crate does not ask the kernel for it, which a sandbox may refuse.
+    Ctl::new_with_type("kern.bootsessionuuid", CtlType::String, "A").and_then(|control| control.value_string()).ok()
 }
 
 #[cfg(not(any(target_os = "macos", target_os = "ios")))]

@@ -99,6 +99,20 @@ device.sync()
         assert os.path.isdir(reopened.get_status().guard_directory or "")
 
 
+def test_close_releases_the_store_while_a_forked_child_lives(laptop: Device) -> None:
+    script = """
+reader, writer = os.pipe()
+if os.fork() == 0:
+    os.close(writer)
+    os.read(reader, 1)
+    os._exit(0)
+device.close()
+homestate.Device('laptop').put('after', 'close')
+print('reopened')
+"""
+    assert "reopened" in run_script(laptop, script)
+
+
 @pytest.mark.parametrize(
     ("text", "expected"),
     [

@@ -40,6 +40,20 @@ The pickle needed a hand-written encoder, an `unsafe` entry point and a raw devi
 
 The guess that `get` would gain too was wrong. The pickle was not measured again in this run; relative to the generated code it was faster still. PyO3 would be a second binding layer beside UniFFI, and was not built.
 
+Later, against the pickle of 0.1.0 itself. Release builds, 20,000 items of 250 bytes, thread CPU time in us, the fastest call of
+at least four alternating runs, load average about 65. Medians varied by a factor of two between runs.
+
+| | get | list of 20 | of 1,000 | of 20,000 |
+|---|---|---|---|---|
+| 0.1.0 | 4 | 66 | 1,464 | 58,300 |
+| `rmp-serde` of the UniFFI records | 17 | 82 | 2,210 | 70,200 |
+| Returned without UniFFI's loop over the bytes of a `Vec<u8>` | 16 | 78 | 2,145 | 77,900 |
+| Also encoded straight from the store's items, into one buffer | 16 | 75 | 1,819 | 62,600 |
+
+The suspected cause, JSON as text, is not on this path. The byte loop led the profile at 6.5%, yet removing it gained
+little: the copies of every value made the allocator return and fault its pages on each call. The 12 us that remain in `get`
+are UniFFI's generated call. Callgrind could not be used: `rustix` crashes under it when it looks for the vDSO.
+
 ## JSON through MCP
 
 The SDK parses a tool's arguments into `serde_json::Value`, which rounds numbers and fails on a lone surrogate before the request's id is known. `arbitrary_precision` would change every crate in the workspace and still reorder keys, so it was not tried. The transport removes the arguments as text before the SDK parses the message, and adds `structuredContent` as text afterwards.

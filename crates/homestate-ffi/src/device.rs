@@ -57,7 +57,7 @@ async fn close_device(device: homestate::Device) {
 }
 
 impl Device {
-    fn get_handle(&self) -> Result<homestate::Device> {
+    pub(crate) fn get_handle(&self) -> Result<homestate::Device> {
         self.process.require_current()?;
         match &*self.state.lock() {
             State::Open(device) => Ok(device.clone()),

@@ -1,16 +1,14 @@
 //! The records of items and of synchronization.
 
 use homestate::ReadToken;
-use serde::Serialize;
 
 use crate::error::Result;
 
-#[derive(uniffi::Record, Serialize)]
+#[derive(uniffi::Record)]
 pub struct ItemVersion {
     pub version: String,
     pub device: String,
     /// Absent for a delete.
-    #[serde(with = "serde_bytes")]
     pub value: Option<Vec<u8>>,
     /// The write has reached the cloud.
     pub synced: bool,
@@ -19,7 +17,7 @@ pub struct ItemVersion {
 }
 
 /// An absent item has no versions, and an item in conflict has several.
-#[derive(uniffi::Record, Serialize)]
+#[derive(uniffi::Record)]
 pub struct Item {
     pub key: String,
     pub conflict: bool,
@@ -41,7 +39,7 @@ impl Item {
     }
 }
 
-#[derive(uniffi::Record, Serialize)]
+#[derive(uniffi::Record)]
 pub struct ItemList {
     pub items: Vec<Item>,
     /// The read of the whole prefix.

@@ -1,40 +1,129 @@
 //! Reads whose result is MessagePack, for the Python package.
 //!
 //! UniFFI's generated Python decodes a record field by field in the interpreter, and `msgpack` decodes
-//! it in C (see `journal/interfaces.md`). A record is an array of its fields.
+//! it in C (see `journal/interfaces.md`). A record is an array of the fields of its type in [`crate::item`].
 
-use serde::Serialize;
+use std::fmt::{Display, Write};
+
+use homestate::{Item, ItemPage, PageRequest, ReadToken};
+use rmp::encode::{self, ByteBuf};
+use uniffi::{Lower, MetadataBuffer, RustBuffer, TypeId};
 
 use crate::{Device, HomestateError, error::Result};
 
-fn pack_record(record: &impl Serialize) -> Result<Vec<u8>> {
-    rmp_serde::to_vec(record).map_err(|error| HomestateError::Internal(error.to_string()))
+const LENGTH_BYTES: usize = size_of::<i32>();
+/// An estimate of an item's packed size without its key and values.
+const ITEM_OVERHEAD_BYTES: usize = 192;
+
+/// Foreign code sees a `Vec<u8>`. UniFFI copies one of those byte by byte, so this is built in its encoding: a big-endian
+/// length, then the bytes.
+pub struct PackedRecord(Vec<u8>);
+
+// SAFETY: `Packer::finish` produces the encoding of the type that `TYPE_ID_META` declares.
+unsafe impl<Tag> Lower<Tag> for PackedRecord {
+    type FfiType = RustBuffer;
+
+    fn lower(record: Self) -> RustBuffer {
+        RustBuffer::from_vec(record.0)
+    }
+
+    fn write(record: Self, buffer: &mut Vec<u8>) {
+        buffer.extend(record.0);
+    }
+}
+
+impl<Tag> TypeId<Tag> for PackedRecord {
+    const TYPE_ID_META: MetadataBuffer = <Vec<u8> as TypeId<Tag>>::TYPE_ID_META;
+}
+
+uniffi::derive_ffi_traits!(impl<Tag> LowerReturn<Tag> for PackedRecord);
+
+/// Writes straight from the store's items. Its buffer cannot fail, so the encoder's results are dropped.
+struct Packer {
+    buffer: ByteBuf,
+    text: String,
+}
+
+impl Packer {
+    fn for_items(items: &[Item]) -> Self {
+        let count_bytes = |item: &Item| {
+            ITEM_OVERHEAD_BYTES + 2 * item.key.len() + item.iter_values().map(|value| value.len()).sum::<usize>()
+        };
+        let mut bytes = Vec::with_capacity(ITEM_OVERHEAD_BYTES + items.iter().map(count_bytes).sum::<usize>());
+        bytes.resize(LENGTH_BYTES, 0);
+        Self { buffer: bytes.into(), text: String::with_capacity(ITEM_OVERHEAD_BYTES) }
+    }
+
+    fn write_text(&mut self, value: impl Display) {
+        self.text.clear();
+        _ = write!(self.text, "{value}");
+        _ = encode::write_str(&mut self.buffer, &self.text);
+    }
+
+    fn write_item(&mut self, item: &Item, token: &ReadToken) {
+        _ = encode::write_array_len(&mut self.buffer, 4);
+        _ = encode::write_str(&mut self.buffer, &item.key);
+        _ = encode::write_bool(&mut self.buffer, item.is_conflict());
+        _ = encode::write_array_len(&mut self.buffer, item.versions.len() as u32);
+        for live in &item.versions {
+            _ = encode::write_array_len(&mut self.buffer, 5);
+            self.write_text(live.version);
+            self.write_text(live.device);
+            match &live.value {
+                Some(value) => _ = encode::write_bin(&mut self.buffer, value),
+                None => _ = encode::write_nil(&mut self.buffer),
+            }
+            _ = encode::write_bool(&mut self.buffer, live.position.is_some());
+            _ = encode::write_sint(&mut self.buffer, live.timestamp_ms);
+        }
+        self.write_text(token);
+    }
+
+    fn finish(self) -> Result<PackedRecord> {
+        let mut bytes = self.buffer.into_vec();
+        let length = i32::try_from(bytes.len() - LENGTH_BYTES)
+            .map_err(|_| HomestateError::InvalidInput("the result exceeds 2 GiB; read it in pages".to_owned()))?;
+        bytes[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+        Ok(PackedRecord(bytes))
+    }
+}
+
+fn pack_page(page: &ItemPage) -> Result<PackedRecord> {
+    let mut packer = Packer::for_items(&page.items);
+    _ = encode::write_array_len(&mut packer.buffer, 2);
+    _ = encode::write_array_len(&mut packer.buffer, page.items.len() as u32);
+    page.items.iter().for_each(|item| packer.write_item(item, &page.get_item_token(item)));
+    packer.write_text(&page.token);
+    packer.finish()
 }
 
 #[uniffi::export]
 impl Device {
     /// `get_item` as MessagePack.
-    pub fn get_packed_item(&self, key: String) -> Result<Vec<u8>> {
-        pack_record(&self.get_item(key)?)
+    pub fn get_packed_item(&self, key: String) -> Result<PackedRecord> {
+        let read = self.get_handle()?.get(&key)?;
+        let mut packer = Packer::for_items(std::slice::from_ref(&read.item));
+        packer.write_item(&read.item, &read.token);
+        packer.finish()
     }
 
     /// `list_items` as MessagePack.
-    pub fn list_packed_items(&self, prefix: String) -> Result<Vec<u8>> {
-        pack_record(&self.list_items(prefix)?)
+    pub fn list_packed_items(&self, prefix: String) -> Result<PackedRecord> {
+        pack_page(&self.get_handle()?.list(&prefix)?)
     }
 
     /// `list_item_page` as MessagePack.
-    pub fn list_packed_item_page(&self, prefix: String, after_key: Option<String>, limit: u32) -> Result<Vec<u8>> {
-        pack_record(&self.list_item_page(prefix, after_key, limit)?)
+    pub fn list_packed_item_page(&self, prefix: String, after_key: Option<String>, limit: u32) -> Result<PackedRecord> {
+        pack_page(&self.get_handle()?.list_page(&prefix, &PageRequest { after_key, limit: Some(limit as usize) })?)
     }
 
     /// `list_conflict_page` as MessagePack.
-    pub fn list_packed_conflict_page(&self, after_key: Option<String>, limit: u32) -> Result<Vec<u8>> {
-        pack_record(&self.list_conflict_page(after_key, limit)?)
+    pub fn list_packed_conflict_page(&self, after_key: Option<String>, limit: u32) -> Result<PackedRecord> {
+        pack_page(&self.get_handle()?.list_conflicts("", &PageRequest { after_key, limit: Some(limit as usize) })?)
     }
 
     /// `list_conflicts` as MessagePack.
-    pub fn list_packed_conflicts(&self) -> Result<Vec<u8>> {
-        pack_record(&self.list_conflicts()?)
+    pub fn list_packed_conflicts(&self) -> Result<PackedRecord> {
+        pack_page(&self.get_handle()?.list_conflicts("", &PageRequest::default())?)
     }
 }

@@ -12,6 +12,8 @@ use crate::{Error, Result, limits};
 
 const VERSION_1_PREFIX: &str = "r1";
 const VERSION_2_PREFIX: &str = "r2";
+/// A listing formats a token for each item, and this size needs no reallocation.
+const TYPICAL_DOCUMENT_BYTES: usize = 128;
 /// In the order of their codes. Version 1 stored only the conflict flag, which is the code's lowest bit.
 const COVERAGES: [Coverage; 3] = [Coverage::AllItems, Coverage::Conflicts, Coverage::NoItems];
 
@@ -32,9 +34,10 @@ impl<'de> Deserialize<'de> for Read {
 impl fmt::Display for ReadToken {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { read, point: ReadPoint { origin, knowledge, journal_range } } = self;
+        let buffer = Vec::with_capacity(TYPICAL_DOCUMENT_BYTES);
         let (prefix, document) = match origin {
-            None => (VERSION_1_PREFIX, postcard::to_stdvec(&(read, knowledge))),
-            Some(origin) => (VERSION_2_PREFIX, postcard::to_stdvec(&(origin, read, knowledge, journal_range))),
+            None => (VERSION_1_PREFIX, postcard::to_extend(&(read, knowledge), buffer)),
+            Some(origin) => (VERSION_2_PREFIX, postcard::to_extend(&(origin, read, knowledge, journal_range), buffer)),
         };
         let mut bytes = document.map_err(|_| fmt::Error)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());

@@ -91,6 +91,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// A group starts only when all its first voters have answered, so each node that may be chosen must be up.
+    pub fn find_node_blocking_new_shards(&self) -> Option<NodeId> {
+        self.nodes.iter().find(|node| !node.up && node.state == NodeState::Active).map(|node| node.id)
+    }
+
     /// A node with no report is down.
     pub fn from_reports(map: &ClusterMap, reports: &[NodeReport]) -> Self {
         let mut leaders = BTreeMap::<ShardId, &ReplicaStatus>::new();
@@ -101,11 +106,21 @@ impl ClusterStatus {
             }
         }
         let reports: BTreeMap<_, _> = reports.iter().map(|report| (report.node, report)).collect();
-        // A leader lists a voter as ready until it times out, so the voter must have reported too.
-        let keeps_quorum = |leader: &ReplicaStatus, stopped: Option<NodeId>| {
-            let is_running = |voter: &&NodeId| reports.contains_key(voter) && Some(**voter) != stopped;
-            leader.ready_voters.iter().filter(is_running).count() > leader.voters.len() / 2
+        // A leader lists a voter as ready until it notices a failure or a restart, so the voter must agree.
+        let mut voting_replicas = BTreeSet::new();
+        for report in reports.values() {
+            let is_voting =
+                |replica: &&ReplicaStatus| matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower);
+            voting_replicas
+                .extend(report.replicas.iter().filter(is_voting).map(|replica| (report.node, replica.shard)));
+        }
+        let count_ready_voters = |leader: &ReplicaStatus, stopped: Option<NodeId>| {
+            let is_voting =
+                |voter: &&NodeId| voting_replicas.contains(&(**voter, leader.shard)) && Some(**voter) != stopped;
+            leader.ready_voters.iter().filter(is_voting).count()
         };
+        let keeps_quorum =
+            |leader: &ReplicaStatus, stopped| count_ready_voters(leader, stopped) > leader.voters.len() / 2;
         let has_quorum = |leader: &&ReplicaStatus| keeps_quorum(leader, None);
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
         let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
@@ -114,7 +129,7 @@ impl ClusterStatus {
             replicas.filter(|replica| replica.damaged_part_count > 0).map(|replica| replica.shard).collect();
         let is_degraded = |leader: &&&ReplicaStatus| {
             leader.is_changing_membership
-                || leader.ready_voters.len() < leader.voters.len()
+                || count_ready_voters(leader, None) < leader.voters.len()
                 || damaged_shards.contains(&leader.shard)
         };
         let degraded_shards: Vec<_> = leaders.values().filter(is_degraded).map(|leader| leader.shard).collect();
@@ -131,8 +146,10 @@ impl ClusterStatus {
             let (report, groups) = (reports.get(&id), memberships.get(&id).map_or(&[][..], Vec::as_slice));
             let replicas = report.map_or(&[][..], |report| &report.replicas);
             let data_replicas = || replicas.iter().filter(|replica| replica.shard != METADATA_SHARD);
+            let new_shards = map.new_shards.iter().filter(|(_, voters)| voters.contains(&id)).map(|(shard, _)| shard);
+            let mut shards = replicas.iter().map(|replica| &replica.shard).chain(new_shards);
             let may_be_in_leaderless_group = match report {
-                Some(_) => replicas.iter().any(|replica| !leaders.contains_key(&replica.shard)),
+                Some(_) => shards.any(|shard| !leaders.contains_key(shard)),
                 None => leaderless_count > 0,
             };
             NodeStatus {

@@ -286,3 +286,15 @@ fn confirmed_disk_ends_the_wait_for_a_removed_voter() {
     world.run_for(5_000);
     assert_eq!(world.get_status().stalled_shards, [0; 0]);
 }
+
+#[test]
+fn no_other_node_is_safe_to_stop_before_the_leader_has_noticed_a_restart() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    let leaders = [0, homestate_consensus::METADATA_SHARD].map(|shard| world.get_leader(shard).node);
+    let follower = (1..=3).find(|node| !leaders.contains(node)).unwrap();
+    world.kill_node(follower);
+    world.start_node(follower);
+    let status = world.get_status();
+    let safe_nodes: Vec<_> = status.nodes.iter().filter(|node| node.safe_to_stop).map(|node| node.id).collect();
+    assert_eq!((status.healthy, safe_nodes), (false, vec![follower]));
+}

@@ -7,7 +7,7 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use homestate_consensus::{ClusterChange, ClusterMap, NodeState};
+use homestate_consensus::{ClusterChange, ClusterMap};
 use homestate_core::Error;
 use homestate_net::{DeviceIssuer, TrustRoot};
 use schemars::JsonSchema;
@@ -168,19 +168,16 @@ pub async fn revoke_node(
     change_nodes(&node, ClusterChange::RevokeNode(id)).await
 }
 
-/// A group starts only when all its first voters have answered, so each node that may be chosen must be up.
 pub async fn set_shard_count(
     State(node): State<Arc<Node>>,
     JsonBody(ShardCount { shard_count }): JsonBody<ShardCount>,
 ) -> NodeResult<Json<Done>> {
-    if shard_count > read_map(&node).await?.shard_count {
-        let nodes = node.consensus.get_cluster_status().await?.nodes;
-        if let Some(down) = nodes.iter().find(|status| !status.up && status.state == NodeState::Active) {
-            return Err(NodeError::Conflict(format!(
-                "node {} is down, and new shards on it could not start; bring it back, or drain or replace it",
-                down.id
-            )));
-        }
+    if shard_count > read_map(&node).await?.shard_count
+        && let Some(down) = node.consensus.get_cluster_status().await?.find_node_blocking_new_shards()
+    {
+        return Err(NodeError::Conflict(format!(
+            "node {down} is down, and new shards on it could not start; bring it back, or drain or replace it"
+        )));
     }
     change_nodes(&node, ClusterChange::SetShardCount(shard_count)).await
 }

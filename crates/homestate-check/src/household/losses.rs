@@ -35,10 +35,15 @@ impl Losses {
     /// Any unsent write of the device may follow a lost one, and so get a new version.
     fn add_repair(&mut self, household: &Household, store: Replica, lost: &[Version], damage_ns: u64) {
         let upload_ns = find_last_upload(household, store, damage_ns);
+        let has_unknown_version =
+            lost.iter().any(|lost| household.writes.iter().all(|write| write.version != Some(*lost)));
+        let earlier_rewritten = self.rewritten.clone();
         for (index, write) in household.writes.iter().enumerate().filter(|_| !lost.is_empty()) {
             let transaction = household.get_transaction(index);
             let is_own = household.is_same_device(transaction.client, store);
-            if write.version.is_some_and(|version| lost.contains(&version)) {
+            // The report of a later repair names a rewritten write by its new version.
+            let may_be_renamed = is_own && has_unknown_version && earlier_rewritten.contains(&index);
+            if may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
                 let is_final = is_own || household.is_retired(transaction.client);
                 let absence = self.absences.entry(index).or_insert((damage_ns, is_final));
                 *absence = (absence.0.min(damage_ns), absence.1 || is_final);

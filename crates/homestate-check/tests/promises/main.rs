@@ -5,6 +5,7 @@ mod budgets;
 mod files;
 mod membership;
 mod model_store;
+mod repairs;
 mod restores;
 mod scenario;
 mod writes;

@@ -42,6 +42,7 @@ struct State {
     remaining_sync_count: Option<u32>,
     has_failed_sync: bool,
     is_full: bool,
+    are_descriptors_exhausted: bool,
 }
 
 /// Clones share the files.
@@ -75,6 +76,7 @@ impl MemoryFileSystem {
             remaining_sync_count: None,
             has_failed_sync: false,
             is_full: false,
+            are_descriptors_exhausted: false,
         })))
     }
 
@@ -126,15 +128,25 @@ impl MemoryFileSystem {
         self.0.lock().is_full = is_full;
     }
 
-    /// Cancels the faults that have not occurred, and frees space.
+    /// While they are, no file or directory can be opened.
+    pub fn set_descriptors_exhausted(&self, are_exhausted: bool) {
+        self.0.lock().are_descriptors_exhausted = are_exhausted;
+    }
+
+    pub fn are_descriptors_exhausted(&self) -> bool {
+        self.0.lock().are_descriptors_exhausted
+    }
+
+    /// Cancels the faults that have not occurred, and frees space and descriptors.
     pub fn end_faults(&self) {
         let mut state = self.0.lock();
         (state.remaining_change_count, state.remaining_sync_count, state.is_full) = (None, None, false);
+        state.are_descriptors_exhausted = false;
     }
 
     /// Lists the files under `directory`, at any depth.
     pub fn list_files(&self, directory: &Path) -> Vec<PathBuf> {
-        let Ok(names) = self.list_directory(directory) else {
+        let Ok(names) = self.0.lock().list_names(directory) else {
             return self.0.lock().find_inode(directory).map(|_| directory.to_owned()).into_iter().collect();
         };
         names.iter().flat_map(|name| self.list_files(&directory.join(name))).collect()
@@ -192,6 +204,15 @@ impl State {
         Ok((self.find_inode(parent)?, name.to_owned()))
     }
 
+    fn list_names(&mut self, path: &Path) -> io::Result<Vec<OsString>> {
+        let inode = self.find_inode(path)?;
+        Ok(self.get_directory(inode)?.visible.keys().cloned().collect())
+    }
+
+    fn check_descriptors(&self) -> io::Result<()> {
+        if self.are_descriptors_exhausted { Err(io::Error::from_raw_os_error(libc::EMFILE)) } else { Ok(()) }
+    }
+
     fn begin_change(&mut self) -> io::Result<()> {
         self.has_stopped |= self.remaining_change_count == Some(0);
         self.remaining_change_count = self.remaining_change_count.map(|count| count.saturating_sub(1));
@@ -216,6 +237,7 @@ impl State {
 impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<File> {
         let mut state = self.0.lock();
+        state.check_descriptors()?;
         let inode = match (state.find_inode(path), mode) {
             (result, OpenMode::Read | OpenMode::Write) | (result @ Ok(_), OpenMode::Create | OpenMode::Durable) => {
                 result?
@@ -236,8 +258,8 @@ impl FileSystem for MemoryFileSystem {
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<OsString>> {
         let mut state = self.0.lock();
-        let inode = state.find_inode(path)?;
-        Ok(state.get_directory(inode)?.visible.keys().cloned().collect())
+        state.check_descriptors()?;
+        state.list_names(path)
     }
 
     fn rename_file(&self, source: &Path, target: &Path) -> io::Result<()> {

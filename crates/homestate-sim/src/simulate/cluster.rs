@@ -83,7 +83,7 @@ impl Cluster {
         self.world.checker.logs.iter().try_for_each(|(shard, payloads)| self.reference.apply_entries(*shard, payloads))
     }
 
-    /// Returns `None` if the node is stopped, or if its copy is damaged.
+    /// Returns `None` if the node is stopped, or if its copy is damaged or cannot be opened.
     pub fn read_log<T>(
         &self,
         node: NodeId,
@@ -91,7 +91,7 @@ impl Cluster {
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
     ) -> Result<Option<T>> {
         let result = get_storage(&self.world, node).map(|storage| with_log(Some(&storage), household, read));
-        Ok(result.filter(|result| result.is_ok() || self.damaged_node != Some(node)).transpose()?)
+        Ok(result.filter(|result| result.is_ok() || !self.may_be_unreadable(node)).transpose()?)
     }
 
     fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
@@ -226,7 +226,7 @@ impl Cluster {
             };
             let state = self.with_host(settings, (node, household), run_steps)?;
             if let HostState::Unreadable(error) = &state {
-                ensure!(self.damaged_node == Some(node), "household {household} on node {node}: {error}");
+                ensure!(self.may_be_unreadable(node), "household {household} on node {node}: {error}");
             }
             if matches!(state, HostState::Failed | HostState::Unreadable(_)) {
                 let led_shards = &mut self.servers.get_mut(&node).expect("it has a host").led_shards;

@@ -17,8 +17,18 @@ use super::{
 const MAX_STORE_COUNT: usize = 6;
 
 impl Household {
-    /// Runs at most one operation of a client, and injects at most one fault.
+    /// Runs the clients, and injects at most one fault.
     pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
+        self.run_clients(cloud)?;
+        if self.random.random_bool(self.fault_share) {
+            let index = self.random.random_range(0..self.devices.len());
+            self.inject_fault(cloud, index)?;
+        }
+        Ok(())
+    }
+
+    /// Runs at most one operation of a device, and one of the cloud service.
+    pub fn run_clients(&mut self, cloud: &mut Cloud) -> Result<()> {
         let index = self.random.random_range(0..self.devices.len());
         if self.random.random_bool(0.25) && !self.devices[index].store.is_repairing() {
             let fresh_device = self.choose_fresh_device(index)?;
@@ -26,9 +36,6 @@ impl Household {
         }
         if self.kinds.contains(Kind::Service) && self.random.random_bool(0.05) {
             self.service.start_operation(self.id, cloud, &self.workload, &mut self.random, &mut self.history)?;
-        }
-        if self.random.random_bool(self.fault_share) {
-            self.inject_fault(cloud, index)?;
         }
         Ok(())
     }

@@ -33,7 +33,13 @@ pub enum Kind {
     ServerDamage,
     /// Any number of servers' clocks are in 1970 or a year ahead.
     ServerClock,
-    /// After the faults a node is replaced, and all nodes lose power as soon as that is done.
+    /// A server can open no file for a while.
+    DescriptorLimit,
+    /// After the faults each node that is safe to stop is restarted, often beside a dead or paused one.
+    RollingRestart,
+    /// After the faults a shard is added, often beside a dead or paused node.
+    ShardAddition,
+    /// After the faults a running, dead or stolen node is replaced, and all nodes lose power as soon as that is done.
     NodeReplacement,
 }
 
@@ -59,6 +65,9 @@ impl Kinds {
             (ServerDamage, 0.3),
             (ServerClock, 0.2),
             (NodeReplacement, 0.1),
+            (DescriptorLimit, 0.15),
+            (RollingRestart, 0.08),
+            (ShardAddition, 0.05),
         ];
         Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect())
     }

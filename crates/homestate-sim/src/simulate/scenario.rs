@@ -25,9 +25,9 @@ const DRAIN_TIMEOUT_MS: u64 = 120_000;
 
 pub(super) struct Scenario {
     pub random: SmallRng,
-    kinds: Kinds,
+    pub kinds: Kinds,
     pub cloud: Cloud,
-    households: Vec<Household>,
+    pub households: Vec<Household>,
     /// The only node of the current cluster that may lose its disk, and the copies of that disk.
     victim: (NodeId, BTreeMap<NodeId, Vec<Disk>>),
     has_stepped_clocks: bool,
@@ -97,7 +97,7 @@ impl Scenario {
         self.victim = (choose(&mut self.random, &self.cloud.cluster.world.list_nodes()), BTreeMap::new());
     }
 
-    fn count_event(&mut self, name: &str) {
+    pub(super) fn count_event(&mut self, name: &str) {
         self.households[0].history.count_event(name);
     }
 
@@ -105,7 +105,7 @@ impl Scenario {
         self.cloud.settings.has_faults = true;
         self.start_cluster_faults();
         let server_fault_share = choose(&mut self.random, &[0.0, 0.02, 0.05, 0.15]);
-        let cloud_event_share = choose(&mut self.random, &[0.02, 0.05]);
+        let cloud_event_share = choose(&mut self.random, &[0.023, 0.057]);
         for _ in 0..STEP_COUNT {
             self.households.iter_mut().try_for_each(|household| household.inject_events(&mut self.cloud))?;
             if self.random.random_bool(server_fault_share) {
@@ -122,7 +122,7 @@ impl Scenario {
     }
 
     fn inject_cloud_event(&mut self) -> Result<()> {
-        match self.random.random_range(0..14) {
+        match self.random.random_range(0..16) {
             0 if !self.has_stepped_clocks && self.random.random_bool(0.4) => {
                 self.count_event("cloud.next_budget_period");
                 self.has_stepped_clocks = true;
@@ -146,6 +146,10 @@ impl Scenario {
                 for machine in self.cloud.cluster.world.machines.values_mut().filter(|_| self.random.random()) {
                     machine.clock_error_ms = error_ms;
                 }
+            }
+            14 | 15 if self.kinds.contains(Kind::DescriptorLimit) => {
+                self.count_event("cloud.descriptor_limit");
+                self.cloud.cluster.toggle_descriptor_limit();
             }
             _ => {}
         }
@@ -202,10 +206,7 @@ impl Scenario {
         self.cloud.cluster.repair_nodes()?;
         self.cloud.step_clocks(0);
         self.households.iter_mut().for_each(Household::end_faults);
-        if self.kinds.contains(Kind::NodeReplacement) {
-            self.count_event("cloud.node_replacement");
-            self.replace_node()?;
-        }
+        self.run_procedures()?;
         self.run_until("the answers to all requests", |household, _| Ok(!household.has_requests()))?;
         self.households.iter_mut().for_each(Household::discard_removed_devices);
         self.run_until("a sync of all devices", Household::poll_full_sync)?;

@@ -116,6 +116,18 @@ impl Cluster {
         Ok(())
     }
 
+    /// Makes a random node unable to open a file, or able again.
+    pub fn toggle_descriptor_limit(&mut self) {
+        let node = choose_node(&mut self.world);
+        let file_system = &self.world.machines[&node].disk.file_system;
+        file_system.set_descriptors_exhausted(!file_system.are_descriptors_exhausted());
+    }
+
+    /// Reports whether a read of the node's files may fail.
+    pub fn may_be_unreadable(&self, node: NodeId) -> bool {
+        self.damaged_node == Some(node) || self.world.machines[&node].disk.file_system.are_descriptors_exhausted()
+    }
+
     /// Does what the operator's manual says after the faults: restarts a node after a failed sync, and empties a disk
     /// that is too damaged to open. Each node then scrubs its files.
     pub fn repair_nodes(&mut self) -> Result<()> {

@@ -1,0 +1,81 @@
+//! A repair may lose the writes that it reports, and no others.
+
+use homestate_check::Category::*;
+use homestate_check::history::*;
+
+use crate::scenario::*;
+
+fn record_repair(scenario: &mut Scenario, device: DeviceIndex, lost: &[&Stored]) {
+    scenario.record(Operation::DeviceRepaired { device, lost: lost.iter().map(|write| write.version).collect() });
+}
+
+#[test]
+fn only_a_reported_write_may_be_missing() {
+    let run = |reports_second: bool| {
+        let mut scenario = Scenario::new();
+        let writes = ["a", "b"].map(|key| scenario.put(LAPTOP, key, None));
+        record_repair(&mut scenario, LAPTOP, &writes.each_ref()[..1 + usize::from(reports_second)]);
+        scenario.list(LAPTOP, "", &[]);
+        scenario.record_final_states(&[LAPTOP], &[]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P1, P2]);
+}
+
+#[test]
+fn write_is_not_missing_before_the_damage() {
+    let mut scenario = Scenario::new();
+    let write = scenario.put(LAPTOP, "a", None);
+    scenario.get(LAPTOP, "a", &[]);
+    record_repair(&mut scenario, LAPTOP, &[&write]);
+    assert_eq!(scenario.check(), [P2]);
+}
+
+#[test]
+fn lost_relayed_write_must_come_from_its_author() {
+    let run = |arrives: bool| {
+        let mut scenario = Scenario::new();
+        let write = scenario.put(PHONE, "a", None);
+        scenario.get(LAPTOP, "a", &[&write]);
+        record_repair(&mut scenario, LAPTOP, &[&write]);
+        scenario.get(LAPTOP, "a", &[]);
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&write][..usize::from(arrives)]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P1]);
+}
+
+#[test]
+fn only_an_unsent_write_may_get_a_new_version() {
+    let run = |is_sent: bool| {
+        let mut scenario = Scenario::new();
+        let kept = scenario.put(LAPTOP, "a", None);
+        scenario.sync(&[LAPTOP][..usize::from(is_sent)]);
+        let lost = scenario.put(LAPTOP, "b", None);
+        record_repair(&mut scenario, LAPTOP, &[&lost]);
+        let rewritten = Stored { version: Version { actor: 8, sequence: 1 }, ..kept };
+        scenario.record_final_states(&[LAPTOP], &[&rewritten]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(false), []);
+    assert_eq!(run(true), [P1]);
+}
+
+#[test]
+fn superseded_value_may_return_only_on_the_key_of_a_lost_write() {
+    let run = |lost_key: &str| {
+        let mut scenario = Scenario::new();
+        let old = scenario.put(LAPTOP, "a", None);
+        let read = scenario.get(LAPTOP, "a", &[&old]);
+        let new = scenario.put(LAPTOP, "a", Some(read));
+        scenario.sync(&[LAPTOP]);
+        let lost = scenario.put(LAPTOP, lost_key, None);
+        record_repair(&mut scenario, LAPTOP, &[&lost]);
+        scenario.get(LAPTOP, "a", &[&old, &new]);
+        scenario.check()
+    };
+    assert_eq!(run("a"), []);
+    assert_eq!(run("b"), [P2]);
+}

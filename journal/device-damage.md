@@ -66,3 +66,13 @@ query for the previous row that each insert now makes, were in both builds and w
 - A store that awaited its repair could not sync with a peer, because the dialer read the device list first.
 - Remembering a listing made a later put look concurrent with an action: a prefix token gave an absent key the position of the
   read even above the purge horizon. That case had become redundant, and was removed.
+
+## Unsent writes in the simulator
+
+Wrong guess: the seeded store tests covered damage to unsent writes. They had one author. With relayed writes, the simulator
+failed 18 of 1,000 seeds, from two faults and the harness.
+
+| Fault | Options | Chosen |
+|---|---|---|
+| A salvaged write superseded a lost relayed one. That one arrived later, and was live on the servers and dead on the devices | Wait for the lost write, which may never come; drop the reference and keep the version, which gives one version two contents | A new version for the device's own write. Another device's is reported, and left to its author |
+| The outcome's write was lost while the finished entry survived, so the effect never got an outcome | | It becomes `unknown` |

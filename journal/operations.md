@@ -56,3 +56,19 @@ that grow by half until it ends by itself. That found that a repeated `household
 
 `join` keeps one key for each invite and tries the older ones first. With one key for the directory, a second invite with
 another role would have been refused for good. With a new key for each invite, a replaced invite would leave a dead device.
+
+## Procedures in the simulator
+
+The simulated operator acts on the production status, under load and beside a dead or paused node.
+
+| Finding | Seeds that failed | Fix |
+|---|---|---|
+| A leader lists a restarted voter as ready until it notices the restart, so `safe-to-stop` allowed a second stop | 40 of 300 with `rolling-restart` | The voter's own report must agree |
+| A first voter of a shard that had not started was safe to stop | 2 of 2,000 | It is not |
+
+Left: a node that dies between the check of `add-shards` and a new shard's first election stalls that shard. The command then
+exits 1, and `confirm-disk` on the other voters starts it. Choosing other voters automatically is unsafe: an emptied disk beside
+the dead node looks the same.
+
+The unit file ran once under `systemd --user` with a command that fails at once: 11 starts in 14 s, and 5 without
+`StartLimitIntervalSec=0`. That needs root and a control group, so CI only checks the setting.

@@ -140,7 +140,8 @@ impl Scenario {
         procedure(self)?;
         self.cloud.cluster.world.set_paused(node, false);
         self.cloud.cluster.world.start_node(node);
-        Ok(())
+        // A node may find damage only when it starts.
+        self.cloud.cluster.repair_nodes()
     }
 
     /// Restarts each node that the status calls safe to stop. No shard may stall, with the node down or back.

@@ -216,6 +216,9 @@ impl LocalBackend {
                 request.read_page(|after, limit| device.list_actions_page(after, limit).map_err(convert_error))?.into()
             }
             Request::FinishEffect(request) => self.effects.finish_effect(request).map(|()| Empty {})?.into(),
+            Request::List(request) => {
+                device.read_prefix(&request.prefix, |view| Ok(list_items(view, &request)))??.into()
+            }
             request => device.read(|view| Ok(execute_read(view, &request)))??,
         })
     }

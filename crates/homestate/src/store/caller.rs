@@ -109,11 +109,6 @@ impl Caller {
         }
     }
 
-    /// Records a write that the caller made in a transaction without [`StoreTransaction::set_caller`].
-    pub fn record_write(&self, _key: &str, version: Version) {
-        self.record_range(VersionRange::from_version(version));
-    }
-
     fn record_range(&self, range: VersionRange) {
         let ranges = &mut self.writes.lock().ranges;
         if !ranges.back_mut().is_some_and(|last| last.try_extend(range)) {

@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 
 use super::{
     database::get_blob,
-    levels::{self, MapEditor},
+    levels::{self, MapEditor, MapReader},
     state::State,
 };
 use crate::{Error, Result};
@@ -310,7 +310,12 @@ pub(super) fn list_pending_keys(block: &[u8]) -> Vec<(Version, String)> {
 }
 
 pub(super) fn read_row(connection: &Connection, key: &str) -> Result<IndexRow> {
-    Ok(levels::read_value(connection, key.as_bytes(), decode_row)?.transpose()?.unwrap_or_default().1)
+    find_row(&mut MapReader::new(connection), key)
+}
+
+/// `key` is not below that of an earlier call with `reader`.
+pub(super) fn find_row(reader: &mut MapReader<'_>, key: &str) -> Result<IndexRow> {
+    Ok(reader.find_value(key.as_bytes())?.map(decode_row).transpose()?.unwrap_or_default().1)
 }
 
 /// A half-open range of keys.
@@ -351,14 +356,24 @@ pub(super) fn scan_rows(
     }
     let mut statement =
         connection.prepare_cached("SELECT key FROM conflict_keys WHERE key >= ? AND key < ? ORDER BY key")?;
-    let mut rows = statement.query((&range.0, &range.1))?;
+    let (mut rows, mut reader) = (statement.query((&range.0, &range.1))?, MapReader::new(connection));
     while let Some(row) = rows.next()? {
         let key = decode_key(get_blob(row, 0)?)?;
-        if visit(key, read_row(connection, key)?, true).is_break() {
+        if visit(key, find_row(&mut reader, key)?, true).is_break() {
             break;
         }
     }
     Ok(())
+}
+
+/// Counts the keys in `range`, up to `limit`.
+pub(super) fn count_keys(connection: &Connection, range: &KeyRange, limit: usize) -> Result<usize> {
+    let mut key_count = 0;
+    levels::scan_entries(connection, &range.0, &range.1, |_, _| {
+        key_count += 1;
+        Ok(if key_count < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+    })?;
+    Ok(key_count)
 }
 
 /// Counts the conflicts in `range`, up to `limit`.

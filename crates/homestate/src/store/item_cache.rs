@@ -2,8 +2,6 @@
 //! session consults. A hit needs no SQL statement and no decompression. Each change to the index
 //! invalidates what it affects.
 
-use std::collections::VecDeque;
-
 use homestate_core::{item::Item, system::is_system_key};
 use rustc_hash::FxHashMap;
 
@@ -11,36 +9,6 @@ use rustc_hash::FxHashMap;
 const ITEM_OVERHEAD_BYTES: usize = 96;
 /// A full cache evicts one item in this many. An entry may take as large a share of the capacity.
 const EVICTION_DIVISOR: usize = 8;
-
-/// The consecutive user items under `prefix` that follow `after_key`.
-#[derive(Debug)]
-pub(super) struct ReadAhead {
-    prefix: String,
-    after_key: String,
-    items: VecDeque<Item>,
-    /// No item follows them.
-    is_exhausted: bool,
-}
-
-impl ReadAhead {
-    pub fn new(prefix: &str, after_key: &str, items: Vec<Item>, is_exhausted: bool) -> Self {
-        Self { prefix: prefix.to_owned(), after_key: after_key.to_owned(), items: items.into(), is_exhausted }
-    }
-
-    /// Reports whether the first item after `after_key` is here.
-    pub fn covers(&self, prefix: &str, after_key: &str) -> bool {
-        self.prefix == prefix
-            && *self.after_key <= *after_key
-            && self.items.back().is_some_and(|last| *after_key < *last.key)
-    }
-
-    /// Drops the items through `after_key`. Returns up to `limit` of the others, and whether no item follows those.
-    pub fn read_items(&mut self, after_key: &str, limit: usize) -> (Vec<Item>, bool) {
-        self.items.drain(..self.items.partition_point(|item| *item.key <= *after_key));
-        after_key.clone_into(&mut self.after_key);
-        (self.items.iter().take(limit).cloned().collect(), self.is_exhausted && self.items.len() <= limit)
-    }
-}
 
 /// The default has no capacity.
 #[derive(Debug, Default)]
@@ -51,8 +19,6 @@ pub(super) struct ItemCache {
     listings: Vec<(String, Vec<Item>)>,
     byte_count: usize,
     capacity_bytes: usize,
-    /// One bulk read, which is not counted against the capacity.
-    pub read_ahead: Option<ReadAhead>,
 }
 
 fn count_bytes(key: &str, items: &[Item]) -> usize {
@@ -66,10 +32,6 @@ fn count_bytes(key: &str, items: &[Item]) -> usize {
 impl ItemCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self { capacity_bytes, ..Self::default() }
-    }
-
-    pub fn has_capacity(&self) -> bool {
-        self.capacity_bytes > 0
     }
 
     pub fn get_item(&self, key: &str) -> Option<&Item> {
@@ -113,7 +75,6 @@ impl ItemCache {
     }
 
     pub fn invalidate_key(&mut self, key: &str) {
-        self.read_ahead.take_if(|read_ahead| key.starts_with(&read_ahead.prefix));
         self.byte_count -= self.items.remove(key).map_or(0, |item| count_bytes(key, &[item]));
         if is_system_key(key) {
             for (prefix, items) in self.listings.extract_if(.., |(prefix, _)| key.starts_with(prefix.as_str())) {

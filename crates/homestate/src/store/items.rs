@@ -12,6 +12,7 @@ use homestate_core::{
 use super::{
     Store, StoreTransaction,
     index::{self, KeyRange, RowFilter},
+    reading::Priority,
 };
 use crate::{Error, Result};
 
@@ -76,7 +77,7 @@ impl ItemPage {
 
 impl Store {
     pub fn get(&self, key: &str) -> Result<ItemRead> {
-        self.read(|transaction| transaction.get(key))
+        self.read_with_priority(Priority::Low, |transaction| transaction.get(key))
     }
 
     /// Returns all items under `prefix`.
@@ -85,12 +86,12 @@ impl Store {
     }
 
     pub fn list_page(&self, prefix: &str, page: &PageRequest) -> Result<ItemPage> {
-        self.read(|transaction| transaction.read_page(prefix, page, RowFilter::All))
+        self.read_prefix(prefix, |transaction| transaction.read_page(prefix, page, RowFilter::All))
     }
 
     /// Returns the items under `prefix` that have more than one live version.
     pub fn list_conflicts(&self, prefix: &str, page: &PageRequest) -> Result<ItemPage> {
-        self.read(|transaction| transaction.read_page(prefix, page, RowFilter::Conflicts))
+        self.read_prefix(prefix, |transaction| transaction.read_page(prefix, page, RowFilter::Conflicts))
     }
 
     pub fn put(&self, key: &str, value: impl AsRef<[u8]>) -> Result<Version> {

@@ -27,14 +27,22 @@ fn filter_tombstone(value: &[u8]) -> Option<&[u8]> {
     (value != TOMBSTONE).then_some(value)
 }
 
-/// Calls `read` with the value of `key`, if there is one.
-pub(super) fn read_value<T>(connection: &Connection, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
-    for table in [&RECENT_TABLE, &BASE_TABLE] {
-        if let Some(value) = BlockReader::new(connection, table).find_value(key)? {
-            return Ok(filter_tombstone(value).map(read));
-        }
+/// Finds the values of increasing keys.
+pub(super) struct MapReader<'a>([BlockReader<'a>; 2]);
+
+impl<'a> MapReader<'a> {
+    pub fn new(connection: &'a Connection) -> Self {
+        Self([&RECENT_TABLE, &BASE_TABLE].map(|table| BlockReader::new(connection, table)))
     }
-    Ok(None)
+
+    pub fn find_value(&mut self, key: &[u8]) -> Result<Option<&[u8]>> {
+        for level in &mut self.0 {
+            if let Some(value) = level.find_value(key)? {
+                return Ok(filter_tombstone(value));
+            }
+        }
+        Ok(None)
+    }
 }
 
 /// Calls `visit` in key order with each key in `start..end` and its value.
@@ -182,8 +190,9 @@ mod tests {
             editor.finish().unwrap();
             let mut bounds = [(); 2].map(|()| format_key(random.random_range(0..4000)));
             bounds.sort();
+            let mut reader = MapReader::new(&connection);
             for key in &bounds {
-                assert_eq!(read_value(&connection, key, <[u8]>::to_vec).unwrap().as_ref(), expected.get(key));
+                assert_eq!(reader.find_value(key).unwrap(), expected.get(key).map(Vec::as_slice));
             }
             let [start, end] = if round % 2 == 0 { [vec![], vec![0xff]] } else { bounds };
             let mut remaining = expected.range(start.clone()..end.clone());

@@ -7,20 +7,16 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     item::{Item, LiveVersion},
-    limits::MAX_PAGE_VALUE_BYTES,
 };
 
 use super::{
     StoreTransaction,
     index::{self, IndexRow, KeyRange, RowFilter},
-    item_cache::ReadAhead,
-    pending, records,
+    pending,
+    read_ahead::PageRows,
+    records,
 };
 use crate::{Error, Result};
-
-/// They bound the memory of a read of many items. A larger read decompresses each record fewer times.
-pub(super) const BULK_READ_ITEMS: usize = 50_000;
-pub(super) const BULK_READ_VALUE_BYTES: usize = 16 << 20;
 
 /// Stands for the delete marker that the authority will place before a put from below the purge horizon.
 const LOCAL_DELETE_MARKER: LiveVersion = LiveVersion {
@@ -69,31 +65,16 @@ impl StoreTransaction<'_> {
             rows.push((key.to_owned(), row));
             ControlFlow::Continue(())
         })?;
-        Ok((self.load_items(rows)?, is_exhausted))
+        self.update_read_ahead(&PageRows { prefix, after_key, filter, rows: &rows, is_last: is_exhausted })?;
+        let items = self.load_items(rows)?;
+        self.read_ahead.iter_mut().filter(|_| is_exhausted).for_each(|buffer| *buffer = Default::default());
+        Ok((items, is_exhausted))
     }
 
-    /// As [`Self::find_items`] for a page of user items. Items that were written in another order than their keys' are
-    /// spread over the log, so after the first page it reads ahead, and keeps the rest for the next calls.
-    pub(super) fn fetch_page(
-        &mut self,
-        prefix: &str,
-        after_key: Option<&str>,
-        limit: usize,
-    ) -> Result<(Vec<Item>, bool)> {
-        let Some(after_key) = after_key.filter(|_| self.item_cache.has_capacity()) else {
-            return self.find_items(prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All);
-        };
-        let mut read_ahead = match self.item_cache.read_ahead.take().filter(|cached| cached.covers(prefix, after_key)) {
-            Some(cached) => cached,
-            None => {
-                let (items, is_exhausted) =
-                    self.find_items(prefix, Some(after_key), BULK_READ_ITEMS, BULK_READ_VALUE_BYTES, RowFilter::All)?;
-                ReadAhead::new(prefix, after_key, items, is_exhausted)
-            }
-        };
-        let (items, is_exhausted) = read_ahead.read_items(after_key, limit);
-        self.item_cache.read_ahead = (!is_exhausted).then_some(read_ahead);
-        Ok((items, is_exhausted))
+    /// Reports whether the index has more than `key_count` keys under `prefix`, tombstones included.
+    pub(super) fn has_more_keys(&mut self, prefix: &str, key_count: usize) -> Result<bool> {
+        self.flush_index()?;
+        Ok(index::count_keys(self.connection, &KeyRange::for_prefix(prefix, None), key_count + 1)? > key_count)
     }
 
     /// Returns one item for each row.
@@ -104,16 +85,21 @@ impl StoreTransaction<'_> {
             let mut versions = Vec::with_capacity(row.entries.len());
             versions.extend(row.needs_delete_marker(&self.state).then_some(LOCAL_DELETE_MARKER));
             for entry in row.iter_visible(self.state.head.position) {
-                match entry.get_position() {
-                    Some(position) => log_reads.push((position, items.len())),
-                    None => versions.push(self.load_pending_version(entry.version)?),
+                let Some(position) = entry.get_position() else {
+                    versions.push(self.load_pending_version(entry.version)?);
+                    continue;
+                };
+                match self.read_ahead.as_ref().map_or(Ok(None), |buffer| buffer.find_version(position))? {
+                    Some(live) => versions.push(live),
+                    None => log_reads.push((position, items.len())),
                 }
             }
             items.push(Item { key, versions });
         }
         log_reads.sort_unstable();
         let positions: Vec<Position> = log_reads.iter().map(|&(position, _)| position).collect();
-        records::read_writes(self.connection, &positions, |index, header, value| {
+        let count_use = |record| self.store.count_record_use(record);
+        records::read_writes(self.connection, &positions, count_use, |index, header, value| {
             let (position, item_index) = log_reads[index];
             items[item_index].versions.push(build_live_version(header, value, Some(position)));
         })?;

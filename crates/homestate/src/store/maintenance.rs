@@ -1,4 +1,4 @@
-//! Runs compaction and WAL checkpoints in bounded steps, between the store's transactions.
+//! Runs compaction, the splitting of hot records and WAL checkpoints in bounded steps, between the store's transactions.
 
 use std::sync::atomic::Ordering;
 
@@ -14,6 +14,9 @@ impl Store {
     /// Does a bounded amount of compaction and checkpointing, and returns whether more is due.
     /// Writes and sync call it, so an application need not.
     pub fn run_maintenance_step(&self) -> bool {
+        if let Some(mut read_ahead) = self.read_ahead.try_lock() {
+            read_ahead.release_if_idle(self.clock.get_boot_time().uptime_ms);
+        }
         self.is_maintenance_due()
             && self.compaction.try_lock().is_some_and(|mut pass| self.advance_maintenance(&mut pass))
     }
@@ -26,6 +29,7 @@ impl Store {
             Ok(transaction.state.is_erasure_due(self.clock.get_wall_time_ms()))
         };
         let is_due = self.commits.get_count() > 0 || self.read(is_erasure_due).unwrap_or(false);
+        *self.hot_records.lock() = Default::default();
         while is_due && self.advance_maintenance(&mut pass) {}
     }
 
@@ -33,14 +37,15 @@ impl Store {
         let result = self.continue_compaction(pass).and_then(|()| {
             let mut writer = self.writer.lock();
             writer.limit_wal()?;
-            self.is_maintenance_due
-                .store(pass.is_some() || writer.is_maintenance_due(self.clock.get_wall_time_ms()), Ordering::Relaxed);
+            let is_due =
+                pass.is_some() || self.has_hot_records() || writer.is_maintenance_due(self.clock.get_wall_time_ms());
+            self.is_maintenance_due.store(is_due, Ordering::Relaxed);
             Ok(())
         });
-        if let Err(error) = result {
+        if let Err(error) = &result {
             tracing::warn!(%error, "store maintenance failed and will be retried");
         }
-        pass.is_some()
+        pass.is_some() || (result.is_ok() && self.has_hot_records())
     }
 
     fn continue_compaction(&self, current_pass: &mut Option<CompactionPass>) -> Result<()> {
@@ -50,7 +55,7 @@ impl Store {
                 Some(pass) => pass,
                 None if transaction.state.is_erasure_due(now_ms) => transaction.start_compaction(true)?,
                 None if transaction.is_compaction_due()? => transaction.start_compaction(false)?,
-                None => return Ok(None),
+                None => return transaction.split_hot_records().map(|()| None),
             };
             Ok(Some((transaction.continue_compaction(&mut pass)?, pass)))
         })?;

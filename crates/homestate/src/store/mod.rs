@@ -11,7 +11,7 @@
 //! Every page has a checksum: see [`integrity`].
 //!
 //! One connection writes. A read that finds it busy uses a second connection and sees the last
-//! commit, so sync never delays a read.
+//! commit, so sync never delays a read: see [`reading`].
 
 mod blocks;
 mod caller;
@@ -23,6 +23,7 @@ mod database;
 mod documents;
 mod files;
 mod history;
+mod hot_records;
 mod index;
 mod integrity;
 mod item_cache;
@@ -34,6 +35,8 @@ mod maintenance;
 mod migration;
 mod pending;
 mod quota;
+mod read_ahead;
+mod reading;
 mod records;
 mod replica;
 mod rewind;
@@ -67,12 +70,10 @@ pub use self::{
     transaction::StoreTransaction,
 };
 use self::{
-    commits::CommitCounter, compaction::CompactionPass, files::Files, item_cache::ItemCache, state::State,
-    writer::Writer,
+    commits::CommitCounter, compaction::CompactionPass, files::Files, hot_records::HotRecords, item_cache::ItemCache,
+    read_ahead::ReadAhead, state::State, writer::Writer,
 };
 use crate::{Clock, Error, Options, RandomSource, Result, action::ActionRuntime};
-
-const READ_CACHE_KIB: u32 = 512;
 
 /// A device's durable replica of its household.
 ///
@@ -80,6 +81,11 @@ const READ_CACHE_KIB: u32 = 512;
 pub struct Store {
     /// Opened by the first read that finds the writer busy.
     reader: Mutex<Option<Connection>>,
+    /// Held by the low-priority read that has `reader` or waits for it.
+    low_priority_lock: Mutex<()>,
+    /// Held during a long listing. It is locked before `snapshot_lock`.
+    read_ahead: Mutex<ReadAhead>,
+    hot_records: Mutex<HotRecords>,
     /// Shared by the connections of [`Self::read_snapshot`]. It is locked before `writer`.
     snapshot_lock: RwLock<()>,
     writer: Mutex<Writer>,
@@ -186,6 +192,9 @@ impl Store {
             is_repairing: AtomicBool::new(State::load(&connection)?.is_repairing),
             rebuild_count: AtomicU64::new(0),
             reader: Mutex::new(None),
+            low_priority_lock: Mutex::new(()),
+            read_ahead: Mutex::default(),
+            hot_records: Mutex::default(),
             snapshot_lock: RwLock::new(()),
             writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024 / 2))?),
             compaction: Mutex::new(None),
@@ -248,45 +257,6 @@ impl Store {
         Ok(())
     }
 
-    /// Runs `read` on a snapshot of the last commit. It must not write, or call the store's methods.
-    pub fn read<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
-        match (self.writer.try_lock(), &self.files) {
-            (Some(mut writer), _) => writer.read(self, read),
-            (None, None) => self.writer.lock().read(self, read),
-            (None, Some(files)) => self.read_concurrently(files, read),
-        }
-    }
-
-    fn read_concurrently<T>(
-        &self,
-        files: &Files,
-        read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
-    ) -> Result<T> {
-        let mut reader = self.reader.lock();
-        let connection = match &mut *reader {
-            Some(reader) => reader,
-            unopened => unopened.insert(open_read_connection(files)?),
-        };
-        self.read_connection(connection, read)
-    }
-
-    /// As [`Self::read`], on a connection of its own, so that `read` may take any time.
-    fn read_snapshot<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
-        let Some(files) = &self.files else { return self.read(read) };
-        let _shared = self.snapshot_lock.read();
-        let connection = open_read_connection(files)?;
-        self.read_connection(&connection, read)
-    }
-
-    fn read_connection<T>(
-        &self,
-        connection: &Connection,
-        read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
-    ) -> Result<T> {
-        let _scope = ReadScope::begin(connection)?;
-        read(&mut StoreTransaction::new(self, connection, &mut Default::default(), State::load(connection)?, None))
-    }
-
     /// Runs `write` and commits durably if it succeeds. Its item writes replicate as one transaction.
     /// It must not call the store's methods.
     pub fn write<T>(&self, write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
@@ -308,30 +278,5 @@ impl Store {
             self.commits.record_commit();
         }
         Ok(result)
-    }
-}
-
-fn open_read_connection(files: &Files) -> Result<Connection> {
-    let connection = files.connect(READ_CACHE_KIB)?;
-    connection.pragma_update(None, "query_only", true)?;
-    Ok(connection)
-}
-
-/// A transaction of the read connection that ends when dropped. Unlike rusqlite's, it uses cached statements.
-struct ReadScope<'a>(&'a Connection);
-
-impl<'a> ReadScope<'a> {
-    fn begin(connection: &'a Connection) -> Result<Self> {
-        database::run_statement(connection, "BEGIN").map(|()| Self(connection))
-    }
-}
-
-impl Drop for ReadScope<'_> {
-    fn drop(&mut self) {
-        if !self.0.is_autocommit()
-            && let Err(error) = database::run_statement(self.0, "ROLLBACK")
-        {
-            tracing::error!(%error, "rollback failed");
-        }
     }
 }

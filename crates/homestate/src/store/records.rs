@@ -171,19 +171,30 @@ pub(super) fn read_transactions(
     Ok(records)
 }
 
+/// How much of a record one read has used.
+pub(super) struct RecordUse {
+    pub last_position: Position,
+    pub raw_bytes: usize,
+    pub write_count: usize,
+    pub used_write_count: usize,
+}
+
 /// Calls `visit` with the index in `positions` (which increase), the header and the value of each
-/// of those writes. Each record is decompressed once.
+/// of those writes. Each record is decompressed once, and passed to `count_use`.
 pub(super) fn read_writes(
     connection: &Connection,
     positions: &[Position],
+    mut count_use: impl FnMut(RecordUse),
     mut visit: impl FnMut(usize, &WriteHeader<'_>, &[u8]),
 ) -> Result<()> {
     let mut next_index = 0;
     while let Some(&position) = positions.get(next_index) {
         let build_error = || Error::from_corruption(format!("the log lacks the live write at position {position}"));
-        let Record { positions: record_positions, batch } =
-            read_next_record(connection, position - 1)?.ok_or_else(build_error)?.record;
-        let count = positions[next_index..].partition_point(|&position| position <= record_positions.get_last());
+        let record = read_next_record(connection, position - 1)?.ok_or_else(build_error)?.record;
+        let Record { positions: record_positions, batch } = &record;
+        let (last_position, write_count) = (record_positions.get_last(), batch.get_write_count());
+        let count = positions[next_index..].partition_point(|&position| position <= last_position);
+        count_use(RecordUse { last_position, raw_bytes: get_raw_bytes(&record), write_count, used_write_count: count });
         let (mut stored, mut requested) = (record_positions.iter(), positions[next_index..].iter().peekable());
         let entries: Vec<Entry<'_>> = batch::find_entries(&batch.versions, &batch.keys, |_| {
             stored.next().is_some_and(|position| requested.next_if_eq(&&position).is_some())

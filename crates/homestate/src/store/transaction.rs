@@ -7,6 +7,7 @@ use homestate_core::{
     batch::{self, Operation, WriteHeader},
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
+    limits::MAX_PAGE_VALUE_BYTES,
     token::{JournalRange, ReadPoint, SelectorSet},
     view::{ItemView, Transaction},
 };
@@ -18,7 +19,9 @@ use super::{
     history,
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
-    journal, pending, records,
+    journal, pending,
+    read_ahead::ReadAhead,
+    records,
     state::State,
 };
 use crate::Result;
@@ -30,6 +33,8 @@ pub struct StoreTransaction<'a> {
     /// The caller may have changed the schema or the header, which SQLite does not count as a change.
     pub(super) is_connection_exposed: Cell<bool>,
     pub(super) item_cache: &'a mut ItemCache,
+    /// Present in a long listing.
+    pub(super) read_ahead: Option<ReadAhead>,
     pub(super) state: State,
     updates: UpdateBuffer,
     /// The version of this store's last write since it was opened.
@@ -59,6 +64,7 @@ impl<'a> StoreTransaction<'a> {
             connection,
             is_connection_exposed: Cell::new(false),
             item_cache,
+            read_ahead: None,
             state,
             updates: UpdateBuffer::default(),
             last_local_version,
@@ -318,7 +324,7 @@ impl ItemView for StoreTransaction<'_> {
 
     fn fetch_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<(Vec<Item>, bool)> {
         self.check_complete()?;
-        Ok(self.fetch_page(prefix, after_key, limit)?)
+        Ok(self.find_items(prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All)?)
     }
 
     fn read_initial_policy(&mut self) -> core::Result<Option<Vec<u8>>> {

@@ -14,20 +14,17 @@ use bytes::Bytes;
 use homestate_core::{
     DeviceId, Version,
     contract::JsonText,
-    item::{Item, LiveVersion},
+    item::{Basis, Item, LiveVersion, PreparedWrite},
     limits,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Caller, Store, StoreTransaction, Write,
-    index::RowFilter,
-    loader::{BULK_READ_ITEMS, BULK_READ_VALUE_BYTES},
-};
+use super::{Caller, Store, StoreTransaction, Write, index::RowFilter};
 use crate::{Error, Result};
 
 /// JSON escapes a control character in six bytes.
 const MAX_LINE_BYTES: u64 = 7 * limits::MAX_VALUE_BYTES as u64;
+const EXPORT_PAGE_ITEMS: usize = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Line {
@@ -93,7 +90,8 @@ impl Store {
     pub fn import_as(&self, caller: Option<Arc<Caller>>, mut input: impl BufRead) -> Result<u64> {
         self.write(|transaction| {
             transaction.caller = caller;
-            let (mut text, mut conflict_key, mut write_count) = (Vec::new(), None, 0);
+            let (mut text, mut write_count) = (Vec::new(), 0);
+            let mut conflict: Option<(String, Basis)> = None;
             for line_number in 1u64.. {
                 text.clear();
                 if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut text)? == 0 {
@@ -106,9 +104,10 @@ impl Store {
                 let line: Line = serde_json::from_slice(text.trim_ascii_end())
                     .map_err(|error| error.to_string().replace(" at line 1 column ", " at column "))
                     .map_err(|cause| build_error(format!("{cause}; each line must be one JSON object")))?;
-                let is_concurrent = line.conflict && conflict_key.as_ref() == Some(&line.key);
-                conflict_key = line.conflict.then(|| line.key.clone());
-                transaction.import_write(&line.into_write().map_err(build_error)?, is_concurrent)?;
+                let continued = conflict.take().filter(|(key, _)| line.conflict && *key == line.key);
+                let (conflict_key, write) = (line.conflict.then(|| line.key.clone()), line.into_write());
+                let basis = transaction.import_write(write.map_err(build_error)?, continued.map(|(_, basis)| basis))?;
+                conflict = conflict_key.map(|key| (key, basis));
                 write_count += 1;
             }
             Ok(write_count)
@@ -125,14 +124,15 @@ impl Store {
     pub fn export_as(&self, caller: Option<Arc<Caller>>, mut output: impl io::Write) -> Result<u64> {
         self.read_snapshot(|transaction| {
             transaction.caller = caller;
+            transaction.read_ahead = Some(Default::default());
             let token = transaction.get_prefix_token("")?;
             let (mut after_key, mut line_count) = (None, 0);
             loop {
                 let (mut items, is_exhausted) = transaction.find_items(
                     "",
                     after_key.as_deref(),
-                    BULK_READ_ITEMS,
-                    BULK_READ_VALUE_BYTES,
+                    EXPORT_PAGE_ITEMS,
+                    limits::MAX_PAGE_VALUE_BYTES,
                     RowFilter::All,
                 )?;
                 for item in &items {
@@ -152,12 +152,16 @@ impl Store {
 }
 
 impl StoreTransaction<'_> {
-    fn import_write(&mut self, write: &Write, is_concurrent: bool) -> Result<()> {
-        let mut prepared = self.prepare_write(write)?;
-        if is_concurrent {
-            prepared.basis.supersedes.clear();
-        }
+    /// `concurrent_basis` is that of the previous line, if `write` continues its conflict. Returns that of `write`.
+    fn import_write(&mut self, write: Write, concurrent_basis: Option<Basis>) -> Result<Basis> {
+        let prepared = match concurrent_basis {
+            Some(basis) => {
+                PreparedWrite { key: write.key, value: write.value, basis: Basis { supersedes: Vec::new(), ..basis } }
+            }
+            None => self.prepare_write(&write)?,
+        };
+        let basis = prepared.basis.clone();
         self.add_permitted_write(prepared)?;
-        self.end_local_transaction()
+        self.end_local_transaction().map(|()| basis)
     }
 }

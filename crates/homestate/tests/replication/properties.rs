@@ -271,7 +271,6 @@ impl History {
             transaction.save_transaction(&writes)
         });
         let version = saved.unwrap()[0];
-        observer.caller.record_write(&key, version);
         observer.caller_reads.insert(key.clone(), vec![version]);
         let (device, dependencies) = (store.get_principal().device, store.get_version_summary().unwrap().visible);
         self.trace(format_args!("the caller of {index} writes {key} = {version}, supersedes {supersedes:?}"));

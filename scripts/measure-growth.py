@@ -130,9 +130,10 @@ class Household:
         return HttpClient(address, f"/v1/households/{self.id}", Path("cluster/service.token").read_text().strip())
 
     @contextlib.contextmanager
-    def run_daemon(self, device: str) -> Iterator[tuple[int, Callable[[], HttpClient]]]:
+    def run_daemon(self, device: str, is_online: bool = False) -> Iterator[tuple[int, Callable[[], HttpClient]]]:
         path = Path(device.removeprefix("--dir="), "daemon.json")
-        with run_in_background([*self.limited_program, "serve", "--offline", device], path) as daemon:
+        command = [*self.limited_program, "serve", device, *([] if is_online else ["--offline"])]
+        with run_in_background(command, path) as daemon:
             endpoint = json.loads(path.read_text())
             yield daemon.pid, lambda: HttpClient(endpoint["http_address"], "/v1", endpoint["token"])
 
@@ -180,7 +181,7 @@ class Household:
             self.call("put", f"item/{generate_name()}", "value", self.laptop)
 
     def add_actions(self, count: int) -> None:
-        with self.run_daemon(self.laptop) as (pid, connect), ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        with self.run_daemon(self.laptop, is_online=True) as (pid, connect), ThreadPoolExecutor(CLIENT_COUNT) as executor:
 
             def submit_actions(client: HttpClient) -> None:
                 for _ in range(count // CLIENT_COUNT):

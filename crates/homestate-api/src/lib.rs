@@ -4,6 +4,7 @@
 //! CLI has one over a device's store and a cloud node has one over a household's log. Commands,
 //! the daemon, the MCP server and the cloud service all go through these types.
 
+mod changes;
 mod error;
 pub mod http;
 mod item;
@@ -20,6 +21,7 @@ pub use homestate_core::{
 };
 
 pub use self::{
+    changes::*,
     error::{Error, ErrorCode, Result},
     item::*,
     json::parse_json,

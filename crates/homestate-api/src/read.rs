@@ -1,16 +1,13 @@
-//! Key reads, paged lists and the change feed, on any [`ItemView`]: a device's or a leader's.
+//! Key reads and paged lists, on any [`ItemView`]: a device's or a leader's.
 //!
 //! Pages are read from successive snapshots. The token of a list holds the knowledge of its first
 //! page, so a write that lands between two pages makes it stale and is never missed.
-
-use std::{collections::BTreeSet, ops::Bound};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
 use homestate_core::{
     item, limits,
-    system::get_purge_horizon,
-    token::{Coverage, ReadPoint, ReadToken, Selector, SelectorSet, has_seen},
+    token::{Coverage, ReadPoint, ReadToken, Selector},
     view::ItemView,
 };
 use schemars::JsonSchema;
@@ -81,29 +78,6 @@ pub struct ItemPage {
     pub next_page: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Changes {
-    #[serde(default)]
-    pub prefix: String,
-    /// The `cursor` of an earlier response, or the token of a list. By default the feed starts now.
-    pub after: Option<String>,
-    /// The most items in the page: 1 to 10,000, by default 1,000.
-    pub limit: Option<usize>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct ChangePage {
-    /// The current state of each key that changed, in key order. A deleted key has no versions.
-    pub items: Vec<Item>,
-    /// Pass it as `after`.
-    pub cursor: String,
-    /// The changes continue in the next page.
-    pub has_more: bool,
-    /// The changes since `after` are no longer known. List the prefix again.
-    pub reset: bool,
-}
-
 pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {
     limits::validate_key(&request.key)?;
     Ok(Item::new(view.get_item(&request.key)?, view.get_read_point()?))
@@ -143,45 +117,6 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
         }
         after_key = page.items.last().map(|item| item.key.clone());
     }
-}
-
-/// A cursor is a prefix token. Between two pages it also holds the token at which the first page
-/// was read, which becomes the cursor after the last page, and the last key returned.
-pub fn list_changes(view: &mut dyn ItemView, request: &Changes) -> Result<ChangePage> {
-    limits::validate_prefix(&request.prefix)?;
-    let mut page = PageBuilder::new(request.limit)?;
-    let point = view.get_read_point()?;
-    let current = ReadToken::for_prefix(&request.prefix, false, point.clone()).with_coverage(Coverage::NoItems);
-    let finish =
-        |items, cursor: &ReadToken, reset| ChangePage { items, cursor: cursor.to_string(), has_more: false, reset };
-    let (base, (target, after_key)): (ReadToken, _) = match request.after.as_deref() {
-        None => return Ok(finish(Vec::new(), &current, false)),
-        Some(text) => match text.split_once('.') {
-            None => (text.parse()?, (current.clone(), String::new())),
-            Some((base, page)) => (base.parse()?, decode_page(page)?),
-        },
-    };
-    validate_token_prefix(&base, &request.prefix)?;
-    let seen = base.point.resolve_knowledge(view)?;
-    if seen.cursor.position < get_purge_horizon(view)? || !has_seen(view, &seen)? {
-        return Ok(finish(Vec::new(), &current, true));
-    }
-    let mut keys = BTreeSet::new();
-    let selectors = SelectorSet { prefixes: vec![&request.prefix], ..SelectorSet::default() };
-    view.scan_changes(seen.cursor.position, &selectors, &mut |key, version| {
-        if !seen.unpositioned.contains(version) {
-            keys.insert(key.to_owned());
-        }
-    })?;
-    for key in keys.range((Bound::Excluded(after_key), Bound::Unbounded)) {
-        if let Some(last_key) = page.get_last_key_if_full() {
-            let cursor = format!("{base}.{}", encode_page(&target, last_key));
-            return Ok(ChangePage { items: page.items, cursor, has_more: true, reset: false });
-        }
-        page.push(view.get_item(key)?, &point);
-    }
-    // Keys before `after_key` may have changed since the first page.
-    Ok(ChangePage { has_more: target != current, ..finish(page.items, &target, false) })
 }
 
 struct PageBuilder {
@@ -229,7 +164,7 @@ fn decode_page(text: &str) -> Result<(ReadToken, String)> {
     decode().ok_or_else(build_page_error)
 }
 
-fn validate_token_prefix(token: &ReadToken, prefix: &str) -> Result<()> {
+pub(crate) fn validate_token_prefix(token: &ReadToken, prefix: &str) -> Result<()> {
     match &token.read.selector {
         Selector::Prefix(name) if name == prefix => Ok(()),
         _ => Err(Error::invalid_input(format!(

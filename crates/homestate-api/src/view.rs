@@ -6,14 +6,13 @@ use homestate_core::{
     view::ItemView,
 };
 
-use crate::{DeviceInfo, DeviceList, Error, ErrorCode, Request, Response, Result, get_item, list_changes, list_items};
+use crate::{DeviceInfo, DeviceList, Error, ErrorCode, Request, Response, Result, get_item, list_items};
 
-/// Executes `get`, `list`, `changes`, `device/list` or `policy/show`.
+/// Executes `get`, `list`, `device/list` or `policy/show`.
 pub fn execute_read(view: &mut dyn ItemView, request: &Request) -> Result<Response> {
     Ok(match request {
         Request::Get(request) => get_item(view, request)?.into(),
         Request::List(request) => list_items(view, request)?.into(),
-        Request::Changes(request) => list_changes(view, request)?.into(),
         Request::ShowPolicy(_) => contract::get_policy(view)?.into(),
         Request::ListDevices(_) => list_devices(view)?.into(),
         _ => return Err(Error::new(ErrorCode::NotFound, "this replica does not serve the operation")),

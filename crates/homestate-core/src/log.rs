@@ -1,16 +1,21 @@
 //! The storage interfaces of sync: what a device store and a server store provide.
 
+use std::ops::ControlFlow;
+
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Cursor, DeviceId, Position, Result, Version,
-    batch::Batch,
+    ActorId, Cursor, DeviceId, Knowledge, Position, Result, Version,
+    batch::{Batch, Entry, Operation},
     knowledge::{EpochHistory, VersionVector},
     record::Record,
+    token::{SelectorSet, is_under_prefix},
     view::ItemView,
     wire::{CatchUpEnd, EarlyLedger, LogChunk, ReuploadActor, StagedCatchUp},
 };
+
+const SCAN_BYTES: usize = 256 << 10;
 
 /// An actor's highest sequence among the writes that have a position. It is never compacted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +44,42 @@ pub trait LogSource: ItemView {
     /// the first transaction boundary after `max_bytes`. The first record may start at or before
     /// `after`. The result is empty only if no held write follows `after`.
     fn read_records(&mut self, after: Position, max_bytes: usize) -> Result<Vec<Record>>;
+
+    /// Calls `visit`, in causal order, with the key of each put or delete under `prefix` that `seen` does not cover.
+    /// Superseded writes may be omitted. If `visit` breaks, which it may from its call number `min_count + 1` on, returns
+    /// the knowledge that resumes at that write. The cost follows the writes up to there.
+    fn scan_unseen_keys(
+        &mut self,
+        seen: &Knowledge,
+        prefix: &str,
+        min_count: usize,
+        visit: &mut dyn FnMut(&str) -> ControlFlow<()>,
+    ) -> Result<Option<Knowledge>> {
+        let (mut after, head) = (seen.cursor.position, self.get_head()?.position);
+        // This reads no values.
+        if head.saturating_sub(after) <= min_count as u64 {
+            let selectors = SelectorSet { prefixes: vec![prefix], ..SelectorSet::default() };
+            self.scan_changes(after, &selectors, &mut |key, version| {
+                _ = (!seen.unpositioned.contains(version)).then(|| visit(key));
+            })?;
+            return Ok(None);
+        }
+        loop {
+            let records = self.read_records(after, SCAN_BYTES)?;
+            let Some(last_record) = records.last() else { return Ok(None) };
+            for (position, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
+                if position > after
+                    && header.operation != Operation::Retire
+                    && is_under_prefix(header.key.as_bytes(), prefix)
+                    && !seen.unpositioned.contains(header.version)
+                    && visit(header.key).is_break()
+                {
+                    return Ok(Some(Knowledge { cursor: self.get_epochs()?.get_cursor(position - 1), ..seen.clone() }));
+                }
+            }
+            after = last_record.positions.get_last();
+        }
+    }
 
     /// Returns exactly the positions of the puts and deletes that no write with a position
     /// supersedes.

@@ -4,6 +4,7 @@ use crate::{
     ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Position, Result, Version,
     item::{Basis, Item, PreparedWrite},
     knowledge::VersionVector,
+    limits::MAX_PAGE_VALUE_BYTES,
     token::{JournalRange, ReadPoint, SelectorSet},
 };
 
@@ -35,6 +36,18 @@ pub trait ItemView {
         let items = self.list_items(prefix, after_key, limit)?;
         let is_exhausted = items.len() < limit;
         Ok((items, is_exhausted))
+    }
+
+    /// Returns the items of `keys`, absent ones included. It ends after the item with which their values reach
+    /// [`MAX_PAGE_VALUE_BYTES`].
+    fn fetch_keys(&mut self, keys: &[String]) -> Result<Vec<Item>> {
+        let (mut items, mut value_bytes) = (Vec::new(), 0);
+        while let Some(key) = keys.get(items.len()).filter(|_| value_bytes < MAX_PAGE_VALUE_BYTES) {
+            let item = self.get_item(key)?;
+            value_bytes += item.iter_values().map(|value| value.len()).sum::<usize>();
+            items.push(item);
+        }
+        Ok(items)
     }
 
     /// Calls `visit` for the puts and deletes that match `selectors` and have a position greater

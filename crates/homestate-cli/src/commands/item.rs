@@ -9,9 +9,7 @@ use std::{
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use homestate_api::{
-    Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, MAX_PAGE_ITEMS, Operation, Put, encode_value,
-};
+use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Operation, Put, encode_value};
 
 use crate::{
     input,
@@ -96,7 +94,7 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
             print_pages(&directory, build_request, is_json, "No items.").await
         }
         ItemCommand::Conflicts(directory) => {
-            let build_request = |page| ListConflicts { limit: Some(MAX_PAGE_ITEMS), page };
+            let build_request = |page| ListConflicts { limit: None, page };
             print_pages(&directory, build_request, is_json, "No conflicts.").await
         }
     }

@@ -3,14 +3,12 @@
 mod callers;
 mod effects;
 
-use std::{collections::BTreeSet, io::BufRead, path::Path, sync::Arc, time::Duration};
+use std::{io::BufRead, path::Path, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream::BoxStream};
 use homestate::{Caller, Device, Options, PageRequest, StoreTransaction};
 use homestate_api::*;
-use homestate_core::{
-    escrow::BudgetDefinition, membership::sync_time::record_sync_time, token::SelectorSet, view::ItemView,
-};
+use homestate_core::{escrow::BudgetDefinition, membership::sync_time::record_sync_time, view::ItemView};
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
@@ -219,6 +217,7 @@ impl LocalBackend {
             Request::List(request) => {
                 device.read_prefix(&request.prefix, |view| Ok(list_items(view, &request)))??.into()
             }
+            Request::Changes(request) => device.read(|view| Ok(list_changes(view, &request)))??.into(),
             request => device.read(|view| Ok(execute_read(view, &request)))??,
         })
     }
@@ -357,19 +356,9 @@ impl LocalBackend {
 }
 
 fn list_unsynced_items(view: &mut StoreTransaction<'_>) -> homestate::Result<UnsyncedItems> {
-    let (point, mut keys) = (view.get_read_point()?, BTreeSet::new());
-    let selectors = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
-    let mut writes = Vec::new();
-    view.scan_changes(point.knowledge.cursor.position, &selectors, &mut |key, version| {
-        writes.push((key.to_owned(), version))
-    })?;
-    for (key, version) in writes {
-        if !view.is_confirmed(version)? {
-            keys.insert(key);
-        }
-    }
-    let items = keys.iter().take(MAX_UNSYNCED_ITEMS).map(|key| Ok(Item::new(view.get_item(key)?, point.clone())));
-    Ok(UnsyncedItems { items: items.collect::<homestate::Result<_>>()?, item_count: keys.len() })
+    let (point, (keys, item_count)) = (view.get_read_point()?, view.list_unsynced_keys(MAX_UNSYNCED_ITEMS)?);
+    let items = keys.iter().map(|key| Ok(Item::new(view.get_item(key)?, point.clone())));
+    Ok(UnsyncedItems { items: items.collect::<homestate::Result<_>>()?, item_count })
 }
 
 impl Backend for LocalBackend {

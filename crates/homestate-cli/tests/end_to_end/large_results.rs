@@ -4,7 +4,7 @@ use std::{io::Read, process::Stdio};
 
 use serde_json::{Value, json};
 
-use crate::{http::HttpClient, support::*};
+use crate::{http::HttpClient, service_api, support::*};
 
 /// Three pages by their values, written in another order than their keys'.
 const ITEM_COUNT: usize = 2500;
@@ -91,4 +91,46 @@ fn pages_show_writes_between_them_and_a_cursor_fits_only_its_operation() {
     assert_eq!(list_keys(&read_page("conflicts", &conflicts)), [build_key(1001)]);
     assert_eq!(client.fetch("POST", "list", json!({ "page": conflicts["next_page"] })).0, 400);
     assert_eq!(client.fetch("POST", "conflicts", json!({ "page": first["next_page"] })).0, 400);
+}
+
+/// Returns the keys of each page of changes after `cursor`, and the last cursor.
+fn read_change_pages(client: &HttpClient, cursor: &Value) -> (Vec<Vec<String>>, Value) {
+    let (mut pages, mut page) = (Vec::new(), json!({ "cursor": cursor, "has_more": true }));
+    while page["has_more"] == true {
+        page = client.post("changes", json!({ "prefix": "item/", "after": page["cursor"], "limit": 700 }));
+        pages.push(list_keys(&page));
+    }
+    (pages, page["cursor"].take())
+}
+
+#[test]
+fn pages_of_changes_deliver_each_key_of_the_log_and_of_the_unsynced_writes() {
+    // The second size ends a page by its bytes.
+    for (value_bytes, page_count) in [(10, 4), (8192, 5)] {
+        let fixture = Fixture::start();
+        let [laptop] = fixture.join_owners(["laptop"]);
+        let cloud = service_api::build_client(&fixture, 0, &fixture.household);
+        let cursor = cloud.post("changes", json!({ "prefix": "item/" }))["cursor"].take();
+        let lines = build_lines(&"x".repeat(value_bytes));
+        let (synced, unsynced) = lines.split_at(lines.len() / 2);
+        laptop.run_with_input(&["import", "-"], synced).expect_json(0);
+        laptop.call(&["sync"]);
+        laptop.call(&["put", "elsewhere", "value"]);
+        laptop.run_with_input(&["import", "-"], unsynced).expect_json(0);
+        let check_pages = |client: &HttpClient| {
+            let (pages, last_cursor) = read_change_pages(client, &cursor);
+            assert_eq!(pages.len(), page_count);
+            assert!(pages.iter().all(|keys| keys.is_sorted()));
+            let mut keys = pages.concat();
+            keys.sort_unstable();
+            assert!(keys.into_iter().eq((0..ITEM_COUNT).map(build_key)));
+            assert_eq!(read_change_pages(client, &last_cursor).0, [[""; 0]]);
+        };
+        let daemon = laptop.start_daemon(&["--offline"]);
+        check_pages(&HttpClient::for_daemon(&daemon));
+        assert_eq!(HttpClient::for_daemon(&daemon).post("unsynced", json!({}))["item_count"], ITEM_COUNT / 2 + 1);
+        drop(daemon);
+        laptop.call(&["sync"]);
+        check_pages(&cloud);
+    }
 }

@@ -119,6 +119,13 @@ impl Backend for HouseholdBackend {
                 return Ok(Written { version: self.submit_writes(delete.into()).await?.versions[0] }.into());
             }
             Request::List(list) => return Ok(self.list_in_parts(list).await?.into()),
+            Request::Changes(request) => {
+                return Ok(self
+                    .node
+                    .read_household(self.household, |log| Ok(list_changes(log, &request)))
+                    .await??
+                    .into());
+            }
             Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
             Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await? {

@@ -29,6 +29,8 @@ use super::{
 const CONNECT_CONCURRENCY: usize = 96;
 /// For stores on a disk. In memory they never wait, and more threads would only take turns with cold caches.
 const BLOCKING_THREADS_PER_THREAD: usize = 8;
+/// A thread starts only if all others are planning.
+const MAX_PLANNING_THREADS: usize = 256;
 /// One block size for each of mimalloc's page sizes, which share no memory, and about the bytes by
 /// which one device grows them in a measured phase.
 const HEAP_RESERVES: [(usize, usize); 4] =
@@ -58,6 +60,13 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         workload.load_balancer.is_none() || arguments.start_at.is_none(),
         "load_balancer is supported only by `run`"
     );
+    let thread_count = arguments.thread_count.unwrap_or(os::list_allowed_cores()?.len()).max(1);
+    let plans = assign_households(plan_households(&workload), worker_index, worker_count);
+    let blocking_factor = if os::is_memory_backed(device_directory.path())? { 1 } else { BLOCKING_THREADS_PER_THREAD };
+    let is_background = !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage);
+    // One more blocking thread waits for the barriers.
+    let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
+    let planning_runtime = build_runtime(1, MAX_PLANNING_THREADS, is_background)?;
     let context = Arc::new(Context {
         generators: workload.item_classes.iter().map(ValueGenerator::calibrate).collect(),
         admin: cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60)),
@@ -65,21 +74,17 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         node_ids: cluster.get_nodes().iter().map(|node| node.id).collect(),
         device_directory: device_directory.path().to_owned(),
         history_directory: arguments.common.get_history_directory(),
+        planning_runtime: planning_runtime.handle().clone(),
         timeline: OnceLock::new(),
         drain: CancellationToken::new(),
         workload,
     });
-    let thread_count = arguments.thread_count.unwrap_or(os::list_allowed_cores()?.len()).max(1);
-    let plans = assign_households(plan_households(&context.workload), worker_index, worker_count);
-    let blocking_factor = if os::is_memory_backed(device_directory.path())? { 1 } else { BLOCKING_THREADS_PER_THREAD };
-    let is_background = !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage);
-    // One more blocking thread waits for the barriers.
-    let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
     let mut worker = Worker { arguments, context, households: Vec::new(), thread_count, result: RunResult::default() };
     let outcome = runtime.block_on(worker.run_phases(plans));
     worker.result.errors.extend(outcome.as_ref().err().map(|error| format!("worker {worker_index}: {error:#}")));
     worker.result.save(output_directory, &format!("worker-{worker_index}"))?;
     runtime.shutdown_background();
+    planning_runtime.shutdown_background();
     outcome
 }
 

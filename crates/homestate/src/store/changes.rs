@@ -1,16 +1,18 @@
 //! The change feed. Its cursor is a read token, so it costs no storage and survives a restart.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use homestate_core::{
-    Cursor, DeviceId, Version,
+    Cursor, DeviceId, Knowledge, Version,
     batch::{Operation, WriteHeader},
     limits,
     token::{self, Coverage, ReadToken, Selector},
     view::ItemView,
 };
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Store, history, pending, records};
+use super::{Store, StoreTransaction, history, pending, records};
 use crate::{Error, Result};
 
 /// A put or delete that became visible on this device. Read the item for its current versions.
@@ -55,51 +57,86 @@ impl Store {
                 has_more: false,
                 is_reset: false,
             };
-            let since = since.point.resolve_knowledge(transaction)?;
-            let (mut seen, after) = (since.clone(), since.cursor.position);
-            if after < transaction.state.purge_horizon.min(transaction.state.head.position)
+            let seen = since.point.resolve_knowledge(transaction)?;
+            if seen.cursor.position < transaction.state.purge_horizon.min(transaction.state.head.position)
                 || !transaction.contains_cursor(seen.cursor)?
             {
                 return Ok(ChangePage { is_reset: true, ..page });
             }
-            let (connection, state) = (transaction.connection, &transaction.state);
-            let mut position = after;
-            records::scan_headers(connection, after, state.head.position, |record, _| {
-                page.has_more = page.changes.len() >= limit.max(1);
-                if page.has_more {
+            let resumption = transaction.scan_unseen_writes(&seen, |header, is_at_boundary| {
+                if is_at_boundary && page.changes.len() >= limit.max(1) {
                     return ControlFlow::Break(());
                 }
-                position = record.positions.get_last();
-                let entries = record.iter_entries().filter(|(position, _)| *position > after);
-                let unseen = entries.filter(|(_, entry)| !seen.unpositioned.contains(entry.header.version));
-                page.changes.extend(unseen.filter_map(|(_, entry)| build_change(&entry.header, prefix)));
+                page.changes.extend(build_change(header, prefix));
                 ControlFlow::Continue(())
             })?;
-            seen.cursor = Cursor { epoch: history::find_epoch(connection, position)?, position };
-            if !page.has_more {
-                seen.cursor = state.head;
-                let mut is_at_boundary = true;
-                pending::scan_writes(connection, &state.unpositioned, &since.unpositioned, |header, _| {
-                    page.has_more = is_at_boundary && page.changes.len() >= limit.max(1);
-                    if page.has_more {
-                        return Ok(ControlFlow::Break(()));
-                    }
-                    is_at_boundary = header.ends_transaction;
-                    seen.unpositioned.insert(header.version);
-                    page.changes.extend(build_change(&header, prefix));
-                    Ok(ControlFlow::Continue(()))
-                })?;
-            }
-            if page.has_more {
-                (page.token.point.knowledge, page.token.point.journal_range) = (seen, None);
+            if let Some(knowledge) = resumption {
+                (page.token.point.knowledge, page.token.point.journal_range, page.has_more) = (knowledge, None, true);
             }
             Ok(page)
         })
     }
 }
 
+impl StoreTransaction<'_> {
+    /// Returns the first `limit` user keys that have a write which the cloud has not confirmed, and the number of all.
+    pub fn list_unsynced_keys(&mut self, limit: usize) -> Result<(Vec<String>, usize)> {
+        let confirmed = Knowledge { cursor: self.state.head, unpositioned: self.state.acknowledged.clone() };
+        let (mut first_keys, mut key_hashes) = (BTreeSet::<String>::new(), FxHashSet::default());
+        self.scan_unseen_writes(&confirmed, |header, _| {
+            if is_change(header, "")
+                && key_hashes.insert(xxh3_64(header.key.as_bytes()))
+                && (first_keys.len() < limit || first_keys.last().is_some_and(|last| header.key < last.as_str()))
+            {
+                first_keys.insert(header.key.to_owned());
+                if first_keys.len() > limit {
+                    first_keys.pop_last();
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok((first_keys.into_iter().collect(), key_hashes.len()))
+    }
+
+    /// Calls `visit`, in causal order, with each write that `seen` does not cover, and with whether it is the first of
+    /// those in its record or pending transaction. If `visit` breaks, returns the knowledge that resumes at that write.
+    pub(super) fn scan_unseen_writes(
+        &self,
+        seen: &Knowledge,
+        mut visit: impl FnMut(&WriteHeader<'_>, bool) -> ControlFlow<()>,
+    ) -> Result<Option<Knowledge>> {
+        self.check_complete()?;
+        let (connection, state, after) = (self.connection, &self.state, seen.cursor.position);
+        let mut next_position = None;
+        records::scan_headers(connection, after, state.head.position, |record, _| {
+            let entries = record.iter_entries().filter(|(position, _)| *position > after);
+            let unseen = entries.filter(|(_, entry)| !seen.unpositioned.contains(entry.header.version));
+            unseen.enumerate().try_for_each(|(index, (position, entry))| {
+                visit(&entry.header, index == 0).map_break(|()| next_position = Some(position))
+            })
+        })?;
+        if let Some(position) = next_position.map(|position| position - 1) {
+            let cursor = Cursor { epoch: history::find_epoch(connection, position)?, position };
+            return Ok(Some(Knowledge { cursor, ..seen.clone() }));
+        }
+        let mut visited = Knowledge { cursor: state.head, ..seen.clone() };
+        let (mut is_at_boundary, mut is_stopped) = (true, false);
+        pending::scan_writes(connection, &state.unpositioned, &seen.unpositioned, |header, _| {
+            let flow = visit(&header, std::mem::replace(&mut is_at_boundary, header.ends_transaction));
+            is_stopped = flow.is_break();
+            visited.unpositioned.extend((!is_stopped).then_some(header.version));
+            Ok(flow)
+        })?;
+        Ok(is_stopped.then_some(visited))
+    }
+}
+
+pub(super) fn is_change(header: &WriteHeader<'_>, prefix: &str) -> bool {
+    header.operation != Operation::Retire && token::is_under_prefix(header.key.as_bytes(), prefix)
+}
+
 fn build_change(header: &WriteHeader<'_>, prefix: &str) -> Option<Change> {
-    (header.operation != Operation::Retire && token::is_under_prefix(header.key.as_bytes(), prefix)).then(|| Change {
+    is_change(header, prefix).then(|| Change {
         key: header.key.to_owned(),
         version: header.version,
         device: header.device,

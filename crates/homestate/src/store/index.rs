@@ -72,6 +72,10 @@ impl IndexRow {
         })
     }
 
+    pub fn count_value_bytes(&self, head: Position) -> usize {
+        self.iter_visible(head).filter_map(|entry| entry.value_bytes).map(|bytes| bytes as usize).sum()
+    }
+
     pub fn is_absent(&self, state: &State) -> bool {
         self.iter_visible(state.head.position).all(|entry| entry.value_bytes.is_none())
     }

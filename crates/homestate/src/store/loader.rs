@@ -60,8 +60,7 @@ impl StoreTransaction<'_> {
                 is_exhausted = false;
                 return ControlFlow::Break(());
             }
-            let entries = row.iter_visible(self.state.head.position);
-            value_bytes += entries.filter_map(|entry| entry.value_bytes).map(|bytes| bytes as usize).sum::<usize>();
+            value_bytes += row.count_value_bytes(self.state.head.position);
             rows.push((key.to_owned(), row));
             ControlFlow::Continue(())
         })?;

@@ -44,6 +44,19 @@ impl LogSource for StoreTransaction<'_> {
         Ok(records::read_transactions(self.connection, after, self.state.head.position, max_bytes)?)
     }
 
+    fn scan_unseen_keys(
+        &mut self,
+        seen: &core::Knowledge,
+        prefix: &str,
+        _min_count: usize,
+        visit: &mut dyn FnMut(&str) -> ControlFlow<()>,
+    ) -> core::Result<Option<core::Knowledge>> {
+        Ok(self.scan_unseen_writes(seen, |header, _| match super::changes::is_change(header, prefix) {
+            true => visit(header.key),
+            false => ControlFlow::Continue(()),
+        })?)
+    }
+
     fn get_live_positions(&mut self) -> core::Result<RoaringTreemap> {
         self.flush_index()?;
         let mut positions = RoaringTreemap::new();

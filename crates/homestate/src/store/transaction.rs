@@ -327,6 +327,17 @@ impl ItemView for StoreTransaction<'_> {
         Ok(self.find_items(prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All)?)
     }
 
+    fn fetch_keys(&mut self, keys: &[String]) -> core::Result<Vec<Item>> {
+        self.check_complete()?;
+        let (mut rows, mut value_bytes) = (Vec::new(), 0);
+        while let Some(key) = keys.get(rows.len()).filter(|_| value_bytes < MAX_PAGE_VALUE_BYTES) {
+            let row = self.read_index_row(key)?;
+            value_bytes += row.count_value_bytes(self.state.head.position);
+            rows.push((key.clone(), row));
+        }
+        Ok(self.load_items(rows)?)
+    }
+
     fn read_initial_policy(&mut self) -> core::Result<Option<Vec<u8>>> {
         Ok(self.read_document(crate::join::INITIAL_POLICY_DOCUMENT)?)
     }

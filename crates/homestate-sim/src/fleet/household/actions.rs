@@ -98,14 +98,45 @@ impl Session<'_> {
 }
 
 impl Household {
-    /// Starts one action of the cohort's mix. In the history, where `scheduled_s` is `None`, it is
-    /// submitted before this returns.
-    pub(super) fn start_action(self: &Arc<Self>, mut rng: Rng, scheduled_s: Option<f64>) {
+    /// Returns the class and the device of one action of the cohort's mix.
+    fn draw_action(&self, rng: &mut Rng) -> Option<(usize, Arc<FleetDevice>)> {
         let (classes, mix) = (&self.get_workload().action_classes, &self.get_cohort().action_mix);
         let shares = classes.iter().map(|class| mix.get(&class.name).copied().unwrap_or(0.0));
-        if let (Some(class_index), Some(device)) = (draw_weighted_index(&mut rng, shares), self.draw_device(&mut rng)) {
-            self.start_attempt(device, class_index, classes[class_index].retry_limit, rng, scheduled_s);
+        draw_weighted_index(rng, shares).zip(self.draw_device(rng))
+    }
+
+    /// Plans and submits one action of the history.
+    pub(super) fn start_history_action(self: &Arc<Self>, mut rng: Rng) {
+        if let Some((class_index, device)) = self.draw_action(&mut rng) {
+            let retry_count = self.get_workload().action_classes[class_index].retry_limit;
+            self.start_attempt(device, class_index, retry_count, rng, None);
         }
+    }
+
+    /// Plans one action of the measured phase, and schedules its submission.
+    pub(super) async fn start_action(self: Arc<Self>, mut rng: Rng, scheduled_s: f64) -> Result<()> {
+        let Some((class_index, device)) = self.draw_action(&mut rng) else { return Ok(()) };
+        let retry_count = self.get_workload().action_classes[class_index].retry_limit;
+        self.queue_attempt(device, class_index, retry_count, rng, Some(scheduled_s)).await
+    }
+
+    /// Each device plans one action at a time, outside the pool of the stores. In a real fleet, one application's
+    /// backlog of plans takes no thread from another device.
+    async fn queue_attempt(
+        self: Arc<Self>,
+        device: Arc<FleetDevice>,
+        class_index: usize,
+        retry_count: u32,
+        rng: Rng,
+        scheduled_s: Option<f64>,
+    ) -> Result<()> {
+        let (planner, runtime) = (device.clone(), tokio::runtime::Handle::current());
+        let (_turn, planning_runtime) = (planner.planning_lock.lock().await, self.context.planning_runtime.clone());
+        let plan = move || {
+            let _context = runtime.enter();
+            self.start_attempt(device, class_index, retry_count, rng, scheduled_s);
+        };
+        Ok(planning_runtime.spawn_blocking(plan).await?)
     }
 
     fn start_attempt(
@@ -316,8 +347,7 @@ impl Household {
         {
             let PlannedAction { device, class_index, remaining_retry_count, rng, .. } = planned;
             let scheduled_s = Some(decided_s).filter(|time_s| time_s.is_finite());
-            let retry = move || self.start_attempt(device, class_index, remaining_retry_count - 1, rng, scheduled_s);
-            tokio::task::spawn_blocking(retry).await?;
+            self.queue_attempt(device, class_index, remaining_retry_count - 1, rng, scheduled_s).await?;
         }
         Ok(())
     }

@@ -125,9 +125,7 @@ impl Household {
                     Step::Write => {
                         tokio::task::spawn_blocking(move || household.run_write(&mut rng, Some(time_s))).await?
                     }
-                    Step::Action => {
-                        tokio::task::spawn_blocking(move || household.start_action(rng, Some(time_s))).await?
-                    }
+                    Step::Action => household.start_action(rng, time_s).await?,
                     Step::Event(index) => household.run_event(index, time_s, rng).await?,
                 }
                 Ok(())

@@ -56,6 +56,8 @@ pub struct Context {
     pub server_addresses: Vec<String>,
     pub device_directory: PathBuf,
     pub history_directory: PathBuf,
+    /// Its blocking pool plans the applications' actions.
+    pub planning_runtime: tokio::runtime::Handle,
     /// Set when setup has ended.
     pub timeline: OnceLock<Timeline>,
     /// Cancelled when the drain begins.

@@ -133,7 +133,7 @@ impl Household {
                 self.clock.advance_to(time_s - margin_s);
                 match step {
                     Step::Write => self.run_write(rng, None),
-                    Step::Action => self.start_action(self.fork_rng(), None),
+                    Step::Action => self.start_history_action(self.fork_rng()),
                     Step::Event(index) => self.clone().run_event(index, time_s, self.fork_rng()).await?,
                 }
                 tokio::task::coop::consume_budget().await;

@@ -36,6 +36,8 @@ mod migration;
 mod pending;
 mod quota;
 mod read_ahead;
+#[cfg(test)]
+mod read_tests;
 mod reading;
 mod records;
 mod replica;

@@ -32,10 +32,12 @@ pub struct Flush {
     pub has_read_failure: bool,
 }
 
-/// Continues the increments that exceed one segment. Drop it if a [`Flush`] is not written.
+/// Continues the increments of the last [`Flush`]. Drop it if that is not written.
 #[derive(Debug, Default)]
 pub struct Collector {
     open_increments: HashMap<HouseholdId, (ArchiveSession, IncrementReader)>,
+    /// They may not count as archived yet, and are not read again.
+    complete_increments: HashMap<HouseholdId, (ArchiveSession, IncrementReader)>,
 }
 
 impl Collector {
@@ -48,15 +50,23 @@ impl Collector {
         mut take_commit_times: impl FnMut(HouseholdId, Position) -> Vec<(Position, u64)>,
     ) -> Flush {
         let (mut sections, mut readers) = (Vec::new(), Vec::new());
-        let mut previous = std::mem::take(&mut self.open_increments);
+        let Self { open_increments: mut previous, complete_increments: mut completed } = std::mem::take(self);
         for &(shard, session) in shards {
             let unarchived = storage.list_unarchived(shard);
-            unarchived.deletions.iter().for_each(|(household, _)| _ = previous.remove(household));
-            for (household, position) in unarchived.households {
-                let open = previous.remove(&household.get_id());
-                let open = open.filter(|(other, reader)| *other == session && reader.start == position);
-                let reader = open.map_or(IncrementReader::new(position, false), |(_, reader)| reader);
-                readers.push((sections.len(), household, reader));
+            for (household, _) in &unarchived.deletions {
+                _ = (previous.remove(household), completed.remove(household));
+            }
+            for (household, archived_position) in unarchived.households {
+                let take_reader = |increments: &mut HashMap<_, (ArchiveSession, IncrementReader)>, start| {
+                    let (other, reader) = increments.remove(&household.get_id())?;
+                    (other == session && reader.start == start).then_some(reader)
+                };
+                let position =
+                    take_reader(&mut completed, archived_position).map_or(archived_position, |last| last.position);
+                let reader = take_reader(&mut previous, position).unwrap_or(IncrementReader::new(position, false));
+                if position < household.get_head().position {
+                    readers.push((sections.len(), household, reader));
+                }
             }
             let deletions = unarchived.deletions;
             sections.push(Section { shard, session, applied_index: 0, read_at_ms: 0, deletions, pieces: Vec::new() });
@@ -69,7 +79,9 @@ impl Collector {
             let (section, id) = (&mut sections[section_index], household.get_id());
             match read_pieces(&household, &mut reader, &mut byte_count) {
                 Ok(mut pieces) => {
-                    match pieces.last_mut().and_then(|piece| piece.end.as_mut()) {
+                    let end = pieces.last_mut().and_then(|piece| piece.end.as_mut());
+                    self.complete_increments.extend(end.is_some().then_some((id, (section.session, reader))));
+                    match end {
                         Some(IncrementEnd::Consecutive { commit_times, .. }) => {
                             *commit_times = take_commit_times(id, reader.position);
                         }

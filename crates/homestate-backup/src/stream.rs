@@ -29,6 +29,8 @@ pub enum WriteOutcome {
 }
 
 /// Writes one stream. After an error from [`Self::write_segment`], the next call must be the same write.
+///
+/// One [`Self::record_length`] may be in flight beside [`Self::write_segment`], and beside no other call that writes.
 #[derive(Debug)]
 pub struct StreamWriter {
     repository: Repository,
@@ -46,6 +48,11 @@ impl StreamWriter {
     pub fn new(repository: Repository) -> Self {
         let (members, first_sequences, last_registration) = Default::default();
         Self { repository, stream: rand::random(), next_sequence: 0, members, first_sequences, last_registration }
+    }
+
+    /// Reports whether [`Self::join_shards`] would write.
+    pub fn has_new_member(&self, shards: &[Member]) -> bool {
+        shards.iter().any(|key| !self.members.contains_key(key))
     }
 
     /// Returns those of `shards` that the next segment may include. A restore has replaced the others.
@@ -72,7 +79,7 @@ impl StreamWriter {
     /// The length is written first, so a registered stream that has none has lost it.
     async fn register_members(&mut self, storage: &Storage, members: &[Member]) -> Result<()> {
         self.repository.check_mounted().await?;
-        self.write_length(self.next_sequence).await?;
+        self.record_length().await?;
         let mut objects = Vec::new();
         for &(shard, session) in members {
             let sequence = *self.first_sequences.entry((shard, session)).or_insert(self.next_sequence);
@@ -89,16 +96,18 @@ impl StreamWriter {
         Ok(())
     }
 
-    async fn write_length(&self, length: u64) -> Result<()> {
-        self.repository.write_object(locate_stream_lengths().build_name([self.stream]), &length).await.map(drop)
+    /// Writes the stream's current length. A segment counts as archived only after that.
+    pub fn record_length(&self) -> impl Future<Output = Result<()>> + Send + use<> {
+        let (repository, name) = (self.repository.clone(), locate_stream_lengths().build_name([self.stream]));
+        let length = self.next_sequence;
+        async move { repository.write_object(name, &length).await.map(drop) }
     }
 
-    /// Writes the segment and then the stream's length, which it adds to `flush.archived`.
+    /// Writes the segment, and adds the stream's new length to `flush.archived`.
     pub async fn write_segment(&mut self, flush: &mut Flush) -> Result<WriteOutcome> {
         self.repository.check_mounted().await?;
         let (name, length) = (locate_segments(self.stream).build_name([self.next_sequence]), self.next_sequence + 1);
         let is_written = self.repository.claim_object(&name, flush.bytes.clone()).await?;
-        self.write_length(length).await?;
         self.next_sequence = length;
         if !is_written {
             self.members.retain(|_, may_write| !*may_write);
@@ -108,13 +117,21 @@ impl StreamWriter {
         Ok(WriteOutcome::Written)
     }
 
+    /// Reports whether the location has the last registration, and a length that lacks at most `unrecorded_count` segments.
+    pub fn check_witnesses(&self, unrecorded_count: u64) -> impl Future<Output = Result<bool>> + Send + use<> {
+        let (repository, registration) = (self.repository.clone(), self.last_registration.clone());
+        let (stream, length) = (self.stream, self.next_sequence - unrecorded_count);
+        async move {
+            let Some(registration) = registration else { return Ok(true) };
+            Ok(repository.has_object(&registration).await?
+                && repository.read_stream_length(stream).await? >= Some(length))
+        }
+    }
+
     /// Writes the length and the registrations again if the location has lost them, so that a reader misses the
     /// segments that were lost with them. Returns whether it did so. Otherwise it only reads.
     pub async fn repair_witnesses(&mut self, storage: &Storage) -> Result<bool> {
-        let Some(registration) = &self.last_registration else { return Ok(false) };
-        if self.repository.has_object(registration).await?
-            && self.repository.read_stream_length(self.stream).await? >= Some(self.next_sequence)
-        {
+        if self.check_witnesses(0).await? {
             return Ok(false);
         }
         self.register_members(storage, &self.first_sequences.keys().copied().collect::<Vec<_>>()).await.map(|()| true)

@@ -97,6 +97,10 @@ pub(crate) struct ShardRecord {
 }
 
 impl ShardRecord {
+    pub fn has_archive(&self) -> bool {
+        self.status.session.is_some()
+    }
+
     pub fn add_tombstone(&mut self, household: HouseholdId, index: u64) {
         self.tombstones.insert(household);
         self.archived_positions.remove(&household);
@@ -174,6 +178,7 @@ impl Storage {
                 {
                     status.session = Some(session);
                     state.record.archived_positions.clear();
+                    state.unarchived_candidates = state.households.keys().copied().collect();
                     state.record_progress(session, &archived);
                 }
                 ShardChange::RecordProgress(session, archived) => state.record_progress(session, &archived),
@@ -235,17 +240,23 @@ impl Storage {
         self.with_shard(shard, |state| state.record.idle_checks.list_due(now_ms, limit))
     }
 
-    /// Returns what the archive lacks of `shard`. It does no I/O.
+    /// Returns what the archive lacks of `shard`. It does no I/O, and its cost follows the changed households.
     pub fn list_unarchived(&self, shard: u32) -> Unarchived {
-        self.with_shard(shard, |ShardState { record, households, .. }| {
-            let households = households.values().filter_map(|household| {
-                let position = record.archived_positions.get(&household.id).copied().unwrap_or(0);
-                let state = household.state.lock();
-                (state.restore_attempt.is_none() && state.head.position > position)
-                    .then(|| (HouseholdHandle { node: self.node.clone(), household: household.clone() }, position))
+        self.with_shard(shard, |ShardState { record, households, unarchived_candidates, .. }| {
+            let mut unarchived = Vec::new();
+            unarchived_candidates.retain(|id| {
+                let Some(household) = households.get(id) else { return false };
+                let (position, state) =
+                    (record.archived_positions.get(id).copied().unwrap_or(0), household.state.lock());
+                let is_unarchived = state.restore_attempt.is_none() && state.head.position > position;
+                if is_unarchived {
+                    unarchived
+                        .push((HouseholdHandle { node: self.node.clone(), household: household.clone() }, position));
+                }
+                is_unarchived
             });
             let deletions = record.unarchived_deletions.iter().map(|(household, index)| (*household, *index));
-            Unarchived { households: households.collect(), deletions: deletions.collect() }
+            Unarchived { households: unarchived, deletions: deletions.collect() }
         })
     }
 

@@ -68,6 +68,8 @@ pub(crate) struct ShardState {
     pub applied_index: u64,
     pub households: FxHashMap<HouseholdId, Arc<Household>>,
     pub record: ShardRecord,
+    /// While the shard has an archive, it includes every household whose head is above its archived position.
+    pub unarchived_candidates: BTreeSet<HouseholdId>,
 }
 
 impl Shard {
@@ -77,8 +79,9 @@ impl Shard {
         households: impl Iterator<Item = Arc<Household>>,
         record: ShardRecord,
     ) -> Arc<Self> {
-        let households = households.map(|household| (household.id, household)).collect();
-        let state = Mutex::new(ShardState { applied_index, households, record });
+        let households: FxHashMap<_, _> = households.map(|household| (household.id, household)).collect();
+        let unarchived_candidates = households.keys().copied().filter(|_| record.has_archive()).collect();
+        let state = Mutex::new(ShardState { applied_index, households, record, unarchived_candidates });
         Arc::new(Self { state, durable_index: durable_index.into() })
     }
 }
@@ -311,6 +314,7 @@ impl Node {
                 None => return None,
             };
             self.signals.charge_buffer(byte_count, &self.options);
+            state.unarchived_candidates.extend(state.record.has_archive().then_some(id));
             Some(())
         });
         Ok(applied.flatten().is_some())

@@ -22,6 +22,8 @@ pub(super) struct ArchiveWait {
     /// In position order. Each is released once its position is archived.
     deferred_replies: Vec<(Position, Message)>,
     keepalive_at_ms: i64,
+    /// The activations were updated after the session's backlog had ended.
+    has_recorded_handshake: bool,
 }
 
 impl ArchiveWait {
@@ -147,8 +149,18 @@ impl Evaluator<'_> {
         };
         let connected_stores: Vec<StoreId> = sessions.iter().filter_map(|session| session.get_store()).collect();
         let (position, now_ms) = (self.overlay.get_head_position() + 1, self.overlay.now_ms);
-        let observation =
-            Observation { connected_stores: &connected_stores, position, archived_position, now_ms, idle_timeout_ms };
+        let mut has_activity = self.overlay.get_write_count() > 0;
+        for session in sessions.iter_mut().filter(|session| session.is_connected() && session.get_store().is_some()) {
+            has_activity |= !std::mem::replace(&mut session.archive_wait.has_recorded_handshake, true);
+        }
+        let observation = Observation {
+            connected_stores: &connected_stores,
+            position,
+            archived_position,
+            now_ms,
+            idle_timeout_ms,
+            has_activity,
+        };
         let is_abandoned = |store: StoreId| {
             household.restore.is_overridden(store) || household.marker_rules.removed_devices.contains(&store.device)
         };

@@ -18,8 +18,11 @@ use crate::{
 pub(crate) const ACTIVATIONS_KEY: &str = "\0activations";
 /// Past this many, the stores that were connected least recently are deactivated early.
 const MAX_STORES: usize = 256;
-/// `seen_at_ms` is rewritten once it lags by the idle timeout divided by this.
+/// `seen_at_ms` is rewritten by a round that writes anyway or completes a handshake, once it lags by the idle timeout
+/// divided by this.
 const REFRESH_DIVISOR: u64 = 8;
+/// As [`REFRESH_DIVISOR`], for any other round. It keeps idle sessions from causing writes.
+const IDLE_REFRESH_DIVISOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Activation {
@@ -48,6 +51,8 @@ pub(crate) struct Observation<'a> {
     pub archived_position: Position,
     pub now_ms: i64,
     pub idle_timeout_ms: u64,
+    /// The round has other writes, or completes a session's handshake.
+    pub has_activity: bool,
 }
 
 /// No device holds the item, so it never has concurrent versions.
@@ -84,9 +89,10 @@ impl Activations {
     /// Activates the connected stores, and deactivates each other one that is idle or that `is_abandoned` selects.
     /// Returns whether anything changed, which the round must then log at `observation.position`.
     pub fn update(&mut self, observation: &Observation<'_>, is_abandoned: impl Fn(StoreId) -> bool) -> bool {
-        let &Observation { connected_stores, position, archived_position, now_ms, idle_timeout_ms } = observation;
+        let &Observation { connected_stores, position, archived_position, now_ms, idle_timeout_ms, has_activity } =
+            observation;
         let get_age_ms = |entry: &Entry| u64::try_from(now_ms.saturating_sub(entry.seen_at_ms)).unwrap_or(0);
-        let refresh_interval_ms = idle_timeout_ms / REFRESH_DIVISOR;
+        let max_lag_ms = idle_timeout_ms / if has_activity { REFRESH_DIVISOR } else { IDLE_REFRESH_DIVISOR };
         let mut has_changed = false;
         for &store in connected_stores {
             let known = self.0.get(&store).copied();
@@ -94,10 +100,7 @@ impl Activations {
             if matches!(entry.activation, Activation::Logged(logged) if logged <= archived_position) {
                 entry.activation = Activation::Archived;
             }
-            if get_age_ms(&entry) > refresh_interval_ms {
-                entry.seen_at_ms = now_ms;
-            }
-            has_changed |= self.0.insert(store, entry) != Some(entry);
+            has_changed |= self.0.insert(store, entry) != Some(entry) || get_age_ms(&entry) > max_lag_ms;
         }
         let store_count = self.0.len();
         self.0.retain(|store, entry| {
@@ -109,6 +112,10 @@ impl Activations {
             let Some((&oldest, _)) = disconnected.min_by_key(|(_, entry)| entry.seen_at_ms) else { break };
             self.0.remove(&oldest);
         }
-        has_changed || self.0.len() < store_count
+        has_changed |= self.0.len() < store_count;
+        for store in connected_stores.iter().filter(|_| has_changed) {
+            self.0.entry(*store).and_modify(|entry| entry.seen_at_ms = entry.seen_at_ms.max(now_ms));
+        }
+        has_changed
     }
 }

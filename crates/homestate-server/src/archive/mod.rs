@@ -63,6 +63,12 @@ impl Archive {
         }
     }
 
+    fn record_current_time(&self, time: Option<Instant>) {
+        if let (Some(current_at), Some(time)) = (self.current_at.lock().as_mut(), time) {
+            *current_at = time;
+        }
+    }
+
     fn take_commit_times(&self, household: HouseholdId, head: Position) -> CommitTimes {
         let mut table = self.commit_times.lock();
         let Some(table) = table.as_mut() else { return Vec::new() };
@@ -77,12 +83,15 @@ impl Node {
     /// Resolves once the archive has `household` through `position` or through its deletion, or the shard has no
     /// archive. Only at the leader: it does not resolve when the leader changes.
     pub(crate) async fn wait_until_archived(&self, household: HouseholdId, position: Position) {
-        let mut progress = self.archive.progress.subscribe();
+        let (mut progress, mut is_requested) = (self.archive.progress.subscribe(), false);
         while self.storage.get_archive_progress(household).get_position() < position
             && !self.storage.is_deleted(household)
             || self.storage.is_deletion_unarchived(household)
         {
-            self.archive.request_flush();
+            // Every flush that starts from now on continues until it has the position.
+            if !std::mem::replace(&mut is_requested, true) {
+                self.archive.request_flush();
+            }
             let _ = progress.changed().await;
         }
     }

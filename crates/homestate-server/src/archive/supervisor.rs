@@ -67,6 +67,8 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
 /// Stores the fleet-wide settings whenever they change, while this node leads shard 0.
 async fn archive_settings(node: Arc<Node>, location: String) {
     let (mut maps, mut stored_state) = (node.consensus.watch_cluster_map(), None);
+    // Opening it reads the system's root certificates.
+    let repository = &tokio::sync::OnceCell::new();
     loop {
         let is_running = node.get_archive_setting().is_some_and(|setting| setting.phase == ArchivePhase::Running);
         let (previous_state, node, location) = (stored_state.take(), &node, &location);
@@ -74,7 +76,8 @@ async fn archive_settings(node: Arc<Node>, location: String) {
             let (version, state) = node.encode_cluster_state()?;
             if previous_state.as_ref() != Some(&state) {
                 let cluster = node.get_cluster_id().await?;
-                open_repository(location).await?.write_cluster_state(cluster, version, state.clone()).await?;
+                let repository = repository.get_or_try_init(|| open_repository(location)).await?;
+                repository.write_cluster_state(cluster, version, state.clone()).await?;
             }
             NodeResult::Ok(state)
         };

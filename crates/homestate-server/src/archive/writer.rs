@@ -1,4 +1,6 @@
 //! The task that writes this node's stream, and replicates how far it has got.
+//!
+//! A segment counts as archived after two writes: its own, and the stream's length. The second overlaps the next segment.
 
 use std::{
     collections::HashMap,
@@ -10,36 +12,69 @@ use homestate_backup::{Collector, Flush, FlushSchedule, StreamWriter, WriteOutco
 use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ArchiveSession, ArchivedSet, ShardChange};
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{ArchiveSetting, open_repository};
 use crate::{Node, NodeError, NodeResult, state_machine::Entry};
 
-/// A new leader archives again what was archived within this time.
-const REPLICATION_INTERVAL: Duration = Duration::from_millis(900);
-/// A rollback of the location is noticed within this time.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(5);
+/// A new leader archives again what a busy node archived within this time. Each replication costs every shard a Raft
+/// entry, so an idle node alone replicates sooner.
+const REPLICATION_INTERVAL: Duration = Duration::from_secs(10);
+/// A rollback of the location is noticed within this time and two flushes.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(3);
+
+type Task<T> = AbortOnDropHandle<NodeResult<T>>;
+
+/// A segment whose write may have succeeded.
+struct PendingSegment {
+    flush: Flush,
+    /// The time before which it has every commit, if there is one.
+    current_at: Option<Instant>,
+    /// `None` until it is written. An empty one never is.
+    outcome: Option<WriteOutcome>,
+}
+
+/// A segment that is written, and counts as archived once the stream's length is.
+struct WrittenSegment {
+    archived: Vec<(ShardId, ArchiveSession, ArchivedSet)>,
+    current_at: Option<Instant>,
+}
 
 struct Writer {
     node: Arc<Node>,
     setting: ArchiveSetting,
     stream: Option<StreamWriter>,
     collector: Collector,
-    /// The segment whose write may have succeeded, and the time before which it has every commit, if there is one.
-    pending: Option<(Flush, Option<Instant>)>,
+    pending: Option<PendingSegment>,
+    /// The last segment, with the task that records its length and then its progress, unless that has failed.
+    confirmation: Option<(Arc<WrittenSegment>, Option<Task<()>>)>,
+    /// Its result is whether the location still has the stream's witnesses.
+    audit: Option<Task<bool>>,
     unreplicated: HashMap<(ShardId, ArchiveSession), ArchivedSet>,
+    next_replication_at: Instant,
     next_audit_at: Instant,
 }
 
 pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
     let (archive, origin) = (&node.archive, Instant::now());
     (*archive.current_at.lock(), *archive.commit_times.lock()) = (Some(origin), Some(Default::default()));
-    let (stream, collector, pending, unreplicated) = Default::default();
-    let mut writer =
-        Writer { node: node.clone(), setting, stream, collector, pending, unreplicated, next_audit_at: origin };
-    let (mut schedule, mut replicated_at, mut is_failing) = (FlushSchedule::default(), origin, false);
+    let mut writer = Writer {
+        node: node.clone(),
+        setting,
+        stream: None,
+        collector: Collector::default(),
+        pending: None,
+        confirmation: None,
+        audit: None,
+        unreplicated: HashMap::new(),
+        next_replication_at: origin,
+        next_audit_at: origin,
+    };
+    let (mut schedule, mut is_failing) = (FlushSchedule::default(), false);
     let get_time_ms = || origin.elapsed().as_millis() as u64;
     loop {
-        let flush_time_ms = schedule.get_flush_time_ms(archive.is_flush_requested.load(Relaxed));
+        let is_urgent = archive.is_flush_requested.load(Relaxed);
+        let flush_time_ms = schedule.get_flush_time_ms(is_urgent);
         tokio::select! {
             () = sleep_until(origin + Duration::from_millis(flush_time_ms)) => {}
             () = archive.flush_request.notified() => continue,
@@ -55,54 +90,91 @@ pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
             (true, Ok(())) => tracing::info!("the archive is being written again"),
             _ => {}
         }
-        if replicated_at.elapsed() >= REPLICATION_INTERVAL {
+        let is_idle = !is_urgent && writer.confirmation.is_none();
+        if is_idle || is_failing || Instant::now() >= writer.next_replication_at {
             writer.replicate_progress();
-            replicated_at = Instant::now();
         }
     }
 }
 
 impl Writer {
+    /// After an error, the next call continues with the step that failed.
     async fn flush_logs(&mut self) -> NodeResult<()> {
         if self.pending.is_none() {
-            self.pending = Some(self.collect_flush().await?);
+            let (flush, current_at) = self.collect_flush().await?;
+            self.pending = Some(PendingSegment { flush, current_at, outcome: None });
         }
-        let (flush, _) = self.pending.as_mut().expect("set above");
-        let outcome = match &mut self.stream {
-            Some(stream) if !flush.bytes.is_empty() => stream.write_segment(flush).await?,
-            _ => WriteOutcome::Written,
-        };
-        let ((flush, current_at), archive) = (self.pending.take().expect("set above"), &self.node.archive);
-        if outcome == WriteOutcome::Fenced || flush.is_full {
-            archive.request_flush();
+        let pending = self.pending.as_mut().expect("set above");
+        if let (Some(stream), None) = (&mut self.stream, pending.outcome)
+            && !pending.flush.bytes.is_empty()
+        {
+            pending.outcome = Some(stream.write_segment(&mut pending.flush).await?);
         }
-        if outcome == WriteOutcome::Fenced {
-            self.collector = Collector::default();
-            return Ok(());
+        self.finish_confirmation().await?;
+        let PendingSegment { flush, current_at, outcome } = self.pending.take().expect("set above");
+        if outcome == Some(WriteOutcome::Fenced) || flush.is_full {
+            self.node.archive.request_flush();
         }
-        for (shard, session, archived) in flush.archived {
-            self.node.storage.record_archive_progress(shard, session, &archived);
-            let unreplicated = self.unreplicated.entry((shard, session)).or_default();
-            // An earlier position may be of a household that is now deleted, and must not apply to its successor.
-            if archived.deletion_index > 0 {
-                *unreplicated = archived;
-            } else {
-                unreplicated.positions.extend(archived.positions);
-                unreplicated.stream_lengths = archived.stream_lengths;
+        match outcome {
+            None => self.node.archive.record_current_time(current_at),
+            Some(WriteOutcome::Fenced) => self.collector = Collector::default(),
+            Some(WriteOutcome::Written) => {
+                let segment = Arc::new(WrittenSegment { archived: flush.archived, current_at });
+                self.confirmation = Some((segment.clone(), Some(self.spawn_confirmation(segment))));
             }
         }
-        if current_at.is_some() {
-            *archive.current_at.lock() = current_at;
+        self.audit_location(outcome.is_some()).await
+    }
+
+    fn spawn_confirmation(&self, segment: Arc<WrittenSegment>) -> Task<()> {
+        let (node, length_write) = (self.node.clone(), self.stream.as_ref().expect("it wrote").record_length());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            length_write.await.inspect_err(|_| node.archive.request_flush())?;
+            for (shard, session, archived) in &segment.archived {
+                node.storage.record_archive_progress(*shard, *session, archived);
+            }
+            node.archive.record_current_time(segment.current_at);
+            node.archive.progress.send_replace(());
+            Ok(())
+        }))
+    }
+
+    /// Waits until the last written segment counts as archived.
+    async fn finish_confirmation(&mut self) -> NodeResult<()> {
+        let Some((segment, task)) = &mut self.confirmation else { return Ok(()) };
+        let (segment, task) = (segment.clone(), task.take());
+        let task = task.unwrap_or_else(|| self.spawn_confirmation(segment.clone()));
+        task.await.map_err(NodeError::from_unavailable)??;
+        self.confirmation = None;
+        for (shard, session, archived) in &segment.archived {
+            let unreplicated = self.unreplicated.entry((*shard, *session)).or_default();
+            // An earlier position may be of a household that is now deleted, and must not apply to its successor.
+            if archived.deletion_index > 0 {
+                *unreplicated = archived.clone();
+            } else {
+                unreplicated.positions.extend(&archived.positions);
+                unreplicated.stream_lengths = archived.stream_lengths.clone();
+            }
         }
-        // A waiter that this flush does not satisfy requests the next one.
-        if !flush.bytes.is_empty() {
-            archive.progress.send_replace(());
-        }
-        if let Some(stream) = self.stream.as_mut().filter(|_| Instant::now() >= self.next_audit_at) {
-            if stream.repair_witnesses(&self.node.storage).await? {
+        Ok(())
+    }
+
+    /// The reads run in a task, so that they delay no segment. `has_new_segment`: the length may lack the last one.
+    async fn audit_location(&mut self, has_new_segment: bool) -> NodeResult<()> {
+        if let Some(audit) = self.audit.take_if(|audit| audit.is_finished())
+            && !audit.await.map_err(NodeError::from_unavailable)??
+        {
+            self.finish_confirmation().await?;
+            if self.stream.as_mut().expect("it was audited").repair_witnesses(&self.node.storage).await? {
                 let location = &self.setting.location;
                 tracing::error!(location, "the archive has lost objects; run `cluster backup` to make it restorable");
             }
+        }
+        if let Some(stream) =
+            self.stream.as_ref().filter(|_| self.audit.is_none() && Instant::now() >= self.next_audit_at)
+        {
+            let check = stream.check_witnesses(has_new_segment.into());
+            self.audit = Some(AbortOnDropHandle::new(tokio::spawn(async move { Ok(check.await?) })));
             self.next_audit_at = Instant::now() + AUDIT_INTERVAL;
         }
         Ok(())
@@ -120,7 +192,11 @@ impl Writer {
                 led.contains_key(&household.shard) && times.last().is_some_and(|(head, _)| *head > archived_position)
             });
         }
+        if self.stream.as_ref().is_some_and(|stream| stream.has_new_member(&sessions)) {
+            self.finish_confirmation().await?;
+        }
         if sessions.is_empty() {
+            self.collector = Collector::default();
             return Ok((Flush::default(), Some(started_at)));
         }
         let stream = match &mut self.stream {
@@ -144,6 +220,7 @@ impl Writer {
 
     /// The positions are lower bounds, so an entry that fails is not repeated.
     fn replicate_progress(&mut self) {
+        self.next_replication_at = Instant::now() + REPLICATION_INTERVAL;
         for ((shard, session), archived) in self.unreplicated.drain() {
             let Some(term) = self.node.get_led_term(shard) else { continue };
             let entry = Entry::ChangeShard(ShardChange::RecordProgress(session, archived)).encode();

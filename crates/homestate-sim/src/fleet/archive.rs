@@ -129,7 +129,7 @@ async fn handle_request(
     let mut objects = bucket.objects.lock();
     match method {
         Method::GET if name.is_empty() => format_listing(&objects, &query).into_response(),
-        Method::GET => match objects.get(name) {
+        Method::GET | Method::HEAD => match objects.get(name) {
             Some((_, body)) => (object_headers, body.clone()).into_response(),
             None => StatusCode::NOT_FOUND.into_response(),
         },
@@ -141,8 +141,19 @@ async fn handle_request(
             objects.insert(name.to_owned(), (body.len(), kept_body));
             object_headers.into_response()
         }
+        Method::POST if query.contains_key("delete") => delete_objects(&mut objects, &body).into_response(),
         _ => StatusCode::NOT_IMPLEMENTED.into_response(),
     }
+}
+
+/// Answers `DeleteObjects`.
+fn delete_objects(objects: &mut BTreeMap<String, (usize, Bytes)>, body: &[u8]) -> String {
+    let mut entries = String::new();
+    for (name, _) in String::from_utf8_lossy(body).split("<Key>").skip(1).filter_map(|rest| rest.split_once("</Key>")) {
+        objects.remove(name);
+        entries += &format!("<Deleted><Key>{name}</Key></Deleted>");
+    }
+    format!("<DeleteResult>{entries}</DeleteResult>")
 }
 
 /// Answers `ListObjectsV2` in one page.

@@ -106,3 +106,23 @@ fn deactivation_takes_effect_before_it_is_archived() {
     world.restore();
     assert_repeat_waits_for(&mut world, PHONE);
 }
+
+#[test]
+fn returning_store_is_refreshed_once_and_an_idle_session_only_after_half_the_timeout() {
+    let mut world = ArchivedWorld::create();
+    let get_deactivation_ms = |world: &mut ArchivedWorld| {
+        restore::find_next_deactivation_ms(&mut world.log, 7 * DAY_MS as u64).unwrap().unwrap()
+    };
+    let initial_ms = get_deactivation_ms(&mut world);
+    world.advance_time(DAY_MS);
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.connect(index));
+    assert_eq!(get_deactivation_ms(&mut world), initial_ms + DAY_MS);
+    for (day_count, expected_day_count) in [(3, 1), (1, 5)] {
+        world.now_ms += day_count * DAY_MS;
+        world.send_request(contract::Request::GetOutbox).unwrap();
+        assert_eq!(get_deactivation_ms(&mut world), initial_ms + expected_day_count * DAY_MS);
+    }
+    world.now_ms += DAY_MS;
+    world.put_from_cloud("note", "value");
+    assert_eq!(get_deactivation_ms(&mut world), initial_ms + 6 * DAY_MS);
+}

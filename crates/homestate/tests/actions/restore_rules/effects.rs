@@ -126,3 +126,20 @@ fn sync_waits_for_its_grant_until_a_timeout() {
         assert_eq!(world.get_share(LAPTOP), if is_archive_up { 100 } else { 0 });
     }
 }
+
+#[test]
+fn grants_are_held_until_every_active_store_has_reported() {
+    let mut world = ArchivedWorld::create();
+    world.set_budget(1000, 100);
+    world.split_budget([100, 0]);
+    world.activate(LAPTOP);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 850)));
+    world.restore();
+    assert_committed(&world.submit(LAPTOP, build_purchase("offline", 100)));
+    world.connect(LAPTOP);
+    (0..3).for_each(|_| world.advance_archive());
+    assert_eq!(world.get_share(LAPTOP), 0);
+    world.sync(PHONE);
+    (0..3).for_each(|_| world.advance_archive());
+    assert_eq!(world.get_share(LAPTOP), 50);
+}

@@ -210,6 +210,7 @@ impl Node {
             *collector = Collector::default();
             return false;
         }
+        writer.record_length().await.unwrap();
         for (shard, session, archived) in flush.archived.iter().filter(|_| is_acknowledged) {
             self.storage.record_archive_progress(*shard, *session, archived);
         }

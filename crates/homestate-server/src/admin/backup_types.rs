@@ -144,7 +144,7 @@ pub struct ArchiveStatus {
 pub struct ArchiveStopped {
     /// Null if the cluster has never had an archive.
     pub location: Option<String>,
-    /// The location has a record that its archive ends early. Without it, do not restore from there.
+    /// The location has a record that its archive ends early. Until the cluster has added it, do not restore from there.
     pub marked: bool,
 }
 

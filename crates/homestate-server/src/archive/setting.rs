@@ -13,6 +13,8 @@ use crate::{Node, NodeError, NodeResult, settings::BACKED_UP_RECORDS};
 
 const CLUSTER_ID_RECORD: &str = "cluster_id";
 const ARCHIVE_RECORD: &str = "archive";
+/// Followed by the id of a stopped archive whose location has no record of the stop yet.
+const UNMARKED_RECORD_PREFIX: &str = "unmarked_archive/";
 const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
 const STOP_MARK_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -96,11 +98,34 @@ impl Node {
     }
 
     /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
+    /// Otherwise [`Self::mark_stopped_archives`] writes it later.
     pub(crate) async fn stop_archive(&self, setting: ArchiveSetting) -> NodeResult<bool> {
-        let mark =
-            async { NodeResult::Ok(open_repository(&setting.location).await?.mark_archive_stopped(setting.id).await?) };
-        let is_marked = matches!(tokio::time::timeout(STOP_MARK_TIMEOUT, mark).await, Ok(Ok(())));
+        let is_marked = write_stop_mark(&setting).await;
+        if !is_marked {
+            self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), &setting).await?;
+        }
         tracing::warn!(id = setting.id, location = setting.location, is_marked, "stopping the archive");
         self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
     }
+
+    /// Tries each location that lacks the record of its archive's stop. A restore would take that archive for complete.
+    pub(super) async fn mark_stopped_archives(&self) {
+        let map = self.consensus.get_cluster_map();
+        for key in map.records.keys().filter(|key| key.starts_with(UNMARKED_RECORD_PREFIX)) {
+            if let Some(setting) = self.get_setting::<ArchiveSetting>(key)
+                && write_stop_mark(&setting).await
+            {
+                tracing::info!(id = setting.id, location = setting.location, "recorded the archive's stop");
+                // After a failure the mark is written again.
+                let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key: key.clone(), value: None }).await;
+            }
+        }
+    }
+}
+
+/// Reports whether the location of `setting` now has a record that the archive ends early.
+async fn write_stop_mark(setting: &ArchiveSetting) -> bool {
+    let mark =
+        async { NodeResult::Ok(open_repository(&setting.location).await?.mark_archive_stopped(setting.id).await?) };
+    matches!(tokio::time::timeout(STOP_MARK_TIMEOUT, mark).await, Ok(Ok(())))
 }

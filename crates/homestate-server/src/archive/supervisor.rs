@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ShardChange, ShardPhase};
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, open_repository, writer::run_writer,
@@ -14,6 +15,7 @@ use crate::{Node, NodeResult, state_machine::Entry};
 /// A change that failed is tried again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+const STOP_MARK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A running cluster answers a ping within this time, even across a leader change.
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,6 +24,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
     // The tasks of a set end when it is dropped.
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
+    let _marker = AbortOnDropHandle::new(tokio::spawn(retry_stop_marks(node.clone())));
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
@@ -60,6 +63,16 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             result = maps.changed() => if result.is_err() { return },
             result = led_shards.changed() => if result.is_err() { return },
             () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() => {}
+        }
+    }
+}
+
+/// Records each stop of an archive once its location is reachable again, while this node leads shard 0.
+async fn retry_stop_marks(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(STOP_MARK_RETRY_INTERVAL).await;
+        if node.get_led_term(0).is_some() {
+            node.mark_stopped_archives().await;
         }
     }
 }

@@ -150,7 +150,9 @@ pub async fn stop_archive(cluster: ClusterArgs) -> Result<Output> {
     let stopped: ArchiveStopped = cluster.build_client()?.call(Method::DELETE, "/v1/admin/archive", &()).await?;
     let mut text = "The cluster has no archive now. The next backup starts one.\n".to_owned();
     if let Some(location) = stopped.location.as_ref().filter(|_| !stopped.marked) {
-        text += &format!("{location} is unreachable. Repeat this command when it is back, before any restore from it.");
+        text += &format!(
+            "{location} is unreachable. The cluster records the stop there when it is back; do not restore from it before."
+        );
     }
     Ok(Output::new(&stopped, text))
 }

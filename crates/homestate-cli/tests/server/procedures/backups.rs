@@ -177,6 +177,12 @@ async fn webhook_waits_for_the_archive_until_that_is_stopped() {
         assert_eq!(expect_success("cluster stop-archive", cluster.get_path()).await["marked"], false);
         assert_eq!(requests.recv().await.unwrap(), "unarchived");
     });
+    location.mount();
+    let verification = format!("cluster verify-backup {}", location.option);
+    wait_until("the location says that its archive is incomplete", async || {
+        expect_success(&verification, cluster.get_path()).await["snapshot_count"] == 1
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

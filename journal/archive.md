@@ -58,7 +58,7 @@ manifest was restored from the previous generation as if that were the end.
 | **Write the length after each segment, before it counts as archived** | Chosen. One small write more for each segment, which a webhook also waits for |
 | **Copies of registrations and generations under `witnesses/`** | Chosen. They are written once for each process and shard |
 | **Lengths in the shard's replicated record** | Chosen. The next leader's registration, `verify-backup` and a shard restore compare them with the location |
-| **The writer reads its length and last registration every 5 s** | Chosen. After a rollback of the location it writes them again, which turns the rollback into a gap |
+| **The writer reads its length and last registration every few seconds** | Chosen. After a rollback of the location it writes them again, which turns the rollback into a gap |
 | A store that is not awaited and has more of the log proves a loss | Rejected. A peer may have given it that part, so one idle watch would make the restore await every device. Devices are not told the archived position |
 
 What remains is a rollback of the whole location that no node outlives. It is the same as a restore from an old copy.

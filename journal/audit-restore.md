@@ -85,5 +85,4 @@ stalled shard.
   second after a pause of that leader and the move of a follower. About 3,000 further effects did not repeat it, and
   reading found no cause. A later commit with a webhook in that household, or a leader change, would list it again.
 - Only the leader of shard 0 answers a ping.
-- After `stop-archive` with an unreachable store, the location does not say that its archive has ended.
 - The driver has no peer synchronization and no certificate renewal under a wrong clock.

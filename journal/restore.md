@@ -71,6 +71,46 @@ Only a round deactivated a store, so a household that nobody used awaited its la
 
 ## Checking the tests
 
-One build removed eight rules at once: the fence on replies, tracking copies, the waits of removals, of webhooks and of
-grants, the holds on owners and on confirmations, and the restriction of the override to the operator. The 12 tests of
-those rules failed, and the other 19 passed. The remaining rules were not removed.
+One build had a switch for each rule, and the tests ran once with each switch. The table gives the change to the product, and
+how many of the tests failed: those of `restore_rules`, or for the first three rows four tests of `homestate-backup`.
+
+| Rule | Change | Failed | One of them |
+|---|---|---|---|
+| SealArchive | A restore writes no fence | 1 | `a_replaced_cluster_archives_nothing_on_a_new_stream_or_after_a_prune` |
+| | A new stream ignores a later generation | 1 | The same |
+| RestoreToEnd | The replay omits each stream's last object | 4 | `a_restore_reaches_the_archived_position_after_any_mix_of_events` |
+| AbandonPending | Neither end of the hold abandons effects | 1 | `pending_effect_becomes_unknown` |
+| ArchiveActivation | A logged activation counts | 6 | `store_gets_no_permit_until_its_activation_is_archived` |
+| WithholdTail | An inactive store without a request is served | 3 | `inactive_store_gets_no_confirmation_and_no_log_and_is_not_awaited` |
+| DeactivateAtOnce | A store is served until its deactivation is archived | 2 | `deactivation_takes_effect_before_it_is_archived` |
+| TrackCopies | An activation names only the device | 2 | `copy_of_a_store_needs_its_own_activation` |
+| ArchiveWebhooks | Every commit counts as archived | 2 | `webhook_waits_for_the_archive_with_a_visible_reason` |
+| ArchiveGrants | Every grant counts as archived | 2 | `grant_is_spendable_once_it_is_archived_so_an_override_cannot_repeat_it` |
+| ArchiveRemovals | The reply does not wait | 1 | `removal_applies_at_once_and_succeeds_once_it_is_archived` |
+| FenceGeneration | The store accepts an older cluster's replies | 1 | `store_that_has_reported_rejects_the_older_cluster_and_its_permit` |
+| | The cluster accepts a newer store | 1 | The same |
+| ReportEachGeneration | A store reports only to the first | 6 | `store_reports_to_each_generation` |
+| KeepRecords | A second report's decisions are dropped | 4 | `reported_decision_survives_a_second_restore` |
+| ReportOwnStore | Any store of the device reports | 2 | `copy_does_not_report_for_its_original` |
+| RemovalNeedsPrefix | A report with a removal loses its decisions | 1 | `reported_removal_brings_the_commits_that_preceded_it` |
+| RemovalEndsWait | A removed device stays awaited | 2 | `reported_removal_ends_the_wait_for_the_removed_device` |
+| HoldGate | The gate decides during the hold | 10 | `commits_are_held_until_every_active_store_has_reported` |
+| | Ledgers are rebalanced during the hold | **0**, then 1 | `grants_are_held_until_every_active_store_has_reported`, which was added for it |
+| HoldConfirmations | The authority acknowledges as usual | 1 | `writes_are_relayed_but_not_confirmed_during_the_hold` |
+| | The store counts positions as usual | 1 | The same |
+| HoldRemovals | An owner may remove a device | 1 | `owner_whose_removal_was_lost_changes_neither_membership_nor_policy` |
+| NoOwnerOverride | An owner may override | 1 | `only_the_operator_overrides_the_hold` |
+| NoHoldTimeout | The hold ends after the idle timeout | 1 | `no_timeout_ends_the_hold` |
+
+KeepRecords and RemovalNeedsPrefix have no line of their own to remove: a store keeps decisions as items, and learns a removal
+only from the log. Their switches drop at the authority what the store would have lacked.
+
+The first test for grants passed without the rule too, because a store does not ask for its first share during a hold. The
+store must already have an account and a deficit.
+
+## The purge horizon of a lost log
+
+The guarantees listed a fourth limit: a put that a lost log never received may be flagged. It is the purge horizon's own limit.
+A report that brings a purge raises the horizon, and only a put that is not known to have been read after that purge is
+flagged. For an unknown key it takes a lost log that both wrote and purged a tombstone, which is 90 days or a million deletes.
+Avoiding the flag would need the purged keys, which no replica has.

@@ -16,6 +16,7 @@ mod invite;
 mod output_queue;
 mod preview;
 mod protocol;
+mod thread_buffer;
 mod tls;
 mod verifier;
 

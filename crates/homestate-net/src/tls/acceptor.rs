@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use homestate_core::{HouseholdId, membership::DeviceRecord};
 use rustls::{
-    ServerConfig,
+    HandshakeKind, ServerConfig,
     server::{UnbufferedServerConnection, WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{
-    ClientHello, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, build_server_config, get_remote_certificate,
-    parse_household, parse_negotiated_version, parse_remote_identity, session::Connection, ticket::Ticketer,
+    ClientHello, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, build_server_config, get_record_limit,
+    get_remote_certificate,
+    handshake::{Connection, Handshake},
+    parse_household, parse_negotiated_version, parse_remote_identity,
+    ticket::Ticketer,
 };
 use crate::{
     Credentials, DeviceIssuer, Error, Identity, Protocol, Result,
@@ -43,12 +46,13 @@ pub struct Accepted<S> {
     /// A device for `Sync`, a node for `Proxy` and `Raft`, and a device or `None` for `Enroll`.
     /// For `Enroll` it is only a claim: see [`DeviceIssuer::is_renewable`](crate::DeviceIssuer::is_renewable).
     pub identity: Option<Identity>,
+    certificate: Option<Vec<u8>>,
 }
 
 impl<S> Accepted<S> {
     /// The DER certificate of the client, which has proved that it has the private key.
     pub fn get_certificate(&self) -> Option<&[u8]> {
-        get_remote_certificate(self.stream.get_state())
+        self.certificate.as_deref()
     }
 }
 
@@ -95,23 +99,24 @@ impl Acceptor {
     pub async fn answer_hello<S: AsyncRead + AsyncWrite + Unpin>(&self, hello: ClientHello<S>) -> Result<Accepted<S>> {
         let is_offered = |endpoint: &&Endpoint| hello.offers_protocol(endpoint.protocol);
         let endpoint = self.endpoints.iter().find(is_offered).unwrap_or(&self.endpoints[0]);
-        let ClientHello { stream, mut input, sent_bytes, .. } = hello;
+        let ClientHello { mut stream, input, sent_bytes, .. } = hello;
         let connection = Connection::Server(UnbufferedServerConnection::new(endpoint.config.clone())?);
-        let mut stream = TlsStream::new(stream, connection, &mut input, sent_bytes);
-        drop(input);
-        stream.run_handshake().await?;
-        let state = stream.get_state();
+        let mut handshake = Handshake::new(connection, input);
+        handshake.run(&mut stream, sent_bytes).await?;
+        let state = &handshake.connection;
+        let certificate = get_remote_certificate(state).map(<[u8]>::to_vec);
         // A ticket holds the certificate, but rustls does not verify it again. The next ticket is still unsent,
         // so the device's next handshake is a full one, whose alert makes it renew.
-        if let (true, Some(clock)) = (stream.is_resumed(), &self.clock)
-            && !get_remote_certificate(state).is_some_and(|certificate| is_current(certificate, clock))
+        if let (true, Some(clock)) = (state.handshake_kind() == Some(HandshakeKind::Resumed), &self.clock)
+            && !certificate.as_ref().is_some_and(|certificate| is_current(certificate, clock))
         {
             return Err(Error::CertificateExpired);
         }
         let version = parse_negotiated_version(state, endpoint.protocol)?;
         let identity = parse_remote_identity(state)?;
         self.authorize_client(endpoint.protocol, identity.as_ref())?;
-        Ok(Accepted { stream, protocol: endpoint.protocol, version, identity })
+        let stream = handshake.finish(stream, get_record_limit(endpoint.config.max_fragment_size))?;
+        Ok(Accepted { stream, protocol: endpoint.protocol, version, identity, certificate })
     }
 
     fn authorize_client(&self, protocol: Protocol, identity: Option<&Identity>) -> Result<()> {

@@ -12,8 +12,9 @@ use rustls::{
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use super::{
-    FixedTime, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, parse_household, parse_negotiated_version,
-    parse_remote_identity, session::Connection,
+    FixedTime, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, get_record_limit,
+    handshake::{Connection, Handshake},
+    parse_household, parse_negotiated_version, parse_remote_identity,
 };
 use crate::{
     Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
@@ -88,7 +89,7 @@ impl Connector {
         };
         config.alpn_protocols = protocol.list_alpn_names(protocol.get_versions());
         config.max_fragment_size = (protocol == Protocol::Sync).then_some(MAX_DEVICE_RECORD_BYTES);
-        config.resumption = Resumption::disabled();
+        (config.resumption, config.enable_secret_extraction) = (Resumption::disabled(), true);
         Ok(Self {
             config: Arc::new(config),
             protocol,
@@ -124,19 +125,20 @@ impl Connector {
         self
     }
 
-    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<Connected<S>> {
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, mut stream: S) -> Result<Connected<S>> {
         // TLS sends no SNI for an IP address.
         let server_name = self.server_name.clone().unwrap_or_else(|| std::net::Ipv4Addr::UNSPECIFIED.into());
         let connection = Connection::Client(UnbufferedClientConnection::new(self.config.clone(), server_name)?);
-        let mut stream = TlsStream::new(stream, connection, &mut [], 0);
-        stream.run_handshake().await?;
-        stream.flush().await?;
-        let state = stream.get_state();
+        let mut handshake = Handshake::new(connection, Vec::new());
+        handshake.run(&mut stream, 0).await?;
+        let state = &handshake.connection;
         let version = parse_negotiated_version(state, self.protocol)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
         if matches!(identity, Identity::Node(node) if self.revoked_nodes.contains(&node)) {
             return Err(Error::UntrustedCertificate(format!("{identity} was removed from the cluster")));
         }
+        let mut stream = handshake.finish(stream, get_record_limit(self.config.max_fragment_size))?;
+        stream.flush().await?;
         Ok(Connected { stream, version, identity })
     }
 }

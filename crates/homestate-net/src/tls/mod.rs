@@ -4,7 +4,9 @@
 //! checks the expiry of a device's certificate, by an [`ExpiryClock`](crate::ExpiryClock).
 
 mod acceptor;
+mod cipher;
 mod connector;
+mod handshake;
 mod hello;
 mod session;
 mod stream;
@@ -34,6 +36,11 @@ use crate::{
 
 /// A device's records take at most a second at 32 kbit/s, so its receiver reports progress that often.
 const MAX_DEVICE_RECORD_BYTES: usize = 4 << 10;
+
+/// Returns the most plaintext in a record. rustls's `max_fragment_size` includes the record's header.
+fn get_record_limit(max_fragment_size: Option<usize>) -> usize {
+    max_fragment_size.map_or(cipher::MAX_CONTENT_BYTES, |byte_count| byte_count - cipher::HEADER_BYTES)
+}
 
 /// AES-128-GCM first: it is the cheapest suite on hardware with AES instructions.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it needs only a C compiler to build")]
@@ -85,7 +92,7 @@ fn build_server_config(
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
-    config.alpn_protocols = alpn_names;
+    (config.alpn_protocols, config.enable_secret_extraction) = (alpn_names, true);
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))

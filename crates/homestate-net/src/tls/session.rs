@@ -1,185 +1,174 @@
-//! The record layer of one connection, without I/O.
+//! The record layer of an established connection, without I/O.
 //!
-//! rustls's buffered API keeps a 4 KiB read buffer for the life of a connection. With the unbuffered
-//! one the caller lends the buffers, and a session keeps only the bytes that are in transit.
-
-use std::ops::Deref;
+//! rustls runs the handshake and derives every key. Its own record layer allocates and copies each record twice in both
+//! directions, and keeps 3 KB of handshake state. So the connection continues through its `kernel` interface, and
+//! records are protected in the caller's buffer.
 
 use bytes::{Buf, BytesMut};
 use rustls::{
-    CommonState, Error,
-    client::UnbufferedClientConnection,
-    server::UnbufferedServerConnection,
-    unbuffered::{ConnectionState, EncodeError, UnbufferedStatus},
+    AlertDescription, ContentType, Error, ExtractedSecrets, HandshakeType, InvalidMessage, PeerMisbehaved,
+    client::ClientConnectionData, kernel::KernelConnection, server::ServerConnectionData,
 };
-use tokio::io::ReadBuf;
 
-/// Twice the largest handshake message of rustls, which leaves room for its record headers.
-pub(super) const MAX_INCOMPLETE_BYTES: usize = 128 << 10;
+use super::cipher::{Cipher, MAX_RECORD_BYTES, OVERHEAD_BYTES, parse_record_length};
 
-pub(super) enum Connection {
-    Client(UnbufferedClientConnection),
-    Server(UnbufferedServerConnection),
-}
+const MESSAGE_HEADER_BYTES: usize = 4;
+/// The limit of rustls for a handshake message.
+const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// A `KeyUpdate` that requests none in return.
+const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
+const WARNING_LEVEL: u8 = 1;
+const FATAL_LEVEL: u8 = 2;
+/// What [`Session::encrypt_record`] may add to the plaintext.
+pub(super) const MAX_EXPANSION_BYTES: usize = 2 * OVERHEAD_BYTES + KEY_UPDATE.len();
 
-impl Deref for Connection {
-    type Target = CommonState;
-
-    fn deref(&self) -> &CommonState {
-        match self {
-            Self::Client(connection) => connection,
-            Self::Server(connection) => connection,
-        }
-    }
+pub(super) enum KeySchedule {
+    Client(KernelConnection<ClientConnectionData>),
+    Server(KernelConnection<ServerConnectionData>),
 }
 
 /// An empty buffer has no capacity.
 pub(super) struct Session {
-    pub connection: Connection,
-    pub buffers: Buffers,
-    /// The start of a record or of a handshake message. Every complete one has been processed.
-    incomplete_input: Vec<u8>,
-    /// Ends both directions. The alert for it is in `buffers.output`.
-    pub failure: Option<Error>,
-}
-
-#[derive(Default)]
-pub(super) struct Buffers {
-    /// Decrypted, and not yet read.
-    plaintext: BytesMut,
+    schedule: KeySchedule,
+    pub(super) sending: Cipher,
+    pub(super) receiving: Cipher,
+    is_key_update_requested: bool,
+    /// The start of a session ticket or a key update that continues in the next record.
+    incomplete_message: Vec<u8>,
     /// Records that are not yet sent.
     pub output: BytesMut,
     pub is_peer_closed: bool,
-}
-
-/// What to do besides processing the input.
-enum Operation<'a, 'b> {
-    /// Fills the buffer with plaintext.
-    Read(&'a mut ReadBuf<'b>),
-    /// Encrypts `plaintext`, or `close_notify` for `None`, and sets `record_bytes`.
-    Write { plaintext: Option<&'a [u8]>, records: &'a mut [u8], record_bytes: &'a mut Option<usize> },
+    /// Ends both directions. The alert for it is in `output`.
+    pub failure: Option<Error>,
 }
 
 impl Session {
-    pub fn new(connection: Connection) -> Box<Self> {
-        Box::new(Self { connection, buffers: Buffers::default(), incomplete_input: Vec::new(), failure: None })
+    pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule, output: BytesMut) -> Result<Box<Self>, Error> {
+        Ok(Box::new(Self {
+            schedule,
+            sending: Cipher::new(secrets.tx)?,
+            receiving: Cipher::new(secrets.rx)?,
+            is_key_update_requested: false,
+            incomplete_message: Vec::new(),
+            output,
+            is_peer_closed: false,
+            failure: None,
+        }))
     }
 
-    pub fn get_incomplete_bytes(&self) -> usize {
-        self.incomplete_input.len()
-    }
-
-    /// Processes new bytes, which follow a gap of [`Self::get_incomplete_bytes`] in `input`. The plaintext that does
-    /// not fit into `target` is kept for [`Self::read_plaintext`].
-    pub fn receive_records(&mut self, input: &mut [u8], target: &mut ReadBuf<'_>) {
-        input[..self.incomplete_input.len()].copy_from_slice(&self.incomplete_input);
-        let consumed_bytes = self.process_input(input, Operation::Read(target));
-        if input.len() - consumed_bytes > MAX_INCOMPLETE_BYTES {
-            self.failure.get_or_insert(Error::InvalidMessage(rustls::InvalidMessage::HandshakePayloadTooLarge));
-        }
-        self.incomplete_input = if self.failure.is_some() { Vec::new() } else { input[consumed_bytes..].to_vec() };
-    }
-
-    /// Returns whether there was any.
-    pub fn read_plaintext(&mut self, target: &mut ReadBuf<'_>) -> bool {
-        let plaintext = &mut self.buffers.plaintext;
-        let (has_plaintext, byte_count) = (!plaintext.is_empty(), plaintext.len().min(target.remaining()));
-        target.put_slice(&plaintext[..byte_count]);
-        consume_bytes(plaintext, byte_count);
-        has_plaintext
-    }
-
-    /// Encrypts `plaintext`, or `close_notify` for `None`, into `records`. Returns their length.
-    pub fn encrypt_records(&mut self, plaintext: Option<&[u8]>, records: &mut [u8]) -> Result<usize, Error> {
-        let mut record_bytes = None;
-        if self.failure.is_none() {
-            let mut input = std::mem::take(&mut self.incomplete_input);
-            let operation = Operation::Write { plaintext, records, record_bytes: &mut record_bytes };
-            let consumed_bytes = self.process_input(&mut input, operation);
-            input.drain(..consumed_bytes);
-            self.incomplete_input = input;
-        }
-        record_bytes.ok_or_else(|| self.failure.clone().unwrap_or(Error::EncryptError))
-    }
-
-    /// Runs rustls until it needs more input, and returns how much of `input` it has consumed.
-    fn process_input(&mut self, input: &mut [u8], mut operation: Operation<'_, '_>) -> usize {
-        let mut consumed_bytes = 0;
-        // After a failure, rustls runs only to encode its alert.
-        while self.failure.is_none() || self.connection.wants_write() {
-            let (input, buffers) = (&mut input[consumed_bytes..], &mut self.buffers);
-            let result = match &mut self.connection {
-                Connection::Client(connection) => {
-                    buffers.handle_status(connection.process_tls_records(input), &mut operation, &mut consumed_bytes)
-                }
-                Connection::Server(connection) => {
-                    buffers.handle_status(connection.process_tls_records(input), &mut operation, &mut consumed_bytes)
-                }
+    /// Decrypts the complete records in `buffer`, and moves their application data to its start. Returns the length
+    /// of that data, and the offset of the bytes that remain to be processed.
+    pub fn decrypt_records(&mut self, buffer: &mut [u8]) -> (usize, usize) {
+        let (mut data_bytes, mut offset) = (0, 0);
+        while !self.is_peer_closed && self.failure.is_none() {
+            let Some(record_bytes) = parse_record_length(&buffer[offset..]) else { return (data_bytes, offset) };
+            let result = match buffer.get_mut(data_bytes..offset + record_bytes) {
+                _ if record_bytes > MAX_RECORD_BYTES => Err(Error::PeerSentOversizedRecord),
+                Some(window) => self.receive_record(window, offset - data_bytes),
+                None => return (data_bytes, offset),
             };
             match result {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(_) if self.failure.is_some() => break,
-                Err(error) => self.failure = Some(error),
+                Ok(byte_count) => (data_bytes, offset) = (data_bytes + byte_count, offset + record_bytes),
+                Err(error) => self.record_failure(error),
             }
         }
-        consumed_bytes
+        (data_bytes, buffer.len())
     }
-}
 
-impl Buffers {
-    /// Returns whether rustls has more to do.
-    fn handle_status<Data>(
-        &mut self,
-        status: UnbufferedStatus<'_, '_, Data>,
-        operation: &mut Operation<'_, '_>,
-        consumed_bytes: &mut usize,
-    ) -> Result<bool, Error> {
-        *consumed_bytes += status.discard;
-        match (status.state?, operation) {
-            (ConnectionState::ReadTraffic(mut traffic), operation) => {
-                while let Some(record) = traffic.next_record().transpose()? {
-                    *consumed_bytes += record.discard;
-                    let mut payload = record.payload;
-                    if let (Operation::Read(target), true) = (&mut *operation, self.plaintext.is_empty()) {
-                        let direct;
-                        (direct, payload) = payload.split_at(payload.len().min(target.remaining()));
-                        target.put_slice(direct);
-                    }
-                    self.plaintext.extend_from_slice(payload);
-                }
+    /// Returns the length of the application data that it leaves at the start of `buffer`.
+    fn receive_record(&mut self, buffer: &mut [u8], record_start: usize) -> Result<usize, Error> {
+        let (content_type, length) = self.receiving.open_record(buffer, record_start)?;
+        match (content_type, &buffer[..length]) {
+            (ContentType::Handshake, content @ [_, ..]) => self.receive_messages(content)?,
+            _ if !self.incomplete_message.is_empty() => {
+                return Err(PeerMisbehaved::MessageInterleavedWithHandshakeMessage.into());
             }
-            (ConnectionState::EncodeTlsData(mut record), _) => {
-                let start = self.output.len();
-                while let Err(EncodeError::InsufficientSize(error)) = record.encode(&mut self.output[start..]) {
-                    self.output.resize(start + error.required_size, 0);
-                }
-            }
-            // Later records follow these in `output`.
-            (ConnectionState::TransmitTlsData(transmission), _) => transmission.done(),
-            (ConnectionState::PeerClosed, _) => self.is_peer_closed = true,
-            (ConnectionState::WriteTraffic(mut traffic), Operation::Write { plaintext, records, record_bytes }) => {
-                let result = match plaintext {
-                    Some(plaintext) => traffic.encrypt(plaintext, records),
-                    None => traffic.queue_close_notify(records),
-                };
-                **record_bytes = Some(result.map_err(|error| Error::General(error.to_string()))?);
-                return Ok(false);
-            }
-            _ => return Ok(false),
+            (ContentType::ApplicationData, _) => return Ok(length),
+            (ContentType::Alert, &[_, description]) => match description.into() {
+                AlertDescription::CloseNotify => self.is_peer_closed = true,
+                // A `close_notify` follows it.
+                AlertDescription::UserCanceled => {}
+                description => return Err(Error::AlertReceived(description)),
+            },
+            _ => return Err(InvalidMessage::InvalidContentType.into()),
         }
-        Ok(true)
+        Ok(0)
+    }
+
+    fn receive_messages(&mut self, content: &[u8]) -> Result<(), Error> {
+        let input = [&std::mem::take(&mut self.incomplete_message), content].concat();
+        let mut remaining = &input[..];
+        while let Some((&[message_type, high, middle, low], rest)) =
+            remaining.split_first_chunk::<MESSAGE_HEADER_BYTES>()
+        {
+            let body_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+            if body_bytes > MAX_MESSAGE_BYTES {
+                return Err(InvalidMessage::HandshakePayloadTooLarge.into());
+            }
+            let Some((body, rest)) = rest.split_at_checked(body_bytes) else { break };
+            remaining = rest;
+            match (message_type.into(), body, &mut self.schedule) {
+                (HandshakeType::NewSessionTicket, _, KeySchedule::Client(client)) => {
+                    client.handle_new_session_ticket(body)?;
+                }
+                // It must end its record, since the next one has another key.
+                (HandshakeType::KeyUpdate, &[request @ (0 | 1)], schedule) if rest.is_empty() => {
+                    self.receiving = Cipher::new(match schedule {
+                        KeySchedule::Client(client) => client.update_rx_secret()?,
+                        KeySchedule::Server(server) => server.update_rx_secret()?,
+                    })?;
+                    self.is_key_update_requested |= request == 1;
+                }
+                (got_type, ..) => {
+                    let expect_types = vec![HandshakeType::KeyUpdate];
+                    return Err(Error::InappropriateHandshakeMessage { expect_types, got_type });
+                }
+            }
+        }
+        self.incomplete_message = remaining.to_vec();
+        Ok(())
+    }
+
+    fn record_failure(&mut self, error: Error) {
+        match error {
+            Error::AlertReceived(_) => {}
+            Error::DecryptError => self.queue_alert(FATAL_LEVEL, AlertDescription::BadRecordMac),
+            Error::PeerSentOversizedRecord => self.queue_alert(FATAL_LEVEL, AlertDescription::RecordOverflow),
+            _ => self.queue_alert(FATAL_LEVEL, AlertDescription::UnexpectedMessage),
+        }
+        self.failure = Some(error);
+    }
+
+    pub fn queue_close_notify(&mut self) {
+        self.queue_alert(WARNING_LEVEL, AlertDescription::CloseNotify);
+    }
+
+    fn queue_alert(&mut self, level: u8, description: AlertDescription) {
+        let mut record = [0; OVERHEAD_BYTES + 2];
+        self.sending.seal_record(ContentType::Alert, &[level, description.into()], &mut record);
+        self.output.extend_from_slice(&record);
+    }
+
+    /// Writes `plaintext` as one record to `target`, after a key update if one is due. Returns the bytes written.
+    pub fn encrypt_record(&mut self, plaintext: &[u8], target: &mut [u8]) -> Result<usize, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let mut start = 0;
+        if std::mem::take(&mut self.is_key_update_requested) || self.sending.is_exhausted() {
+            let next_cipher = Cipher::new(match &mut self.schedule {
+                KeySchedule::Client(client) => client.update_tx_secret()?,
+                KeySchedule::Server(server) => server.update_tx_secret()?,
+            })?;
+            start = OVERHEAD_BYTES + KEY_UPDATE.len();
+            self.sending.seal_record(ContentType::Handshake, &KEY_UPDATE, &mut target[..start]);
+            self.sending = next_cipher;
+        }
+        let end = start + OVERHEAD_BYTES + plaintext.len();
+        self.sending.seal_record(ContentType::ApplicationData, plaintext, &mut target[start..end]);
+        Ok(end)
     }
 }
 
 /// Removes the first `byte_count` bytes, and frees `buffer` if none remain.
 pub(super) fn consume_bytes(buffer: &mut BytesMut, byte_count: usize) {
     if byte_count == buffer.len() { *buffer = BytesMut::new() } else { buffer.advance(byte_count) }
-}
-
-#[cfg(test)]
-impl Session {
-    pub fn get_buffer_capacity(&self) -> usize {
-        self.incomplete_input.capacity() + self.buffers.plaintext.capacity() + self.buffers.output.capacity()
-    }
 }

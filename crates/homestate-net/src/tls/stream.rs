@@ -1,44 +1,34 @@
-//! A TLS connection over a byte stream. Records pass through one buffer per thread, so an idle connection has none.
+//! An established TLS connection over a byte stream. Records are decrypted in the reader's buffer and encrypted in the
+//! thread's, so an idle connection has none.
 //!
 //! A receiver can use no byte of a TLS record before its last, and a full record takes 4 s at
 //! 32 kbit/s. So a connection starts with records of one packet, and they grow with the bytes sent.
 
 use std::{
-    cell::Cell,
     fmt,
-    future::poll_fn,
     io::{self, IoSlice},
     pin::Pin,
     task::{Context, Poll, ready},
 };
 
-use rustls::CommonState;
+use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::session::{Connection, MAX_INCOMPLETE_BYTES, Session, consume_bytes};
+use super::{
+    cipher::{MAX_RECORD_BYTES, parse_record_length},
+    session::{MAX_EXPANSION_BYTES, Session, consume_bytes},
+};
+use crate::thread_buffer::with_thread_buffer;
 
 const MIN_RECORD_BYTES: usize = 1300;
-const MAX_RECORD_BYTES: usize = 16 << 10;
 /// A record holds at most one in this many of the bytes sent before it.
 const RECORD_GROWTH_DIVISOR: usize = 8;
-/// Exceeds the headers and tags of one plaintext of [`MAX_RECORD_BYTES`], and a key update before it.
-const MAX_RECORD_OVERHEAD_BYTES: usize = 1 << 10;
-const MAX_READ_BYTES: usize = 64 << 10;
-/// A log chunk takes one system call, and its records stay in the processor's cache until then.
-const THREAD_BUFFER_BYTES: usize = 288 << 10;
+/// A reader with a smaller buffer gets a copy, from a read of this size.
+const MIN_READ_BYTES: usize = 64 << 10;
 /// This much unsent output, such as a session ticket, goes into one system call with the next write.
 const MAX_COMBINED_OUTPUT_BYTES: usize = 4 << 10;
 
-const _: () = assert!(MAX_INCOMPLETE_BYTES + MAX_READ_BYTES <= THREAD_BUFFER_BYTES);
-
-/// A nested call, from TLS over TLS, allocates its own buffer.
-fn with_thread_buffer<T>(operation: impl FnOnce(&mut [u8]) -> T) -> T {
-    thread_local!(static BUFFER: Cell<Option<Vec<u8>>> = const { Cell::new(None) });
-    let mut buffer = BUFFER.take().unwrap_or_else(|| vec![0; THREAD_BUFFER_BYTES]);
-    let result = operation(&mut buffer);
-    BUFFER.set(Some(buffer));
-    result
-}
+const _: () = assert!(MAX_RECORD_BYTES < MIN_READ_BYTES);
 
 fn convert_error(error: rustls::Error) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error)
@@ -47,29 +37,43 @@ fn convert_error(error: rustls::Error) -> io::Error {
 pub struct TlsStream<S> {
     stream: S,
     session: Box<Session>,
+    /// The start of a record, or what arrived with the end of the handshake.
+    unprocessed_input: Vec<u8>,
+    /// Decrypted, and not yet read.
+    plaintext: BytesMut,
+    max_record_bytes: usize,
     /// Of plaintext.
     sent_bytes: usize,
     received_bytes: u64,
+    is_resumed: bool,
     is_closing: bool,
 }
 
 impl<S> TlsStream<S> {
-    /// `input` was already read from `stream`. The first `sent_bytes` of the answer were already written to it.
-    pub(super) fn new(stream: S, connection: Connection, input: &mut [u8], sent_bytes: usize) -> Self {
-        let mut session = Session::new(connection);
-        session.receive_records(input, &mut ReadBuf::new(&mut []));
-        let sent_bytes = sent_bytes.min(session.buffers.output.len());
-        consume_bytes(&mut session.buffers.output, sent_bytes);
-        Self { stream, session, sent_bytes: 0, received_bytes: input.len() as u64, is_closing: false }
-    }
-
-    pub(crate) fn get_state(&self) -> &CommonState {
-        &self.session.connection
+    pub(super) fn new(
+        stream: S,
+        session: Box<Session>,
+        unprocessed_input: Vec<u8>,
+        received_bytes: usize,
+        max_record_bytes: usize,
+        is_resumed: bool,
+    ) -> Self {
+        Self {
+            stream,
+            session,
+            unprocessed_input,
+            plaintext: BytesMut::new(),
+            max_record_bytes,
+            sent_bytes: 0,
+            received_bytes: received_bytes as u64,
+            is_resumed,
+            is_closing: false,
+        }
     }
 
     /// Reports whether the handshake used a session ticket in place of certificates.
     pub fn is_resumed(&self) -> bool {
-        self.get_state().handshake_kind() == Some(rustls::HandshakeKind::Resumed)
+        self.is_resumed
     }
 
     /// Returns the bytes read from the socket, those of an incomplete record included.
@@ -78,10 +82,11 @@ impl<S> TlsStream<S> {
     }
 
     fn get_record_limit(&self) -> usize {
-        (self.sent_bytes / RECORD_GROWTH_DIVISOR).clamp(MIN_RECORD_BYTES, MAX_RECORD_BYTES)
+        (self.sent_bytes / RECORD_GROWTH_DIVISOR).clamp(MIN_RECORD_BYTES, self.max_record_bytes)
     }
 
-    /// Encrypts as much of `inputs` as fits into `records`, and returns the length of those.
+    /// Encrypts as much of `inputs` as fits into `records`, and returns the length of those. No record spans two
+    /// inputs, so a reply does not wait for the payload that follows it.
     fn encrypt_inputs(&mut self, inputs: &[IoSlice<'_>], records: &mut [u8]) -> io::Result<usize> {
         let mut record_bytes = 0;
         for mut input in inputs.iter().map(|input| &input[..]) {
@@ -89,10 +94,10 @@ impl<S> TlsStream<S> {
                 let (plaintext, target);
                 (plaintext, input) = input.split_at(self.get_record_limit().min(input.len()));
                 target = &mut records[record_bytes..];
-                if target.len() < plaintext.len() + MAX_RECORD_OVERHEAD_BYTES {
+                if target.len() < plaintext.len() + MAX_EXPANSION_BYTES {
                     return Ok(record_bytes);
                 }
-                record_bytes += self.session.encrypt_records(Some(plaintext), target).map_err(convert_error)?;
+                record_bytes += self.session.encrypt_record(plaintext, target).map_err(convert_error)?;
                 self.sent_bytes = self.sent_bytes.wrapping_add(plaintext.len());
             }
         }
@@ -101,19 +106,6 @@ impl<S> TlsStream<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
-    /// The last records of this side are sent by the next write or flush.
-    pub(super) async fn run_handshake(&mut self) -> io::Result<()> {
-        poll_fn(|context| {
-            while self.get_state().is_handshaking() {
-                self.check_failure(context)?;
-                ready!(Pin::new(&mut *self).poll_flush(context))?;
-                ready!(self.poll_records(context, &mut ReadBuf::new(&mut [])))?;
-            }
-            Poll::Ready(Ok(()))
-        })
-        .await
-    }
-
     /// Sends the alert for a failure if the stream takes it at once.
     fn check_failure(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         let Some(error) = self.session.failure.clone() else { return Ok(()) };
@@ -121,28 +113,32 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
         Err(convert_error(error))
     }
 
-    /// Reads from the stream once, and processes every record that is then complete.
-    fn poll_records(&mut self, context: &mut Context<'_>, target: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        with_thread_buffer(|buffer| {
-            let start = self.session.get_incomplete_bytes();
-            let mut input = ReadBuf::new(&mut buffer[start..][..MAX_READ_BYTES]);
+    /// Reads from the stream at most once, and decrypts every record that is then complete. Returns the length of the
+    /// plaintext at the start of `buffer`, which has at least [`MIN_READ_BYTES`].
+    fn poll_records(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        let start = self.unprocessed_input.len().min(buffer.len());
+        let mut end = start;
+        if parse_record_length(&self.unprocessed_input).is_none_or(|length| start < length.min(MAX_RECORD_BYTES)) {
+            let mut input = ReadBuf::new(&mut buffer[start..]);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut input))?;
-            let byte_count = input.filled().len();
-            if byte_count == 0 {
+            if input.filled().is_empty() {
                 let message = "the remote endpoint closed the connection without a TLS close_notify";
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, message)));
             }
-            self.received_bytes += byte_count as u64;
-            self.session.receive_records(&mut buffer[..start + byte_count], target);
-            Poll::Ready(Ok(()))
-        })
+            end += input.filled().len();
+            self.received_bytes += input.filled().len() as u64;
+        }
+        buffer[..start].copy_from_slice(&self.unprocessed_input[..start]);
+        let (plaintext_bytes, processed_bytes) = self.session.decrypt_records(&mut buffer[..end]);
+        self.unprocessed_input = [&buffer[processed_bytes..end], &self.unprocessed_input[start..]].concat();
+        Poll::Ready(Ok(plaintext_bytes))
     }
 
     fn poll_send_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut unsent = &self.session.buffers.output[..];
+        let mut unsent = &self.session.output[..];
         let result = poll_send(&mut self.stream, context, &mut unsent);
-        let byte_count = self.session.buffers.output.len() - unsent.len();
-        consume_bytes(&mut self.session.buffers.output, byte_count);
+        let byte_count = self.session.output.len() - unsent.len();
+        consume_bytes(&mut self.session.output, byte_count);
         result
     }
 }
@@ -164,14 +160,25 @@ fn poll_send<S: AsyncWrite + Unpin>(
 
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for TlsStream<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, target: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let (this, initial_bytes) = (self.get_mut(), target.filled().len());
-        while target.filled().len() == initial_bytes && !this.session.read_plaintext(target) {
+        let this = self.get_mut();
+        while this.plaintext.is_empty() {
             this.check_failure(context)?;
-            if this.session.buffers.is_peer_closed {
-                break;
+            if this.session.is_peer_closed {
+                return Poll::Ready(Ok(()));
             }
-            ready!(this.poll_records(context, target))?;
+            if target.remaining() < MIN_READ_BYTES {
+                this.plaintext = ready!(with_thread_buffer(|buffer| {
+                    let buffer = &mut buffer[..MIN_READ_BYTES];
+                    this.poll_records(context, buffer).map_ok(|byte_count| buffer[..byte_count].into())
+                }))?;
+            } else if let byte_count @ 1.. = ready!(this.poll_records(context, target.initialize_unfilled()))? {
+                target.advance(byte_count);
+                return Poll::Ready(Ok(()));
+            }
         }
+        let byte_count = this.plaintext.len().min(target.remaining());
+        target.put_slice(&this.plaintext[..byte_count]);
+        consume_bytes(&mut this.plaintext, byte_count);
         Poll::Ready(Ok(()))
     }
 }
@@ -190,16 +197,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
         if this.is_closing {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        if this.session.buffers.output.len() > MAX_COMBINED_OUTPUT_BYTES {
+        if this.session.output.len() > MAX_COMBINED_OUTPUT_BYTES {
             ready!(this.poll_send_output(context))?;
         }
         with_thread_buffer(|buffer| {
-            let (initial_bytes, start) = (this.sent_bytes, this.session.buffers.output.len());
+            let (initial_bytes, start) = (this.sent_bytes, this.session.output.len());
             let end = start + this.encrypt_inputs(inputs, &mut buffer[start..])?;
-            buffer[..start].copy_from_slice(&this.session.buffers.output);
+            buffer[..start].copy_from_slice(&this.session.output);
             let mut unsent = &buffer[..end];
             let result = poll_send(&mut this.stream, context, &mut unsent);
-            this.session.buffers.output = unsent.into();
+            this.session.output = unsent.into();
             match result {
                 Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
                 _ => Poll::Ready(Ok(this.sent_bytes.wrapping_sub(initial_bytes))),
@@ -218,9 +225,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if !std::mem::replace(&mut self.is_closing, true) && self.session.failure.is_none() {
-            let mut records = [0; MAX_RECORD_OVERHEAD_BYTES];
-            let record_bytes = self.session.encrypt_records(None, &mut records).map_err(convert_error)?;
-            self.session.buffers.output.extend_from_slice(&records[..record_bytes]);
+            self.session.queue_close_notify();
         }
         ready!(self.poll_send_output(context))?;
         match ready!(Pin::new(&mut self.stream).poll_shutdown(context)) {
@@ -238,19 +243,40 @@ impl<S> fmt::Debug for TlsStream<S> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
+    use super::TlsStream;
     use crate::{Acceptor, CertificateAuthority, Connector, Protocol};
 
-    #[tokio::test]
-    async fn bytes_arrive_in_order_and_an_idle_connection_has_no_buffer() {
+    async fn connect_pair(pipe_bytes: usize) -> (TlsStream<DuplexStream>, TlsStream<DuplexStream>) {
         let node = CertificateAuthority::generate().unwrap().issue_node_credentials(1, &[]).unwrap();
         let (connector, acceptor) =
             (Connector::for_node(&node, Protocol::Proxy).unwrap(), Acceptor::for_node(&node).unwrap());
+        let (client, server) = tokio::io::duplex(pipe_bytes);
+        let (connected, accepted) = tokio::join!(connector.connect(client), acceptor.accept(server));
+        (connected.unwrap().stream, accepted.unwrap().stream)
+    }
+
+    #[tokio::test]
+    async fn each_side_replaces_an_exhausted_key() {
+        let (client, server) = connect_pair(1 << 20).await;
+        let mut streams = [client, server];
+        for _ in 0..4 {
+            let [sender, receiver] = &mut streams;
+            sender.session.sending.skip_records(2);
+            receiver.session.receiving.skip_records(2);
+            let (expected, mut actual) = (vec![7; 100_000], vec![0; 100_000]);
+            sender.write_all(&expected).await.unwrap();
+            receiver.read_exact(&mut actual).await.unwrap();
+            assert!(actual == expected && !sender.session.sending.is_exhausted());
+            streams.reverse();
+        }
+    }
+
+    #[tokio::test]
+    async fn bytes_arrive_in_order_and_an_idle_connection_has_no_buffer() {
         for (pipe_bytes, read_bytes) in [(7, 100_000), (5000, 3), (1 << 21, 4096), (1 << 21, 1 << 20)] {
-            let (client, server) = tokio::io::duplex(pipe_bytes);
-            let (connected, accepted) = tokio::join!(connector.connect(client), acceptor.accept(server));
-            let (mut sender, mut receiver) = (connected.unwrap().stream, accepted.unwrap().stream);
+            let (mut sender, mut receiver) = connect_pair(pipe_bytes).await;
             for byte_count in [1, 1301, 700_000.min(pipe_bytes * 1000), 10] {
                 let expected: Vec<u8> = (0..byte_count).map(|index| (index % 251) as u8).collect();
                 let mut actual = vec![0; byte_count];
@@ -262,7 +288,10 @@ mod tests {
                 };
                 tokio::join!(send, receive);
                 assert!(actual == expected, "pipe_bytes {pipe_bytes}, byte_count {byte_count}");
-                assert_eq!([&sender, &receiver].map(|stream| stream.session.get_buffer_capacity()), [0, 0]);
+                let get_capacity = |stream: &TlsStream<_>| {
+                    stream.unprocessed_input.capacity() + stream.plaintext.capacity() + stream.session.output.capacity()
+                };
+                assert_eq!([&sender, &receiver].map(get_capacity), [0, 0]);
             }
         }
     }

@@ -18,6 +18,10 @@ relay and upload everything, since the sender may be lost (P1).
 A transaction of several actors can now lack a value. A third replica may hold some of its writes with their original
 boundaries, so `ChunkWriter` drops the boundary of an assigned write inside an open transaction.
 
+**Missed at first:** a peer can stage such chunks after a cloud session's `Hello`. The store refused that session's end as
+a protocol violation, in 1 of 500 simulator seeds. It is a takeover, as between any two senders that stage at once: nothing
+becomes visible, and the next session restarts the catch-up.
+
 **What still reaches a new device.** A pending put that *another* device superseded: if the authority finds that device
 removed, it keeps the put's value beside its write, and the new device may be the first to upload both. Losing a value is
 worse than keeping it. Also whatever lies beyond the first 8 MiB of live pending writes, because the receiver has to upload

@@ -3,7 +3,7 @@
 //! Several sessions may feed one replica, so any part may repeat what another has delivered.
 
 use crate::{
-    Cursor, Error, Result,
+    Cursor, Error, Result, Version,
     log::Replica,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp, decode_positions},
 };
@@ -65,7 +65,7 @@ impl LogReceiver {
                 && required_head.position <= end.head.position
                 && self.is_same_log(required_head, end.head)
         };
-        if !replica.get_staged()?.is_some_and(is_complete) {
+        if !replica.get_staged()?.is_some_and(is_complete) || !has_required_writes(replica, end)? {
             return Err(build_takeover_error(end.head));
         }
         replica.finish_catch_up(end, &decode_positions(&end.live_positions)?)
@@ -75,6 +75,16 @@ impl LogReceiver {
     fn is_same_log(&self, required_head: Cursor, sender_head: Cursor) -> bool {
         required_head.epoch == sender_head.epoch || self.verified_head == Some(required_head)
     }
+}
+
+/// Reports whether `replica` or `end` has the required writes of every staged chunk. Since `Hello`, a peer may have
+/// staged chunks that omit values which this sender's log still shows.
+fn has_required_writes(replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<bool> {
+    let required = replica.get_staged_required_writes()?;
+    let mut available = super::get_seen(replica, &required)?;
+    available.extend(end.actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }));
+    available.extend(end.required_writes.iter());
+    Ok(available.contains_all(&required))
 }
 
 fn build_takeover_error(head: Cursor) -> Error {

@@ -105,3 +105,42 @@ async fn dormant_household_deactivates_its_store_under_a_new_leader_and_is_resto
     expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
     assert_eq!(cluster.inspect_household(household).await.restore_hold, None);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn segment_counts_only_with_its_length_and_a_node_notices_a_lost_one() {
+    let (mut cluster, location, root) = (Cluster::start().await, Location::create(), tempfile::tempdir().unwrap());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let device = join_device(&cluster.admin, household, &root.path().join("writer")).await;
+    device.sync().await.unwrap();
+    let leader = cluster.inspect_household(household).await.leader;
+    let has_logged = |message: &str| (1..=3).any(|node| read_log(&cluster, node).contains(message));
+
+    // A file in place of the directory makes only the lengths fail.
+    let (lengths, moved_lengths) = (location.path.join("homestate-v2/stream-lengths"), root.path().join("lengths"));
+    std::fs::rename(&lengths, &moved_lengths).unwrap();
+    std::fs::write(&lengths, "").unwrap();
+    let mut put_count = 0;
+    wait_until("the archive is behind", async || {
+        device.put(&format!("note/{put_count}"), "value").unwrap();
+        device.sync().await.unwrap();
+        put_count += 1;
+        has_logged("cannot write the archive") && cluster.read_metric(leader, "archive_lag_milliseconds").await > 3_000
+    })
+    .await;
+    std::fs::remove_file(&lengths).unwrap();
+    std::fs::rename(&moved_lengths, &lengths).unwrap();
+    // An enrollment succeeds once it is archived, and so is everything before it.
+    join_device(&cluster.admin, household, &root.path().join("witness")).await;
+
+    std::fs::rename(location.path.join("homestate-v2/witnesses"), root.path().join("witnesses")).unwrap();
+    std::fs::rename(&lengths, &moved_lengths).unwrap();
+    wait_until("a node notices the loss", async || has_logged("the archive has lost objects")).await;
+    let verification = format!("cluster verify-backup {}", location.option);
+    wait_until("the lengths are written again", async || cluster.run_command(&verification).await.0 == 0).await;
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+    let reader = join_device(&cluster.admin, household, &root.path().join("reader")).await;
+    reader.sync().await.unwrap();
+    assert!((0..put_count).all(|index| !reader.get(&format!("note/{index}")).unwrap().item.is_absent()));
+}

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::sync::{
     fragments::{Fragment, FragmentKind},
+    manifest::ManifestMessage,
     packing::Packed,
     resumption::PartialMessage,
 };
@@ -102,7 +103,7 @@ pub enum Message {
     Staged(VersionVector),
     /// More bytes of a slow frame have arrived. It shows the frame's sender that the link works.
     FrameProgress,
-    /// Acknowledges the oldest fragments that were not acknowledged yet.
+    /// Acknowledges the oldest fragments that were not acknowledged yet, and in a paced session whole messages too.
     FragmentsReceived {
         fragment_count: u32,
     },
@@ -110,6 +111,8 @@ pub enum Message {
     EarlyLedgers(Vec<EarlyLedger>),
     /// A keepalive: the store's activation, or the reply to a removal, waits for the cloud's archive.
     AwaitingArchive,
+    /// Carries the unbounded parts of `Hello` and of its answers.
+    Manifest(ManifestMessage),
 }
 
 impl Message {
@@ -120,6 +123,18 @@ impl Message {
 
     pub fn is_keepalive(&self) -> bool {
         matches!(self, Self::Seen(seen) if seen.is_empty()) || matches!(self, Self::AwaitingArchive)
+    }
+
+    pub(crate) fn is_resumable(&self) -> bool {
+        self.is_download() || matches!(self, Self::Writes(_) | Self::Request { .. })
+    }
+
+    /// Reports whether this, coming from the cloud, is a part of its log. Replies overtake those that are not sent yet.
+    pub fn is_download(&self) -> bool {
+        match self {
+            Self::Fragment(fragment) => fragment.kind != FragmentKind::Preview,
+            other => matches!(other, Self::Log(_) | Self::Packed(_) | Self::CatchUpEnd(_)),
+        }
     }
 
     /// Returns the request, and the size of the reads that packing has removed from it.
@@ -175,6 +190,8 @@ pub struct Hello {
     /// On a slow link the authority sends [`Message::Packed`] and [`Message::Fragment`], which cost it
     /// CPU time, and save bytes and waiting.
     pub round_trip_ms: u32,
+    /// A reply has waited behind the download, so all of it is to be sent under a window, whatever `round_trip_ms` is.
+    pub is_paced: bool,
     /// Present from a rewind until the next finished catch-up: one entry for each actor seen.
     pub reupload: Option<Vec<ReuploadActor>>,
     /// Identifies the store among those of its device. `None` while its rollback guard is unavailable.

@@ -89,6 +89,13 @@ impl<S> Framed<S> {
         self.output.remaining()
     }
 
+    /// Returns how many bytes the next frame still lacks, or 0 if its length has not arrived.
+    pub fn get_missing_bytes(&self) -> usize {
+        let header = self.input.first_chunk::<HEADER_BYTES>();
+        header
+            .map_or(0, |header| (HEADER_BYTES + u32::from_le_bytes(*header) as usize).saturating_sub(self.input.len()))
+    }
+
     /// Whether every queued frame has been written and flushed.
     pub fn is_flushed(&self) -> bool {
         !self.needs_flush

@@ -155,6 +155,12 @@ impl Exchange {
         self
     }
 
+    /// Makes the cloud send the whole download under a small window, so that replies wait little behind it. That
+    /// costs a fast link round trips. Call it before the first step.
+    pub fn pace_download(&mut self) {
+        self.session.pace_download();
+    }
+
     /// Queues `request` behind every saved write, and returns the id of its [`Event::Response`].
     pub fn send_request(&mut self, request: Request) -> u64 {
         let id = self.session.send_request(request);
@@ -177,6 +183,10 @@ impl Exchange {
     /// Reports whether the other side owes an answer, so that silence means a failure.
     pub fn is_awaiting_reply(&self) -> bool {
         self.session.is_awaiting_reply()
+    }
+
+    pub fn has_unanswered_request(&self) -> bool {
+        self.session.has_unanswered_request()
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {
@@ -239,7 +249,8 @@ impl Exchange {
         step.error = result
             .and_then(|()| {
                 self.advance_sync(store, now, &mut step);
-                store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))
+                store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))?;
+                partial_messages::store_own_manifest(store, &mut self.session).inspect_err(|_| step.messages.clear())
             })
             .err();
         store.wait_for_guard();
@@ -342,6 +353,7 @@ impl Exchange {
     }
 
     fn receive_message(&mut self, transaction: &mut StoreTransaction<'_>, message: Message) -> Result<()> {
+        let Some(message) = self.session.expand_message(message) else { return Ok(()) };
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), _) => {}
             (_, Message::Welcome(_) | Message::Seen(_)) if self.session.is_fenced(transaction, &message)? => {}

@@ -45,7 +45,7 @@ pub use self::{
     exchange::Exchange,
     network::{
         BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions, PeerListener, ProxyDialer,
-        RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard, TcpDialer,
+        RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard, TcpDialer, connection_policy,
     },
     options::Options,
     store::{

@@ -13,9 +13,11 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, StoreTransaction};
+use crate::{Result, Store, StoreTransaction};
 
 const INDEX_DOCUMENT: &str = "partial";
+/// The device's own manifest, for its sessions with every counterpart.
+const MANIFEST_DOCUMENT: &str = "manifest";
 
 /// Exists while the last session with a counterpart was interrupted during a slow transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,6 +31,20 @@ type Index = BTreeMap<DeviceId, Entry>;
 
 fn build_part_name(counterpart: DeviceId, index: u32) -> String {
     format!("{INDEX_DOCUMENT}/{counterpart}/{index}")
+}
+
+fn build_peer_manifest_name(peer: DeviceId) -> String {
+    format!("{MANIFEST_DOCUMENT}/{peer}")
+}
+
+fn write_manifest(transaction: &StoreTransaction<'_>, name: &str, bytes: &[u8]) -> Result<()> {
+    if bytes.is_empty() { transaction.delete_document(name) } else { transaction.write_document(name, &bytes) }
+}
+
+/// Stores the manifest that `session` has pinned or dropped since the last call.
+pub(crate) fn store_own_manifest(store: &Store, session: &mut Session) -> Result<()> {
+    let Some(bytes) = session.take_own_manifest() else { return Ok(()) };
+    store.write_without_maintenance(|transaction| write_manifest(transaction, MANIFEST_DOCUMENT, bytes))
 }
 
 fn read_index(transaction: &StoreTransaction<'_>) -> Result<Index> {
@@ -46,6 +62,12 @@ pub(crate) fn restore_session(
     session: &mut Session,
     now_ms: i64,
 ) -> Result<()> {
+    let own_manifest = transaction.read_document(MANIFEST_DOCUMENT)?.unwrap_or_default();
+    let peer_manifest = match counterpart {
+        DeviceId::CLOUD => None,
+        peer => transaction.read_document(&build_peer_manifest_name(peer))?,
+    };
+    session.restore_manifests(own_manifest, peer_manifest.unwrap_or_default());
     let mut index = read_index(transaction)?;
     if let Some(entry) = index.get(&counterpart) {
         let read_part = |index| transaction.read_document(&build_part_name(counterpart, index)).transpose();
@@ -69,6 +91,9 @@ pub(crate) fn store_progress(
     session: &mut Session,
     now_ms: i64,
 ) -> Result<()> {
+    if let Some(bytes) = session.take_peer_manifest() {
+        write_manifest(transaction, &build_peer_manifest_name(counterpart), bytes)?;
+    }
     let Some(progress) = session.take_progress() else { return Ok(()) };
     let mut index = read_index(transaction)?;
     let (mut part_count, mut byte_count) =

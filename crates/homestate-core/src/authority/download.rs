@@ -11,7 +11,7 @@ use crate::{
     log::HouseholdLog,
     sync::{
         LogSender,
-        fragments::{FragmentSender, MIN_FRAGMENTED_BYTES},
+        fragments::{FragmentSender, MIN_FRAGMENTED_BYTES, has_low_bandwidth},
         packing::is_link_slow,
         resumption::RemotePartial,
     },
@@ -21,13 +21,38 @@ use crate::{
 };
 
 const PINNED_ENDS_KEY: &str = "\0pinned-ends";
+/// Longer than a device needs to connect at 32 kbit/s.
+const RECENT_DURATION_MS: i64 = 5_000;
+
+/// Separates the writes that arrived while a slow device was connecting from those that it missed while offline.
+#[derive(Debug)]
+pub(super) struct RecentWrites {
+    /// The head before every round of the last [`RECENT_DURATION_MS`].
+    start_position: Position,
+    /// The next value of `start_position`, and when it was the head.
+    next_start: (Position, i64),
+}
+
+impl RecentWrites {
+    pub fn new(head: Position, now_ms: i64) -> Self {
+        Self { start_position: head, next_start: (head, now_ms) }
+    }
+
+    pub fn begin_round(&mut self, head: Position, now_ms: i64) {
+        if now_ms.abs_diff(self.next_start.1) >= RECENT_DURATION_MS as u64 {
+            *self = Self { start_position: self.next_start.0, next_start: (head, now_ms) };
+        }
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Download {
     pub log_sender: LogSender,
     round_trip_ms: u64,
+    /// On a link that may have a low bandwidth, the recent writes after it count as a push.
+    push_position: Position,
     remote_partial: RemotePartial,
-    /// On a slow link, present once the session has caught up. The catch-up itself has no window,
+    /// Present in a paced session, and on a slow link once the session has caught up. Any other catch-up has no window,
     /// which would cost it round trips.
     fragment_sender: Option<Box<FragmentSender>>,
     /// The session evaluates no more input, and closes at the end of the download.
@@ -37,13 +62,14 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub fn new(log_sender: LogSender, hello: &Hello) -> Self {
+    pub fn new(log_sender: LogSender, hello: &Hello, recent: &RecentWrites) -> Self {
         let remote_partial = RemotePartial::new(hello.partial);
         Self {
             log_sender,
             round_trip_ms: hello.round_trip_ms.into(),
+            push_position: if has_low_bandwidth(hello) { recent.start_position } else { Position::MAX },
             remote_partial,
-            fragment_sender: None,
+            fragment_sender: hello.is_paced.then(|| Box::new(FragmentSender::new(hello.round_trip_ms.into(), true))),
             is_final: false,
             close_reason: None,
         }
@@ -54,9 +80,9 @@ impl Download {
     }
 
     pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Message>> {
-        let is_slow = is_link_slow(self.round_trip_ms);
-        if is_slow && self.fragment_sender.is_none() && self.log_sender.is_caught_up() {
-            self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms)));
+        let is_slow = is_link_slow(self.round_trip_ms) || self.fragment_sender.is_some();
+        if is_slow && self.fragment_sender.is_none() && self.log_sender.is_caught_up(self.push_position) {
+            self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms, false)));
         }
         let mut poll_log = || match self.log_sender.poll_message(log, self.remote_partial.get_resumable())? {
             Some(message) => self.remote_partial.prepare_message(message, is_slow).map(Some),

@@ -17,6 +17,7 @@ mod download;
 mod generation;
 mod growth;
 mod held;
+mod hello;
 mod ingest;
 mod item_cache;
 mod maintenance;
@@ -30,8 +31,8 @@ mod shared_scan;
 
 use std::collections::BTreeMap;
 
-pub use self::{generation::begin_generation, reupload::is_reupload_running};
 use self::{
+    download::RecentWrites,
     growth::Growth,
     held::HeldActions,
     ingest::MarkerRules,
@@ -42,6 +43,7 @@ use self::{
     round::Evaluator,
     session::{Phase, Session},
 };
+pub use self::{generation::begin_generation, reupload::is_reupload_running};
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract, escrow,
     log::HouseholdLog,
@@ -74,6 +76,7 @@ struct Household {
     watches: contract::ServiceWatches,
     held: HeldActions,
     partial_uploads: PartialUploads,
+    recent_writes: RecentWrites,
     restore: RestoreState,
     /// Loaded by the first round with an archive.
     activations: Option<Activations>,
@@ -100,6 +103,7 @@ impl Household {
             watches: Default::default(),
             held: HeldActions::load(view)?,
             partial_uploads: PartialUploads::load(view)?,
+            recent_writes: RecentWrites::new(view.get_head_position(), view.now_ms),
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
         })
     }
@@ -254,6 +258,7 @@ impl Authority {
         let has_only_hellos = self.sessions.values().all(|session| session.has_at_most_hello());
         let connected_devices = self.list_connected_devices();
         let household = self.household.as_mut().expect("loaded above");
+        household.recent_writes.begin_round(overlay.get_head_position(), now_ms);
         let rules = &mut household.marker_rules;
         rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
 

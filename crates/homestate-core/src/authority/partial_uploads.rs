@@ -1,4 +1,4 @@
-//! Keeps each device's partial message, so that its next session resumes it on any leader.
+//! Keeps each device's partial message and manifest, so that its next session resumes them on any leader.
 //!
 //! New bytes wait in memory, and become a private item when their session ends or they have waited
 //! for [`STORE_DELAY_MS`]. A frame that completes sooner costs no write. Two sessions of one device
@@ -14,7 +14,7 @@ use crate::{
     sync::resumption::{PARTIAL_LIFETIME_MS, Part, PartialMessage},
     system::{self, SystemValue},
     view::ItemView,
-    wire::{Fragment, FragmentKind, Message},
+    wire::{FragmentKind, Message},
 };
 
 const INDEX_KEY: &str = "\0partial";
@@ -27,7 +27,15 @@ struct StoredUpload {
     used_at_ms: i64,
 }
 
-impl SystemValue for BTreeMap<DeviceId, StoredUpload> {}
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Content {
+    Message,
+    Manifest,
+}
+
+type Slot = (DeviceId, Content);
+
+impl SystemValue for BTreeMap<Slot, StoredUpload> {}
 impl SystemValue for Part {}
 
 #[derive(Debug)]
@@ -40,12 +48,12 @@ struct UnstoredPart {
 #[derive(Debug)]
 pub(super) struct PartialUploads {
     /// Equal to the item at [`INDEX_KEY`], except that `used_at_ms` may be later.
-    stored: BTreeMap<DeviceId, StoredUpload>,
-    unstored: BTreeMap<DeviceId, UnstoredPart>,
+    stored: BTreeMap<Slot, StoredUpload>,
+    unstored: BTreeMap<Slot, UnstoredPart>,
 }
 
-fn build_part_key(device: DeviceId, index: u32) -> String {
-    format!("{INDEX_KEY}/{device}/{index}")
+fn build_part_key((device, content): Slot, index: u32) -> String {
+    format!("{INDEX_KEY}/{device}/{}/{index}", content as u8)
 }
 
 impl PartialUploads {
@@ -54,10 +62,20 @@ impl PartialUploads {
         Ok(Self { stored, unstored: BTreeMap::new() })
     }
 
-    /// Also postpones the expiry, because the device is about to rely on the description.
     pub fn describe_partial(&mut self, overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Option<PartialMessage>> {
-        self.stored.entry(device).and_modify(|stored| stored.used_at_ms = overlay.now_ms);
-        Ok(PartialMessage::describe(&self.read_prefix(overlay, device)?))
+        Ok(PartialMessage::describe(&self.read_prefix(overlay, (device, Content::Message))?))
+    }
+
+    pub fn read_manifest(&mut self, overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Vec<u8>> {
+        self.read_prefix(overlay, (device, Content::Manifest))
+    }
+
+    pub fn add_manifest_part(&mut self, overlay: &mut Overlay<'_>, device: DeviceId, part: Part) -> Result<()> {
+        self.add_part(overlay, (device, Content::Manifest), part)
+    }
+
+    pub fn discard_manifest(&mut self, overlay: &mut Overlay<'_>, device: DeviceId) -> Result<()> {
+        self.discard_upload(overlay, (device, Content::Manifest))
     }
 
     /// Returns `message` if it is whole, or the message that it completes.
@@ -67,24 +85,22 @@ impl PartialUploads {
         session: &mut Session,
         message: Message,
     ) -> Result<Option<Message>> {
-        let (device, was_previewed) = (session.principal.device, std::mem::take(&mut session.is_previewed));
+        let (slot, was_previewed) =
+            ((session.principal.device, Content::Message), std::mem::take(&mut session.is_previewed));
         let Message::Fragment(fragment) = message else {
             if was_previewed {
-                self.discard_upload(overlay, device)?;
+                self.discard_upload(overlay, slot)?;
             }
             return Ok(Some(message));
         };
         fragment.validate()?;
         if fragment.kind != FragmentKind::Preview {
-            let prefix = self.read_prefix(overlay, device)?;
-            self.discard_upload(overlay, device)?;
+            let prefix = self.read_prefix(overlay, slot)?;
+            self.discard_upload(overlay, slot)?;
             return fragment.complete_message(prefix).map(Some);
         }
-        if fragment.offset == 0 {
-            self.discard_upload(overlay, device)?;
-        }
+        self.add_part(overlay, slot, Part { offset: fragment.offset, bytes: fragment.bytes.to_vec() })?;
         if !fragment.bytes.is_empty() {
-            self.add_preview(device, &fragment, overlay.now_ms);
             session.is_previewed = true;
             // It states nothing about the log, so it needs no quorum.
             session.outbox.push_back(Message::FrameProgress);
@@ -92,28 +108,37 @@ impl PartialUploads {
         Ok(None)
     }
 
-    fn add_preview(&mut self, device: DeviceId, &Fragment { offset, ref bytes, .. }: &Fragment, now_ms: i64) {
-        let stored_bytes = self.stored.get(&device).map_or(0, |stored| stored.byte_count);
-        let received_bytes = self.unstored.get(&device).map_or(stored_bytes, |unstored| unstored.part.get_end());
-        let part = Part { offset, bytes: bytes.to_vec() };
-        if part.is_outdated(received_bytes) {
-            return;
+    fn add_part(&mut self, overlay: &mut Overlay<'_>, slot: Slot, part: Part) -> Result<()> {
+        if part.offset == 0 {
+            self.discard_upload(overlay, slot)?;
         }
-        match self.unstored.get_mut(&device) {
-            Some(UnstoredPart { part, .. }) if (part.offset as usize..=part.get_end()).contains(&(offset as usize)) => {
-                part.bytes.truncate((offset - part.offset) as usize);
-                part.bytes.extend_from_slice(bytes);
+        let stored_bytes = self.stored.get(&slot).map_or(0, |stored| stored.byte_count);
+        let received_bytes = self.unstored.get(&slot).map_or(stored_bytes, |unstored| unstored.part.get_end());
+        if part.bytes.is_empty() || part.is_outdated(received_bytes) {
+            return Ok(());
+        }
+        let offset = part.offset;
+        match self.unstored.get_mut(&slot) {
+            Some(UnstoredPart { part: unstored, .. })
+                if (unstored.offset as usize..=unstored.get_end()).contains(&(offset as usize)) =>
+            {
+                unstored.bytes.truncate((offset - unstored.offset) as usize);
+                unstored.bytes.extend(part.bytes);
             }
             _ if offset as usize <= stored_bytes => {
-                self.unstored.insert(device, UnstoredPart { part, due_at_ms: Some(now_ms + STORE_DELAY_MS) });
+                self.unstored.insert(slot, UnstoredPart { part, due_at_ms: Some(overlay.now_ms + STORE_DELAY_MS) });
             }
             // Another session has replaced the bytes before it.
             _ => {}
         }
+        Ok(())
     }
 
     pub fn record_session_end(&mut self, device: DeviceId) {
-        self.unstored.entry(device).and_modify(|unstored| unstored.due_at_ms = None);
+        self.unstored
+            .iter_mut()
+            .filter(|(slot, _)| slot.0 == device)
+            .for_each(|(_, unstored)| unstored.due_at_ms = None);
     }
 
     /// Reports whether an ended session has left bytes in memory.
@@ -125,35 +150,37 @@ impl PartialUploads {
     pub fn update_items(&mut self, overlay: &mut Overlay<'_>, removed_devices: &[DeviceId]) -> Result<()> {
         let now_ms = overlay.now_ms;
         let due: Vec<_> = self.unstored.extract_if(.., |_, unstored| unstored.due_at_ms <= Some(now_ms)).collect();
-        for (device, UnstoredPart { part, .. }) in due {
-            let index = self.stored.get(&device).map_or(0, |stored| stored.part_count);
-            overlay.replace_private_item(&build_part_key(device, index), Some(system::encode_value(&part)?))?;
+        for (slot, UnstoredPart { part, .. }) in due {
+            let index = self.stored.get(&slot).map_or(0, |stored| stored.part_count);
+            overlay.replace_private_item(&build_part_key(slot, index), Some(system::encode_value(&part)?))?;
             let stored = StoredUpload { part_count: index + 1, byte_count: part.get_end(), used_at_ms: now_ms };
-            self.stored.insert(device, stored);
+            self.stored.insert(slot, stored);
             self.write_index(overlay)?;
         }
-        while let Some((&device, _)) = self.stored.iter().find(|(device, stored)| {
+        while let Some((&slot, _)) = self.stored.iter().find(|((device, _), stored)| {
             removed_devices.contains(device) || now_ms - stored.used_at_ms > PARTIAL_LIFETIME_MS
         }) {
-            self.discard_upload(overlay, device)?;
+            self.discard_upload(overlay, slot)?;
         }
         Ok(())
     }
 
-    fn read_prefix(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<u8>> {
+    /// Also postpones the expiry, because the device is about to rely on the bytes.
+    fn read_prefix(&mut self, overlay: &mut Overlay<'_>, slot: Slot) -> Result<Vec<u8>> {
+        self.stored.entry(slot).and_modify(|stored| stored.used_at_ms = overlay.now_ms);
         let mut parts = Vec::new();
-        for index in 0..self.stored.get(&device).map_or(0, |stored| stored.part_count) {
-            parts.extend(system::read_value::<Part>(view, &build_part_key(device, index), |first, _| first)?);
+        for index in 0..self.stored.get(&slot).map_or(0, |stored| stored.part_count) {
+            parts.extend(system::read_value::<Part>(overlay, &build_part_key(slot, index), |first, _| first)?);
         }
-        parts.extend(self.unstored.get(&device).map(|unstored| unstored.part.clone()));
+        parts.extend(self.unstored.get(&slot).map(|unstored| unstored.part.clone()));
         Ok(Part::assemble(parts))
     }
 
-    fn discard_upload(&mut self, overlay: &mut Overlay<'_>, device: DeviceId) -> Result<()> {
-        self.unstored.remove(&device);
-        let Some(stored) = self.stored.remove(&device) else { return Ok(()) };
+    fn discard_upload(&mut self, overlay: &mut Overlay<'_>, slot: Slot) -> Result<()> {
+        self.unstored.remove(&slot);
+        let Some(stored) = self.stored.remove(&slot) else { return Ok(()) };
         (0..stored.part_count)
-            .try_for_each(|index| overlay.replace_private_item(&build_part_key(device, index), None))?;
+            .try_for_each(|index| overlay.replace_private_item(&build_part_key(slot, index), None))?;
         self.write_index(overlay)
     }
 

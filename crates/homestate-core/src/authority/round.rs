@@ -2,11 +2,11 @@
 
 use super::{
     Household,
-    download::{Download, pin_catch_up_end},
+    download::Download,
     growth::{Growth, run_unless_refused},
     ingest,
     overlay::Overlay,
-    reupload::upload::{Upload, discard_uploads},
+    reupload::upload::discard_uploads,
     session::{Phase, Session},
     shared_scan::SharedScan,
 };
@@ -16,10 +16,10 @@ use crate::{
     membership, quota,
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
-    sync::{LogSender, check_sequences, get_seen, packing::unpack_message},
+    sync::{check_sequences, packing::unpack_message},
     token::SelectorSet,
     view::ItemView,
-    wire::{CloseReason, Hello, Message, Welcome, Writes},
+    wire::{CloseReason, Message, Writes},
 };
 
 /// A round takes no further upload once it holds this much, which bounds the wait of a gate entry.
@@ -134,7 +134,9 @@ impl<'a> Evaluator<'a> {
         };
         let Some(message) = message else { return Ok(()) };
         match (session.phase, unpack_message(message)?) {
-            (Phase::AwaitingHello, Message::Hello(hello)) => self.evaluate_hello(session, hello)?,
+            (Phase::AwaitingHello, message @ (Message::Hello(_) | Message::Manifest(_))) => {
+                self.evaluate_opening(session, message)?
+            }
             (Phase::AwaitingHello, _) if !is_cloud => {}
             (Phase::ReceivingBacklog | Phase::Synchronized, Message::Writes(writes)) => {
                 self.evaluate_writes(session, writes)?;
@@ -164,46 +166,6 @@ impl<'a> Evaluator<'a> {
             }
             (phase, _) => return Err(Error::Protocol(format!("unexpected message in phase {phase:?}"))),
         }
-        Ok(())
-    }
-
-    fn evaluate_hello(&mut self, session: &mut Session, hello: Hello) -> Result<()> {
-        if let Some(reason) = self.find_rejection(session.principal.device, hello.restore_id.generation) {
-            session.close(reason);
-            return Ok(());
-        }
-        let has_diverged = !self.overlay.log.contains_cursor(hello.knowledge.cursor)?;
-        self.detect_rollback(hello.restore_id, has_diverged)?;
-        let generation = self.household.restore.id.generation;
-        if has_diverged {
-            let (head, epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
-            session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
-            return Ok(());
-        }
-        let mut log_sender = LogSender::new(self.overlay.log, &hello)?;
-        if hello.reupload.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
-            log_sender.omit_superseded(self.overlay.log)?;
-        }
-        pin_catch_up_end(&mut self.overlay, &mut log_sender, &hello)?;
-        let download = Download::new(log_sender, &hello);
-        if let Some(actors) = hello.reupload {
-            let fork = hello.knowledge.cursor.position;
-            let upload = Upload::open(&mut self.overlay, session.principal.device, fork, actors)?;
-            session.unconfirmed_replies.push(Message::Staged(upload.get_last_versions().clone()));
-            session.reupload = Some(Box::new(upload));
-        }
-        let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
-        let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
-        let partial = self.household.partial_uploads.describe_partial(&mut self.overlay, session.principal.device)?;
-        let mut welcome = Welcome { features, generation, head, seen: seen.clone(), partial };
-        if self.household.restore.is_held() && !seen.is_empty() {
-            session.unconfirmed_replies.push(Message::Staged(std::mem::take(&mut welcome.seen)));
-        }
-        session.unconfirmed_replies.push(Message::Welcome(welcome));
-        session.phase = Phase::ReceivingBacklog;
-        session.download = Some(download);
-        session.awaited_request_count = hello.request_count;
-        (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
         Ok(())
     }
 

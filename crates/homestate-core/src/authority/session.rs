@@ -10,7 +10,7 @@ use crate::{
     Principal, Result,
     batch::Batch,
     knowledge::VersionVector,
-    sync::get_seen,
+    sync::{get_seen, manifest::ManifestReceiver},
     view::ItemView,
     wire::{CloseReason, FragmentKind, Message},
 };
@@ -33,6 +33,8 @@ pub(super) struct Session {
     /// Replies that wait for the round in flight to commit.
     pub unconfirmed_replies: Vec<Message>,
     pub outbox: VecDeque<Message>,
+    /// Present from a reference to a manifest until its `Hello` is rebuilt.
+    pub manifest_receiver: Option<Box<ManifestReceiver>>,
     pub download: Option<Download>,
     /// The requests to answer before the download starts.
     pub awaited_request_count: u32,
@@ -58,6 +60,7 @@ impl Session {
             inbox: VecDeque::new(),
             unconfirmed_replies: Vec::new(),
             outbox: VecDeque::new(),
+            manifest_receiver: None,
             download: None,
             awaited_request_count: 0,
             is_downloading: false,
@@ -92,7 +95,7 @@ impl Session {
         self.inbox.iter().all(|message| match message {
             Message::Hello(hello) => !hello.knowledge.unpositioned.is_empty(),
             Message::Fragment(fragment) => fragment.kind == FragmentKind::Preview,
-            other => matches!(other, Message::FragmentsReceived { .. }),
+            other => matches!(other, Message::FragmentsReceived { .. } | Message::Manifest(_)),
         })
     }
 

@@ -109,6 +109,13 @@ pub enum Request {
     },
     /// Answered by [`Response::Outbox`].
     GetOutbox,
+
+    /// From a device, ahead of a large [`Self::Submit`] that an earlier session may have delivered. Answered by
+    /// [`Response::Gate`] without a permit, by [`Response::Done`] if the record is large, or by an error.
+    FindSubmission {
+        request_id: String,
+        content_hash: ContentHash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ mod hold;
 mod json;
 mod lifecycle;
 mod local;
+mod lookup;
 mod lost;
 mod messages;
 mod outbox;
@@ -125,6 +126,9 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             let reply = resume::cancel_action(context, &request_id, Some((content_hash, kind)))?;
             return Ok(Response::Gate { reply, now_ms });
         }
+        Request::FindSubmission { request_id, content_hash } => {
+            return lookup::find_submission(context, &ActionId::new(&request_id, device), &content_hash);
+        }
         Request::Cancel { request_id } => {
             return resume::cancel_action(context, &request_id, None)?.into_status(&ActionId::new(&request_id, device));
         }
@@ -173,9 +177,10 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
     let is_owner = context.principal.role == Role::Owner;
     let is_cloud = context.principal.device == DeviceId::CLOUD;
     let (is_allowed, requirement) = match request {
-        Request::Submit { .. } | Request::CancelSubmission { .. } | Request::Settle { .. } => {
-            (!is_cloud, "only a device may make this request")
-        }
+        Request::Submit { .. }
+        | Request::CancelSubmission { .. }
+        | Request::FindSubmission { .. }
+        | Request::Settle { .. } => (!is_cloud, "only a device may make this request"),
         Request::SubmitAction(_)
         | Request::GetStatus { .. }
         | Request::Cancel { .. }

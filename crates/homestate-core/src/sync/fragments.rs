@@ -2,7 +2,8 @@
 //!
 //! One device's upload is pushed to the others as fast as it commits. On a slow link that would
 //! fill the socket buffers for seconds, ahead of every decision and escrow recall. The sender
-//! instead keeps about one bandwidth-delay product in flight, and the rest in the log.
+//! instead keeps about one bandwidth-delay product in flight, and the rest in the log. In a *paced*
+//! session, which a device opens once a reply has waited, that holds for every message of the download.
 //!
 //! The same [`Fragment`] carries a preview of a slow frame and the remainder of an interrupted
 //! message: see [`super::resumption`].
@@ -16,12 +17,18 @@ use super::{
     resumption::{PREVIEW_DELAY_MS, Part, PartialMessage, PrefixHash, compute_hash},
     window::{Window, WindowOptions},
 };
-use crate::{Error, Result, limits::MAX_MESSAGE_BYTES, shared_bytes, wire::Message};
+use crate::{
+    Error, Result,
+    limits::{MAX_MESSAGE_BYTES, MAX_VALUE_BYTES},
+    shared_bytes,
+    wire::{Hello, Message},
+};
 
-/// A message with fewer bulk bytes is sent whole, and not acknowledged.
+/// A message with fewer bulk bytes is sent whole, and is acknowledged only in a paced session.
 pub(crate) const MIN_FRAGMENTED_BYTES: usize = 4 << 10;
-/// Bounds the memory of a sender. A larger message is sent whole, under admission control.
-const MAX_FRAGMENTED_BYTES: usize = 1 << 20;
+/// Bounds the memory of a sender: a chunk that ends with the largest value. A larger message is sent whole, under
+/// admission control.
+const MAX_FRAGMENTED_BYTES: usize = MAX_VALUE_BYTES + (384 << 10);
 const WINDOW_OPTIONS: WindowOptions = WindowOptions { initial_bytes: 32 << 10, min_bytes: 32 << 10, processing_ms: 20 };
 /// For a link that may have as little as 32 kbit/s, where a reply would wait 8 s behind the usual window.
 const LOW_BANDWIDTH_WINDOW_OPTIONS: WindowOptions =
@@ -29,15 +36,24 @@ const LOW_BANDWIDTH_WINDOW_OPTIONS: WindowOptions =
 /// Such a link has at least this round trip, or shows itself by an acknowledgement that is this late.
 const LOW_BANDWIDTH_ROUND_TRIP_MS: u64 = 200;
 const LOW_BANDWIDTH_LATENCY_MS: u64 = 4_000;
+/// The allowance lets the window fill a link whose round trip a proxy hides, and is about what a reply waits.
+const PACED_WINDOW_OPTIONS: WindowOptions =
+    WindowOptions { initial_bytes: 4 << 10, min_bytes: 4 << 10, processing_ms: 500 };
 const FRAGMENTS_PER_WINDOW: usize = 4;
+
+/// Reports whether the link of `hello` may have as little as 32 kbit/s.
+pub(crate) fn has_low_bandwidth(hello: &Hello) -> bool {
+    hello.is_paced || u64::from(hello.round_trip_ms) >= LOW_BANDWIDTH_ROUND_TRIP_MS
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentKind {
     /// A copy of bytes of the next frame, which is still arriving. An empty one at offset 0 tells
     /// the receiver to discard its partial message.
     Preview,
-    /// Sent under a window, and acknowledged by [`Message::FragmentsReceived`].
-    Windowed { is_last: bool },
+    /// Sent under a window, and acknowledged by [`Message::FragmentsReceived`]. The first fragment of a remainder has
+    /// its `prefix_hash`.
+    Windowed { remaining_bytes: u32, prefix_hash: Option<PrefixHash> },
     /// The rest of a message whose prefix the receiver holds from an earlier session.
     Remainder { prefix_hash: PrefixHash },
 }
@@ -59,24 +75,32 @@ impl Fragment {
         Ok(())
     }
 
+    /// Checks that `received` starts with the bytes before this fragment.
+    fn check_prefix(&self, received: &[u8]) -> Result<()> {
+        let expected_hash = match self.kind {
+            FragmentKind::Remainder { prefix_hash } => Some(prefix_hash),
+            FragmentKind::Windowed { prefix_hash, .. } => prefix_hash,
+            FragmentKind::Preview => None,
+        };
+        match received.get(..self.offset as usize) {
+            Some(prefix) if expected_hash.is_none_or(|hash| hash == compute_hash(prefix)) => Ok(()),
+            _ => Err(Error::Protocol(format!(
+                "the {} bytes before a fragment are missing, or another session replaced them",
+                self.offset
+            ))),
+        }
+    }
+
     /// Decodes the message that this fragment completes. `received` holds the bytes before it.
     pub(crate) fn complete_message(&self, mut received: Vec<u8>) -> Result<Message> {
+        self.check_prefix(&received)?;
         received.truncate(self.offset as usize);
-        if received.len() != self.offset as usize
-            || matches!(self.kind, FragmentKind::Remainder { prefix_hash } if prefix_hash != compute_hash(&received))
-        {
-            return Err(build_prefix_error(self.offset));
-        }
         received.extend_from_slice(&self.bytes);
         match shared_bytes::with_source(&received.into(), |bytes| postcard::from_bytes(bytes))? {
             Message::Fragment(_) => Err(Error::Malformed("a fragmented message is itself a fragment".to_owned())),
             message => Ok(message),
         }
     }
-}
-
-fn build_prefix_error(offset: u32) -> Error {
-    Error::Protocol(format!("the {offset} bytes before a fragment are missing, or another session replaced them"))
 }
 
 #[derive(Debug)]
@@ -88,18 +112,24 @@ struct SentFragment {
 #[derive(Debug)]
 pub(crate) struct FragmentSender {
     window: Window,
+    is_paced: bool,
     /// The rest of the current message, and its offset.
     unsent: Bytes,
     offset: u32,
+    /// Of a remainder, until its first fragment is sent.
+    prefix_hash: Option<PrefixHash>,
     in_flight: VecDeque<SentFragment>,
 }
 
 impl FragmentSender {
-    pub fn new(round_trip_ms: u64) -> Self {
-        let options =
-            if round_trip_ms < LOW_BANDWIDTH_ROUND_TRIP_MS { WINDOW_OPTIONS } else { LOW_BANDWIDTH_WINDOW_OPTIONS };
+    pub fn new(round_trip_ms: u64, is_paced: bool) -> Self {
+        let options = match round_trip_ms {
+            _ if is_paced => PACED_WINDOW_OPTIONS,
+            ..LOW_BANDWIDTH_ROUND_TRIP_MS => WINDOW_OPTIONS,
+            _ => LOW_BANDWIDTH_WINDOW_OPTIONS,
+        };
         let window = Window::new(round_trip_ms, options);
-        Self { window, unsent: Bytes::new(), offset: 0, in_flight: VecDeque::new() }
+        Self { window, is_paced, unsent: Bytes::new(), offset: 0, prefix_hash: None, in_flight: VecDeque::new() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -117,30 +147,42 @@ impl FragmentSender {
             return Ok(None);
         }
         if self.unsent.is_empty() {
-            match poll_source()? {
-                Some(Message::Fragment(fragment)) => return Ok(Some(Message::Fragment(fragment))),
-                Some(message) if (MIN_FRAGMENTED_BYTES..=MAX_FRAGMENTED_BYTES).contains(&message.get_bulk_bytes()) => {
-                    (self.unsent, self.offset) = (postcard::to_stdvec(&message)?.into(), 0);
+            let Some(message) = poll_source()? else { return Ok(None) };
+            let byte_count = if self.is_paced {
+                postcard::experimental::serialized_size(&message)?
+            } else {
+                message.get_bulk_bytes()
+            };
+            if !(MIN_FRAGMENTED_BYTES..=MAX_FRAGMENTED_BYTES).contains(&byte_count) {
+                if self.is_paced && message.is_download() {
+                    self.in_flight.push_back(SentFragment { byte_count, sent_at_ms: now_ms });
                 }
-                other => return Ok(other),
+                return Ok(Some(message));
             }
+            (self.unsent, self.offset, self.prefix_hash) = match message {
+                Message::Fragment(Fragment { kind: FragmentKind::Remainder { prefix_hash }, offset, bytes }) => {
+                    (bytes, offset, Some(prefix_hash))
+                }
+                message => (postcard::to_stdvec(&message)?.into(), 0, None),
+            };
         }
         let byte_count = self.unsent.len().min(self.window.get_bytes() / FRAGMENTS_PER_WINDOW);
         self.in_flight.push_back(SentFragment { byte_count, sent_at_ms: now_ms });
         let (bytes, offset) = (self.unsent.split_to(byte_count), self.offset);
         self.offset += byte_count as u32;
-        let is_last = self.unsent.is_empty();
-        if is_last {
+        if self.unsent.is_empty() {
             // An empty slice would keep the message's buffer alive.
             self.unsent = Bytes::new();
         }
-        Ok(Some(Message::Fragment(Fragment { kind: FragmentKind::Windowed { is_last }, offset, bytes })))
+        let kind =
+            FragmentKind::Windowed { remaining_bytes: self.unsent.len() as u32, prefix_hash: self.prefix_hash.take() };
+        Ok(Some(Message::Fragment(Fragment { kind, offset, bytes })))
     }
 
     pub fn acknowledge(&mut self, fragment_count: u32, now_ms: i64) {
         for fragment in self.in_flight.drain(..self.in_flight.len().min(fragment_count as usize)) {
             let latency_ms = now_ms.abs_diff(fragment.sent_at_ms);
-            if latency_ms >= LOW_BANDWIDTH_LATENCY_MS {
+            if latency_ms >= LOW_BANDWIDTH_LATENCY_MS && !self.is_paced {
                 self.window.restart(LOW_BANDWIDTH_WINDOW_OPTIONS);
             }
             self.window.record_acknowledgement(fragment.byte_count, latency_ms);
@@ -162,13 +204,14 @@ pub(super) struct FragmentReceiver {
     /// The last message was a preview, so the next whole message is the one in `received`.
     is_previewed: bool,
     unacknowledged_count: u32,
+    pub is_paced: bool,
 }
 
 impl FragmentReceiver {
     /// Continues with the `parts` that an earlier session stored.
-    pub fn restore(parts: impl IntoIterator<Item = Part>) -> Self {
-        let received = Part::assemble(parts);
-        Self { stored_bytes: received.len(), has_stored_parts: !received.is_empty(), received, ..Self::default() }
+    pub fn restore(&mut self, parts: impl IntoIterator<Item = Part>) {
+        self.received = Part::assemble(parts);
+        (self.stored_bytes, self.has_stored_parts) = (self.received.len(), !self.received.is_empty());
     }
 
     pub fn has_stored_parts(&self) -> bool {
@@ -181,6 +224,11 @@ impl FragmentReceiver {
 
     /// Returns `message` if it is whole, or the message that it completes.
     pub fn receive(&mut self, message: Message, now_ms: u64) -> Result<Option<Message>> {
+        if (self.is_paced && message.is_download())
+            || matches!(message, Message::Fragment(Fragment { kind: FragmentKind::Windowed { .. }, .. }))
+        {
+            self.unacknowledged_count = self.unacknowledged_count.saturating_add(1);
+        }
         let Message::Fragment(fragment) = message else {
             if std::mem::take(&mut self.is_previewed) {
                 self.take_received();
@@ -189,16 +237,11 @@ impl FragmentReceiver {
         };
         fragment.validate()?;
         self.is_previewed = fragment.kind == FragmentKind::Preview;
-        if let FragmentKind::Windowed { .. } = fragment.kind {
-            self.unacknowledged_count = self.unacknowledged_count.saturating_add(1);
-        }
-        if let FragmentKind::Windowed { is_last: true } | FragmentKind::Remainder { .. } = fragment.kind {
+        if let FragmentKind::Windowed { remaining_bytes: 0, .. } | FragmentKind::Remainder { .. } = fragment.kind {
             return fragment.complete_message(self.take_received()).map(Some);
         }
+        fragment.check_prefix(&self.received)?;
         let offset = fragment.offset as usize;
-        if offset > self.received.len() {
-            return Err(build_prefix_error(fragment.offset));
-        }
         if offset == 0 {
             self.take_received();
             self.started_at_ms = now_ms;
@@ -206,7 +249,7 @@ impl FragmentReceiver {
         self.received.truncate(offset);
         self.received.extend_from_slice(&fragment.bytes);
         self.stored_bytes = self.stored_bytes.min(offset);
-        self.is_store_due |= self.is_previewed || now_ms >= self.started_at_ms + PREVIEW_DELAY_MS;
+        self.is_store_due |= self.is_previewed || self.is_paced || now_ms >= self.started_at_ms + PREVIEW_DELAY_MS;
         Ok(None)
     }
 
@@ -257,9 +300,8 @@ mod tests {
     }
 
     /// Pushes for 60 s, and returns the milliseconds of data queued at each acknowledgement, and the bytes delivered.
-    fn simulate_push(round_trip_ms: u64, bytes_per_ms: usize) -> (Vec<i64>, usize) {
-        let message = build_bulk_message();
-        let (mut sender, mut acknowledgements) = (FragmentSender::new(round_trip_ms), VecDeque::new());
+    fn simulate_push(mut sender: FragmentSender, round_trip_ms: u64, bytes_per_ms: usize) -> (Vec<i64>, usize) {
+        let (message, mut acknowledgements) = (build_bulk_message(), VecDeque::new());
         let (mut now_ms, mut idle_at_ms, mut delays_ms, mut delivered_bytes) = (0, 0, Vec::new(), 0);
         while now_ms < 60_000 {
             let poll_source = || Ok(Some(message.clone()));
@@ -279,8 +321,18 @@ mod tests {
     fn a_reply_waits_little_behind_a_push_that_fills_the_link() {
         // With a short round trip, the first window has the usual size.
         for (round_trip_ms, bytes_per_ms, skipped_count) in [(300, 4, 0), (300, 50, 0), (100, 4, 4)] {
-            let (delays_ms, delivered_bytes) = simulate_push(round_trip_ms, bytes_per_ms);
+            let (delays_ms, delivered_bytes) =
+                simulate_push(FragmentSender::new(round_trip_ms, false), round_trip_ms, bytes_per_ms);
             assert!(delays_ms[skipped_count..].iter().all(|delay_ms| *delay_ms <= 2_100), "{delays_ms:?}");
+            assert!(delivered_bytes >= bytes_per_ms * 54_000, "{delivered_bytes} at {bytes_per_ms} bytes per ms");
+        }
+    }
+
+    #[test]
+    fn a_paced_session_fills_any_link_and_queues_little_even_if_its_round_trip_is_unknown() {
+        for (round_trip_ms, bytes_per_ms) in [(0, 4), (300, 4), (300, 32), (100, 1_000)] {
+            let (delays_ms, delivered_bytes) = simulate_push(FragmentSender::new(0, true), round_trip_ms, bytes_per_ms);
+            assert!(delays_ms.iter().all(|delay_ms| *delay_ms <= 1_500), "{delays_ms:?}");
             assert!(delivered_bytes >= bytes_per_ms * 54_000, "{delivered_bytes} at {bytes_per_ms} bytes per ms");
         }
     }

@@ -7,6 +7,7 @@
 use super::{
     PinnedEnds,
     chunk_builder::{LiveFilter, Selection, build_content},
+    fragments::has_low_bandwidth,
     resumption::{Extent, PartialMessage},
 };
 use crate::{
@@ -18,6 +19,10 @@ use crate::{
 };
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// Nothing of a chunk is visible before its end. So on a link that may have only 32 kbit/s, a record that takes a second
+/// there is a chunk of its own, and smaller ones share a chunk only as far as that improves their compression.
+const MIN_SEPARATE_RECORD_BYTES: usize = 4 << 10;
+const MAX_LOW_BANDWIDTH_CHUNK_BYTES: usize = 64 << 10;
 /// A chunk without superseded writes cannot be resumed once another of its writes is superseded.
 /// So it is this small for a receiver whose last session was interrupted.
 const MAX_VOLATILE_CHUNK_RAW_BYTES: usize = 32 << 10;
@@ -43,6 +48,7 @@ pub struct LogSender {
     /// The head when the session began. A chunk ends there, so later writes do not delay the catch-up.
     initial_head: Position,
     was_interrupted: bool,
+    has_low_bandwidth: bool,
 }
 
 impl LogSender {
@@ -55,6 +61,7 @@ impl LogSender {
             staging: None,
             initial_head: log.get_head()?.position,
             was_interrupted: hello.partial.is_some(),
+            has_low_bandwidth: has_low_bandwidth(hello),
         };
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
@@ -115,9 +122,9 @@ impl LogSender {
         self.sent_position
     }
 
-    /// Reports whether the receiver has been sent what makes the log at the session's start visible.
-    pub fn is_caught_up(&self) -> bool {
-        self.sent_position >= self.initial_head && self.staging.is_none()
+    /// Reports whether the receiver has been sent what makes the log at the session's start visible, as far as `limit`.
+    pub fn is_caught_up(&self, limit: Position) -> bool {
+        self.sent_position >= self.initial_head.min(limit) && self.staging.is_none()
     }
 
     pub fn add_held(&mut self, versions: impl IntoIterator<Item = Version>) {
@@ -216,7 +223,13 @@ impl LogSender {
         end: Option<Position>,
     ) -> Result<LogChunk> {
         let after = self.sent_position;
-        let stored_records = log.read_records(after, MAX_CHUNK_BYTES)?;
+        let is_chunk_small = self.has_low_bandwidth && self.staging.is_none() && end.is_none();
+        let mut stored_records =
+            log.read_records(after, if is_chunk_small { MAX_LOW_BANDWIDTH_CHUNK_BYTES } else { MAX_CHUNK_BYTES })?;
+        let is_separate = |record: &Record| record.batch.get_encoded_bytes() >= MIN_SEPARATE_RECORD_BYTES;
+        if is_chunk_small && let Some(index) = stored_records.iter().position(is_separate) {
+            stored_records.truncate(index.max(1));
+        }
         let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());
         let last_position = last_position.min(head.position);

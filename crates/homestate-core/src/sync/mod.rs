@@ -8,6 +8,7 @@ mod elision;
 pub(crate) mod fragments;
 mod log_receiver;
 mod log_sender;
+pub(crate) mod manifest;
 pub(crate) mod packing;
 mod pinned_ends;
 pub mod resumption;

@@ -167,7 +167,7 @@ impl RemotePartial {
     /// Returns what to send for `message`: its remainder, or all of it, packed if `is_packing_useful`.
     pub fn prepare_message(&mut self, message: Message, is_packing_useful: bool) -> Result<Message> {
         let may_be_previewed = || {
-            !matches!(message, Message::Hello(_))
+            message.is_resumable()
                 && postcard::experimental::serialized_size(&message).is_ok_and(|size| size >= MIN_PREVIEWED_BYTES)
         };
         match self {

@@ -10,6 +10,7 @@ use super::{
     LogSender,
     fragments::FragmentReceiver,
     log_receiver::{LogReceiver, build_divergence_error},
+    manifest::{ManifestContext, ManifestSender, PeerManifest},
     packing::{is_link_slow, unpack_message},
     resumption::{Part, RemotePartial},
     uploader::{Upload, Uploader},
@@ -22,7 +23,9 @@ use crate::{
     log::Replica,
     request::{Request, Response},
     restore::{self, Generation},
-    wire::{CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, Message, Welcome, Writes},
+    wire::{
+        CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, ManifestMessage, Message, Welcome, Writes,
+    },
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +110,8 @@ pub struct Session {
     control_messages: VecDeque<Message>,
     fragment_receiver: FragmentReceiver,
     remote_partial: RemotePartial,
+    own_manifest: ManifestSender,
+    peer_manifest: PeerManifest,
     /// A slow transfer of this session or the previous one is unfinished. Nothing is then sent ahead of `Welcome`.
     is_transfer_slow: bool,
     /// The value of [`Progress::is_interrupted`] that the driver has stored.
@@ -138,6 +143,8 @@ impl Session {
             control_messages: VecDeque::new(),
             fragment_receiver: FragmentReceiver::default(),
             remote_partial: RemotePartial::Unknown,
+            own_manifest: ManifestSender::default(),
+            peer_manifest: PeerManifest::default(),
             is_transfer_slow: false,
             is_stored_as_interrupted: false,
             queued_requests: VecDeque::new(),
@@ -157,6 +164,11 @@ impl Session {
         self.round_trip_ms = round_trip_ms;
     }
 
+    /// Sets [`Hello::is_paced`], before the first poll of a cloud session.
+    pub fn pace_download(&mut self) {
+        self.fragment_receiver.is_paced = true;
+    }
+
     /// Sets the id under which the cloud activates the store, before the first poll.
     pub fn set_holder(&mut self, holder: Option<HolderId>) {
         self.holder = holder;
@@ -169,8 +181,25 @@ impl Session {
 
     /// Continues the slow transfer of an earlier session with the same counterpart. Call it before the first poll.
     pub fn resume_interrupted(&mut self, parts: Vec<Part>) {
-        self.fragment_receiver = FragmentReceiver::restore(parts);
+        self.fragment_receiver.restore(parts);
         (self.is_transfer_slow, self.is_stored_as_interrupted) = (true, true);
+    }
+
+    /// Passes the last values of [`Self::take_own_manifest`] and, with the same peer, of [`Self::take_peer_manifest`].
+    /// Call it before the first poll.
+    pub fn restore_manifests(&mut self, own_manifest: Vec<u8>, peer_manifest: Vec<u8>) {
+        self.own_manifest = ManifestSender::restore(own_manifest);
+        self.peer_manifest = PeerManifest::restore(peer_manifest);
+    }
+
+    /// Returns what to store, for the sessions with every counterpart, before the polled messages are sent.
+    pub fn take_own_manifest(&mut self) -> Option<&[u8]> {
+        self.own_manifest.take_change()
+    }
+
+    /// Returns what to store for this peer, together with the messages received since the last call.
+    pub fn take_peer_manifest(&mut self) -> Option<&[u8]> {
+        self.peer_manifest.take_change()
     }
 
     /// Returns what to store together with the messages received since the last call.
@@ -205,6 +234,10 @@ impl Session {
             || !self.unanswered.is_empty()
             || !self.deferred_events.is_empty()
             || self.has_unacknowledged_writes()
+    }
+
+    pub fn has_unanswered_request(&self) -> bool {
+        self.unanswered.values().any(|message| matches!(message, Message::Request { .. }))
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {
@@ -262,11 +295,13 @@ impl Session {
     }
 
     fn build_next_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
-        let Some(exchange) = &mut self.exchange else { return self.start_exchange(replica).map(Some) };
-        if let Some(message) =
-            self.control_messages.pop_front().or_else(|| self.fragment_receiver.poll_acknowledgement())
-        {
-            return Ok(Some(message));
+        if self.exchange.is_none() {
+            self.start_exchange(replica)?;
+        }
+        let exchange = self.exchange.as_mut().expect("started above");
+        let message = self.control_messages.pop_front().or_else(|| self.fragment_receiver.poll_acknowledgement());
+        if message.is_some() || self.own_manifest.is_incomplete() {
+            return Ok(message.or_else(|| self.own_manifest.poll_part()));
         }
         if self.is_transfer_slow && self.kind == SessionKind::Cloud && !exchange.uploader.is_welcomed() {
             return Ok(None);
@@ -305,15 +340,26 @@ impl Session {
         if !std::mem::replace(&mut exchange.is_backlog_end_sent, true) {
             return Ok(Some(Message::BacklogEnd));
         }
-        Ok(self.queued_requests.pop_front().map(|queued| queued.message).or_else(|| self.remote_partial.poll_discard()))
+        match self.queued_requests.pop_front() {
+            // The answer may lead to the request that the partial message is a prefix of.
+            None if self.has_unanswered_request() => Ok(None),
+            None => Ok(self.remote_partial.poll_discard()),
+            Some(queued) => Ok(Some(queued.message)),
+        }
+    }
+
+    /// Completes a `Welcome` that is relative to the manifest, for a driver that inspects it before [`Self::receive`].
+    /// Returns `None` for a message that it has consumed.
+    pub fn expand_message(&mut self, message: Message) -> Option<Message> {
+        self.own_manifest.receive(message)
     }
 
     pub fn receive(&mut self, replica: &mut (impl Replica + ?Sized), message: Message) -> Result<()> {
         self.check_lineage(replica)?;
         if self.exchange.is_none() {
-            let hello = self.start_exchange(replica)?;
-            self.control_messages.push_back(hello);
+            self.start_exchange(replica)?;
         }
+        let Some(message) = self.expand_message(message) else { return Ok(()) };
         self.record_progress(&message);
         let message = self.fragment_receiver.receive(message, self.now_ms)?;
         let Some(message) = message.map(unpack_message).transpose()? else { return Ok(()) };
@@ -324,7 +370,11 @@ impl Session {
         self.statistics.received_writes += count_user_writes(&message);
         let is_peer = self.kind == SessionKind::Peer;
         match message {
-            Message::Hello(hello) if is_peer => self.receive_hello(replica, &hello)?,
+            message @ (Message::Hello(_) | Message::Manifest(_)) if is_peer => {
+                let (reply, hello) = self.peer_manifest.receive(message)?;
+                reply.into_iter().for_each(|reply| self.queue_control_message(reply));
+                hello.map_or(Ok(()), |(hello, manifest)| self.receive_hello(replica, &hello, manifest))?;
+            }
             Message::Welcome(Welcome { head, seen, partial, .. }) => {
                 if !is_peer {
                     self.remote_partial.accept_description(partial);
@@ -382,8 +432,8 @@ impl Session {
     fn record_progress(&mut self, message: &Message) {
         self.statistics.has_made_progress |= match message {
             Message::Fragment(Fragment { kind: FragmentKind::Preview, bytes, .. }) => {
-                if self.kind == SessionKind::Peer && self.control_messages.back() != Some(&Message::FrameProgress) {
-                    self.control_messages.push_back(Message::FrameProgress);
+                if self.kind == SessionKind::Peer {
+                    self.queue_control_message(Message::FrameProgress);
                 }
                 self.is_transfer_slow |= !bytes.is_empty();
                 !bytes.is_empty()
@@ -391,12 +441,19 @@ impl Session {
             Message::Seen(versions) | Message::Staged(versions) => !versions.is_empty(),
             Message::Fragment(_)
             | Message::FrameProgress
+            | Message::Manifest(ManifestMessage::Part(_))
             | Message::Log(_)
             | Message::Writes(_)
             | Message::CatchUpEnd(CatchUpEnd { writes: Some(_), .. })
             | Message::Packed(_) => true,
             _ => false,
         };
+    }
+
+    fn queue_control_message(&mut self, message: Message) {
+        if self.control_messages.back() != Some(&message) {
+            self.control_messages.push_back(message);
+        }
     }
 
     fn queue_request(&mut self, build_message: impl FnOnce(u64) -> Message) -> u64 {
@@ -407,7 +464,7 @@ impl Session {
         self.next_id
     }
 
-    fn start_exchange(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Message> {
+    fn start_exchange(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<()> {
         let hello = Hello {
             features: Features::SUPPORTED,
             knowledge: replica.get_knowledge()?,
@@ -417,6 +474,7 @@ impl Session {
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32,
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
+            is_paced: self.fragment_receiver.is_paced,
             reupload: replica.get_reupload_actors()?,
             holder: self.holder,
             restore_id: restore::get_restore_id(replica)?,
@@ -427,17 +485,27 @@ impl Session {
             uploader: Uploader::new(self.kind, &hello),
             is_backlog_end_sent: false,
         });
-        Ok(Message::Hello(hello))
+        self.own_manifest
+            .abridge_hello(hello)?
+            .into_iter()
+            .rev()
+            .for_each(|message| self.control_messages.push_front(message));
+        Ok(())
     }
 
-    fn receive_hello(&mut self, replica: &mut (impl Replica + ?Sized), hello: &Hello) -> Result<()> {
+    fn receive_hello(
+        &mut self,
+        replica: &mut (impl Replica + ?Sized),
+        hello: &Hello,
+        manifest: Option<ManifestContext>,
+    ) -> Result<()> {
         let (head, cursor) = (replica.get_head()?.position, hello.knowledge.cursor);
         if cursor.position <= head && !replica.contains_cursor(cursor)? {
             return Err(build_divergence_error());
         }
         let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
         let welcome = Welcome { features: hello.features.negotiate(), head, seen, ..Welcome::default() };
-        self.control_messages.push_back(Message::Welcome(welcome));
+        self.control_messages.extend(ManifestContext::abridge_reply(manifest.as_ref(), Message::Welcome(welcome)));
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello)?);
         if log_sender.needs_pinned_end(hello) {
             let mut pinned = replica.read_pinned_ends()?;

@@ -137,7 +137,8 @@ fn unmutated_download_has_every_bulk_message_and_applies() {
 fn fragments_without_a_last_one_end_the_session_at_the_message_limit() {
     use homestate_core::wire::{Fragment, FragmentKind};
     const FRAGMENT_BYTES: usize = 1 << 20;
-    let (kind, bytes) = (FragmentKind::Windowed { is_last: false }, bytes::Bytes::from(vec![0; FRAGMENT_BYTES]));
+    let (kind, bytes) =
+        (FragmentKind::Windowed { remaining_bytes: 1, prefix_hash: None }, bytes::Bytes::from(vec![0; FRAGMENT_BYTES]));
     let build_step = |offset| vec![Message::Fragment(Fragment { kind, offset: offset as u32, bytes: bytes.clone() })];
     let (_, error) = replay_download((0..=MAX_MESSAGE_BYTES).step_by(FRAGMENT_BYTES).map(build_step).collect());
     assert!(error.unwrap().to_string().contains("a fragmented message exceeds"));

@@ -9,9 +9,9 @@ use homestate_core::{
     escrow::{BudgetDefinition, PeriodLength},
     request::{Request, Response},
 };
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, timeout, timeout_at};
 
-use super::{EffectHandler, StartedEffect, coordinator::Coordinator};
+use super::{EffectHandler, StartedEffect, coordinator::Coordinator, phase::Phase, progress::awaits_permit};
 use crate::{
     Caller, Device, Result, Store,
     network::{Context, run_blocking},
@@ -21,6 +21,10 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long it waits for `fresh_from` devices, which answer at once if they are connected.
 const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for the rest of the sync once the gate has answered, so that a long download does not delay it.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_millis(500);
+/// A sync usually ends before the first poll, which then costs nothing.
+const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Device {
     /// Runs the effects of this process's actions with `handler`, on the current tokio runtime.
@@ -93,7 +97,8 @@ impl Device {
     }
 
     /// Submits `action`, connects if it needs the gate, and waits for its effect. It returns a held
-    /// status if the gate holds the action or does not answer within `time_limit`.
+    /// status if the gate holds the action or does not answer within `time_limit`. After the answer it waits
+    /// about 1 s at most for the download, unless that has writes of the action and may end in time.
     pub async fn run_action(&self, action: Action, time_limit: Duration) -> Result<ActionStatus> {
         self.run_action_as(None, action, time_limit).await
     }
@@ -158,10 +163,40 @@ impl Device {
 
     /// A failed sync leaves the action held, which its status reports.
     async fn sync_action(&self, action: &Action, time_limit: Duration) -> Result<ActionStatus> {
-        if let Err(error) = self.sync_without_effects(time_limit).await {
+        let deadline = Instant::now().checked_add(time_limit);
+        let answer = async {
+            self.wait_for_answer(&action.request_id, deadline).await?;
+            tokio::time::sleep(DOWNLOAD_TIMEOUT).await;
+            // An effect may have started or ended meanwhile.
+            self.wait_for_answer(&action.request_id, deadline).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.sync_without_effects(time_limit) => result.map(drop),
+            // The sync reports a store that cannot be read.
+            Ok(()) = answer => Ok(()),
+        };
+        if let Err(error) = result {
             tracing::warn!(%error, request_id = action.request_id, "the sync for an action did not finish");
         }
         self.explain_action(action)
+    }
+
+    async fn wait_for_answer(&self, request_id: &str, deadline: Option<Instant>) -> Result<()> {
+        let mut poll_interval = tokio::time::interval_at(Instant::now() + ANSWER_POLL_INTERVAL, ANSWER_POLL_INTERVAL);
+        poll_interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            poll_interval.tick().await;
+            let request_id = request_id.to_owned();
+            // The action's writes follow the download, so they cannot arrive in time if that does not.
+            let is_download_late =
+                self.context.download_end_time.lock().zip(deadline).is_some_and(|(end, deadline)| end > deadline);
+            let check_answer =
+                move |context: &Context| is_action_answered(&context.store, &request_id, !is_download_late);
+            if self.context.spawn_blocking(check_answer).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a
@@ -212,6 +247,25 @@ impl Device {
     async fn send_owner_request(&self, request: contract::Request) -> Result<()> {
         self.send_request(Request::Contract(request)).await.map(drop)
     }
+}
+
+/// Reports whether the cloud has this device's writes, and the gate has decided the action or holds it without a short
+/// deadline. The process then has any permit, and if `requires_writes`, the replica shows any writes of the action.
+fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool) -> Result<bool> {
+    let is_answered = store.actions.lock().run_query(store, |step, entries| {
+        let Some(entry) = entries.iter().find(|entry| entry.submission.request_id == request_id) else {
+            return Ok(true);
+        };
+        Ok(match &entry.progress.phase {
+            Phase::Sent(cause) => matches!(cause.reason, Reason::FreshFrom | Reason::CloudRestored | Reason::QueueFull),
+            Phase::Unsent(_) | Phase::Cancelling(_) => false,
+            Phase::Decided { record, is_replicated, .. } => {
+                let has_writes = record.get_commit().is_some_and(|commit| commit.writes.is_some());
+                (*is_replicated || !has_writes || !requires_writes) && !awaits_permit(step, entry)?
+            }
+        })
+    })?;
+    Ok(is_answered && !store.has_unacknowledged_writes()?)
 }
 
 /// Runs `query`, which takes the actions' lock. A step holds that lock across a disk sync, so the

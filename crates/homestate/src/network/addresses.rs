@@ -10,7 +10,7 @@ pub(super) const MAX_ADDRESS_COUNT: usize = 64;
 const TIME_RESOLUTION_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct AddressBook {
+pub struct AddressBook {
     /// From the user. They come first, and stay until the user replaces them.
     supplied: Vec<String>,
     /// What the cloud last told this device.

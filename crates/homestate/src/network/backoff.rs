@@ -1,7 +1,6 @@
 //! Exponential backoff with jitter.
 //!
-//! Opening a connection, or even completing an empty exchange, does not reset it: see
-//! [`Link::is_productive`](super::link::Link::is_productive).
+//! Opening a connection, or even completing an empty exchange, does not reset it: see [`Backoff::record_session`].
 
 use std::time::Duration;
 
@@ -14,9 +13,20 @@ const GROWTH_FACTOR: f64 = 1.5;
 const BACKGROUND_FACTOR: u32 = 40;
 /// The least delay after nodes have shed the device's handshakes.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
+/// A session that lasts this long resets the backoff, even if it had nothing to exchange.
+const STABLE_SESSION_DURATION: Duration = Duration::from_secs(10);
+
+/// What a session has achieved.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SessionResult {
+    /// One of the two sides durably has something that it lacked.
+    pub has_made_progress: bool,
+    /// Since the other side accepted the session.
+    pub duration: Duration,
+}
 
 #[derive(Debug)]
-pub(super) struct Backoff {
+pub struct Backoff {
     max_delay: Duration,
     next_delay: Duration,
     /// Where the delays start after a session. It grows with each unproductive session in a row.
@@ -34,8 +44,8 @@ impl Backoff {
 
     /// Records the end of a session. One that only `has_synchronized` ends the delays of the outage
     /// before it, but not those of other unproductive sessions.
-    pub fn record_session(&mut self, is_productive: bool, has_synchronized: bool) {
-        if is_productive {
+    pub fn record_session(&mut self, result: SessionResult, has_synchronized: bool) {
+        if result.has_made_progress || result.duration >= STABLE_SESSION_DURATION {
             self.reset();
         } else if has_synchronized {
             self.next_delay = self.initial_delay;

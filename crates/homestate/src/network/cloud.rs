@@ -13,11 +13,12 @@ use tokio_util::sync::CancellationToken;
 use super::{
     ConnectionPhase, Context,
     backoff::{Backoff, get_retry_after},
-    connect::{OVERLOAD_SHED_COUNT, connect_any_node},
+    connect::connect_any_node,
     demand::Call,
     enrollment::renew_certificate,
     link::{Link, Work},
     priority::PriorityTracker,
+    route::OVERLOAD_SHED_COUNT,
     standby::Standbys,
     transport::describe_cloud_error,
 };
@@ -44,6 +45,8 @@ struct Driver<'a> {
 enum SessionEnd {
     Replaced(Box<Link>),
     Restart,
+    /// A reply waits behind the download.
+    Congested,
 }
 
 pub(super) async fn stay_connected(context: &Arc<Context>, cancellation: &CancellationToken) -> Infallible {
@@ -76,19 +79,26 @@ impl Driver<'_> {
         loop {
             let result = self.run_session(&mut link).await;
             let was_synchronized = std::mem::take(&mut self.is_synchronized);
-            self.backoff.record_session(link.is_productive(), was_synchronized);
+            self.backoff.record_session(link.get_result(), was_synchronized);
             if let Ok(SessionEnd::Replaced(mut replacement)) = result {
-                self.context.routing.lock().failed_address = Some(link.address.clone());
+                self.context.routing.lock().route.record_failed_session(&link.address);
                 replacement.liveness.inherit_delays(&link.liveness, Instant::now());
                 link = *replacement;
                 link.modify_exchange().activate();
+                continue;
+            }
+            if let Ok(SessionEnd::Congested) = result {
+                // Closing first frees the link for the handshake.
+                drop(link);
+                link = self.connect().await?;
+                link.pace_download();
                 continue;
             }
             if was_synchronized {
                 self.priority.enter_background(self.context);
             }
             if let Err(error) = result {
-                self.context.routing.lock().failed_address = Some(link.address);
+                self.context.routing.lock().route.record_failed_session(&link.address);
                 return Err(error);
             }
             if link.liveness.is_transfer_slow {
@@ -157,6 +167,7 @@ impl Driver<'_> {
                 work = link.wait_for_work() => match work? {
                     Work::Hedge => standbys.start_hedge(link),
                     Work::Restart => return Ok(SessionEnd::Restart),
+                    Work::Pace => return Ok(SessionEnd::Congested),
                     Work::Step => {
                         let events = link.run_step().await;
                         self.handle_events(link, events, &mut standbys);
@@ -205,9 +216,8 @@ impl Driver<'_> {
             match event {
                 Event::Welcomed { head } => {
                     self.calls.iter().for_each(|call| call.progress.lock().target_position = Some(head));
-                    self.context.routing.lock().failed_address = None;
                     self.context
-                        .update_addresses(|book| book.record_session(&link.address, standbys.leader_hint.as_deref()));
+                        .update_route(|route| route.record_welcome(&link.address, standbys.leader_hint.as_deref()));
                     self.context.update_sync_state(|state| {
                         (state.phase, state.target_position) = (ConnectionPhase::Syncing, head);
                         state.address = Some(link.address.clone());

@@ -8,23 +8,16 @@ use std::sync::{
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use homestate_net::{Connector, Credentials, Priority, Protocol};
 use parking_lot::Mutex;
-use tokio::time::{Duration, Instant, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::io::InspectReader;
 
 use super::{
     Context,
     link::Link,
-    transport::{estimate_round_trip, run_dial, run_handshake},
+    route::DialPlan,
+    transport::{run_dial, run_handshake},
 };
 use crate::{BoxedStream, Error, Exchange};
-
-/// Added to three round trips, it is how long a handshake may take before the next node is tried.
-const HEDGE_DELAY: Duration = Duration::from_millis(150);
-const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// For a node that has started its answer. It is busy, and another node would only relay the session to it.
-const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(5);
-/// One shed handshake may be a node that has just stopped. This many mean overload.
-pub(super) const OVERLOAD_SHED_COUNT: u32 = 2;
 
 pub(super) struct Failure {
     pub error: Error,
@@ -65,7 +58,7 @@ pub(super) async fn connect_node(
     let (start, dialer) = (Instant::now(), &*context.options.dialer);
     let stream = run_dial(dialer, &address, dialer.dial(&address)).await?;
     let dial_time = start.elapsed();
-    context.routing.lock().record_dial(dial_time);
+    context.routing.lock().route.record_dial(dial_time);
     let handshake = async {
         let connector = context.get_connector()?;
         let record_input = move |input: &[u8]| has_answered.store(!input.is_empty(), Relaxed);
@@ -80,50 +73,51 @@ pub(super) async fn connect_node(
     let mut is_shed = false;
     let result = run_handshake(&address, handshake.inspect(|result| is_shed = result.is_err()).boxed()).await;
     let stream = result.map_err(|error| Failure { shed_count: u32::from(is_shed && error.is_transient()), error })?;
-    let round_trip = estimate_round_trip(dial_time, start.elapsed() - dial_time);
-    context.routing.lock().round_trip = round_trip;
+    let round_trip = context.routing.lock().route.record_handshake(dial_time, start.elapsed() - dial_time);
     Ok(Link::new(&context, &address, stream, exchange, round_trip))
 }
 
-/// Waits until `attempt_count` attempts are overdue. A dial that ends meanwhile may show a longer round trip.
-async fn wait_for_hedge(context: &Context, priority: Priority, attempt_count: u32, has_answered: &AtomicBool) {
+/// Waits until the next attempt of `plan` is due. The delay may grow meanwhile.
+async fn wait_for_hedge(context: &Context, plan: &DialPlan, has_answered: &AtomicBool) {
     let start = Instant::now();
-    let base_delay = if priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
-    // One silent node is likely a failure, and several are likely an overload.
-    let get_deadline = || start + (base_delay + 3 * context.routing.lock().round_trip) * attempt_count.pow(2);
-    while Instant::now() < get_deadline() {
-        sleep_until(get_deadline()).await;
-    }
-    if has_answered.load(Relaxed) {
-        sleep_until(start + BUSY_HEDGE_DELAY).await;
+    loop {
+        let delay = plan.get_hedge_delay(&context.routing.lock().route, has_answered.load(Relaxed));
+        match delay {
+            Some(delay) if start.elapsed() >= delay => return,
+            Some(delay) => sleep_until(start + delay).await,
+            None => std::future::pending().await,
+        }
     }
 }
 
-/// Tries each node once, unless they shed handshakes. The next attempt starts when one fails or is slow.
+/// Runs one [`DialPlan`], and returns the first connection.
 pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority) -> Result<Link, Failure> {
-    let (mut addresses, mut attempts) = (context.list_addresses().into_iter(), FuturesUnordered::new());
-    let mut failure = Failure::from(Error::from_invalid_input("the device knows no node address"));
+    let (mut plan, mut attempts) = (DialPlan::new(context.list_addresses(), priority), FuturesUnordered::new());
+    let mut last_error = Error::from_invalid_input("the device knows no node address");
     loop {
         let has_answered = Arc::<AtomicBool>::default();
-        if let Some(address) = addresses.next().filter(|_| failure.shed_count < OVERLOAD_SHED_COUNT) {
+        if let Some(address) = plan.start_attempt() {
             attempts.push(
                 connect_node(context.clone(), address, Exchange::for_cloud(), priority, has_answered.clone()).boxed(),
             );
         }
-        let hedge_delay = wait_for_hedge(context, priority, attempts.len() as u32, &has_answered);
-        tokio::select! {
-            result = attempts.next() => match result {
-                Some(Ok(link)) => return Ok(link),
-                Some(Err(Failure { error, shed_count })) => {
-                    failure.shed_count += shed_count;
-                    // One misconfigured address must not end the retries on the others.
-                    if error.is_transient() || !failure.error.is_transient() {
-                        failure.error = error;
-                    }
+        let result = tokio::select! {
+            result = attempts.next() => result,
+            () = wait_for_hedge(context, &plan, &has_answered) => continue,
+        };
+        match result {
+            Some(Ok(link)) => {
+                context.routing.lock().route.record_dial_winner(&plan, &link.address);
+                return Ok(link);
+            }
+            Some(Err(Failure { error, shed_count })) => {
+                plan.record_failure(shed_count > 0);
+                // One misconfigured address must not end the retries on the others.
+                if error.is_transient() || !last_error.is_transient() {
+                    last_error = error;
                 }
-                None => return Err(failure),
-            },
-            () = hedge_delay, if addresses.len() > 0 => {}
+            }
+            None => return Err(Failure { error: last_error, shed_count: plan.get_shed_count() }),
         }
     }
 }

@@ -183,7 +183,7 @@ async fn run_call(
 }
 
 fn record_timeout(context: &Context, progress: &mut CallProgress) {
-    let addresses = context.routing.lock().book.list_addresses(0).join(", ");
+    let addresses = context.routing.lock().route.book.list_addresses(0).join(", ");
     context.update_sync_state(|state| {
         progress.incomplete_cause = Some(if state.is_awaiting_archive {
             "the cloud has yet to archive this store's activation or a removal; its object store may be down".to_owned()

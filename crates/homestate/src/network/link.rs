@@ -14,7 +14,7 @@ use futures::future::OptionFuture;
 use homestate_core::{
     Position,
     limits::MAX_MESSAGE_BYTES,
-    wire::{AddressList, Fragment, FragmentKind, Message},
+    wire::{AddressList, Message},
 };
 use homestate_net::{Framed, TlsStream, decode_frame};
 use tokio::{
@@ -25,7 +25,8 @@ use tokio::{
 
 use super::{
     BoxedStream, Context, SyncReport,
-    backoff::apply_jitter,
+    backoff::{SessionResult, apply_jitter},
+    congestion::CongestionDetector,
     inbox::Inbox,
     liveness::{Alarm, Liveness},
     transport::translate_error,
@@ -35,8 +36,6 @@ use crate::{CloseReason, Error, Exchange, Result, exchange::Event};
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
 const MAINTENANCE_INPUT_BYTES: u64 = 8 << 20;
-/// A session that lasts this long resets the backoff, even if it had nothing to exchange.
-const STABLE_SESSION_DURATION: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why [`Link::wait_for_work`] returned.
@@ -47,6 +46,8 @@ pub(super) enum Work {
     Hedge,
     /// The node has ended the session, and waits for [`Link::restart_session`].
     Restart,
+    /// A reply waits behind the download, and the connection should be replaced by a paced one.
+    Pace,
 }
 
 pub(super) struct Link {
@@ -58,6 +59,8 @@ pub(super) struct Link {
     exchange: Option<Exchange>,
     round_trip: Duration,
     pub liveness: Liveness,
+    congestion: CongestionDetector,
+    is_paced: bool,
     commits: watch::Receiver<u64>,
     action_changes: watch::Receiver<()>,
     /// In a peer session, the cloud's addresses to pass on.
@@ -102,6 +105,8 @@ impl Link {
             exchange: Some(exchange.with_round_trip(round_trip)),
             round_trip,
             liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
+            congestion: CongestionDetector::new(round_trip, false),
+            is_paced: false,
             commits: context.store.watch_commits(),
             action_changes: context.store.watch_actions(),
             inbox: Arc::default(),
@@ -123,6 +128,12 @@ impl Link {
         self.exchange.as_mut().expect("no step is running")
     }
 
+    /// Makes the cloud send the whole download under a window. Call it before the first step.
+    pub fn pace_download(&mut self) {
+        (self.is_paced, self.congestion) = (true, CongestionDetector::new(self.round_trip, true));
+        self.modify_exchange().pace_download();
+    }
+
     /// Answers [`Work::Restart`] with a new exchange. The next step sends `Hello`.
     pub fn restart_session(&mut self) -> Result<()> {
         self.exchange = Some(Exchange::for_cloud().with_round_trip(self.round_trip));
@@ -130,6 +141,10 @@ impl Link {
         (self.is_restart_requested, self.has_more_output, self.is_step_due) = (false, false, true);
         (self.welcome_time, self.has_made_progress) = (None, false);
         self.liveness.restart(Instant::now());
+        self.congestion = CongestionDetector::new(self.round_trip, false);
+        if self.is_paced {
+            self.pace_download();
+        }
         self.framed.queue(&Message::Restart).map_err(|error| translate_error(&self.address, error))
     }
 
@@ -145,9 +160,10 @@ impl Link {
         self.framed.get_ref().get_received_bytes()
     }
 
-    /// Reports whether the session has made durable progress or has lasted, and no step has failed.
-    pub fn is_productive(&self) -> bool {
-        self.has_made_progress || self.welcome_time.is_some_and(|time| time.elapsed() >= STABLE_SESSION_DURATION)
+    /// Returns what the session has achieved, which is nothing if a step has failed.
+    pub fn get_result(&self) -> SessionResult {
+        let duration = self.welcome_time.map_or(Duration::ZERO, |time| time.elapsed());
+        SessionResult { has_made_progress: self.has_made_progress, duration }
     }
 
     /// Returns the traffic since the last call.
@@ -162,13 +178,13 @@ impl Link {
         total.combine(std::mem::replace(&mut self.reported, total), u64::saturating_sub)
     }
 
-    /// Writes queued frames and reads into the inbox, as far as the socket allows.
     fn set_archive_wait(&mut self, is_waiting: bool) {
         if self.is_cloud && self.context.sync_state.borrow().is_awaiting_archive != is_waiting {
             self.context.update_sync_state(|state| state.is_awaiting_archive = is_waiting);
         }
     }
 
+    /// Writes queued frames and reads into the inbox, as far as the socket allows.
     fn poll_socket(&mut self, task_context: &mut task::Context<'_>) {
         // After a failed write, the input still has the reason for the close.
         if !self.is_write_failed {
@@ -189,23 +205,22 @@ impl Link {
             {
                 self.set_archive_wait(matches!(message, Message::AwaitingArchive));
             }
+            if let Ok((message, frame_bytes)) = &decoded {
+                let now = Instant::now();
+                self.liveness.record_message(message, now);
+                self.congestion.record_message(message, *frame_bytes, self.framed.get_missing_bytes(), now);
+                if self.is_cloud {
+                    *self.context.download_end_time.lock() = self.congestion.estimate_download_end();
+                }
+            }
             match decoded {
                 Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
-                Ok((message, _)) if self.is_cloud && message.is_keepalive() => {
-                    self.liveness.record_keepalive(Instant::now());
-                }
-                Ok((Message::Addresses(list), _)) => self.context.update_addresses(|book| match self.is_cloud {
-                    true => book.accept_from_cloud(list),
-                    false => book.accept_from_peer(list),
+                Ok((message, _)) if self.is_cloud && message.is_keepalive() => {}
+                Ok((Message::Addresses(list), _)) => self.context.update_route(|route| match self.is_cloud {
+                    true => route.book.accept_from_cloud(list),
+                    false => route.book.accept_from_peer(list),
                 }),
-                Ok((message, frame_bytes)) => {
-                    if let Message::FrameProgress | Message::Fragment(Fragment { kind: FragmentKind::Preview, .. }) =
-                        message
-                    {
-                        self.liveness.record_slow_transfer(Instant::now());
-                    }
-                    self.inbox.push_message(message, frame_bytes);
-                }
+                Ok((message, frame_bytes)) => self.inbox.push_message(message, frame_bytes),
                 Err(error) => self.failure = Some(translate_error(&self.address, error)),
             }
         }
@@ -242,6 +257,9 @@ impl Link {
             }
             if self.inbox.is_empty() && self.is_restart_requested {
                 return Poll::Ready(Ok(Work::Restart));
+            }
+            if self.inbox.is_empty() && self.congestion.is_reply_blocked(Instant::now()) {
+                return Poll::Ready(Ok(Work::Pace));
             }
             let can_continue = self.has_more_output && self.framed.queued_bytes() < MAX_OUTPUT_BYTES / 2;
             if self.is_step_due
@@ -328,6 +346,7 @@ impl Link {
             exchange.is_awaiting_reply(),
             Instant::now(),
         );
+        self.congestion.record_step(exchange.has_unanswered_request(), Instant::now());
         (self.exchange, self.has_more_output) = (Some(exchange), step.has_more);
         match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
             Some(error) => {

@@ -5,7 +5,7 @@
 //! one does not; only then does a second connection start. Each false alarm doubles the delays, so
 //! that an overloaded cluster or a slow link does not cause a storm of handshakes.
 
-use homestate_core::wire::KEEPALIVE_INTERVAL_MS;
+use homestate_core::wire::{Fragment, FragmentKind, KEEPALIVE_INTERVAL_MS, Message};
 use homestate_net::Priority;
 use tokio::time::{Duration, Instant};
 
@@ -26,14 +26,14 @@ const MAX_DELAY_FACTOR: u32 = 64;
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Alarm {
+pub enum Alarm {
     Probe,
     Hedge,
     Abandon,
 }
 
 #[derive(Debug)]
-pub(super) struct Liveness {
+pub struct Liveness {
     round_trip: Duration,
     keepalive_interval: Duration,
     delay_factor: u32,
@@ -89,13 +89,15 @@ impl Liveness {
         (self.silent_since, self.alarm_count) = (now, 0);
     }
 
-    pub fn record_keepalive(&mut self, now: Instant) {
-        self.busy_until = now + Duration::from_millis(KEEPALIVE_INTERVAL_MS * 3 / 2);
-    }
-
-    /// From now on the transfer's progress reports show that it is alive, and no estimate is needed.
-    pub fn record_slow_transfer(&mut self, now: Instant) {
-        (self.is_transfer_slow, self.upload_end) = (true, now);
+    pub fn record_message(&mut self, message: &Message, now: Instant) {
+        match message {
+            // From now on the transfer's progress reports show that it is alive, and no estimate is needed.
+            Message::FrameProgress | Message::Fragment(Fragment { kind: FragmentKind::Preview, .. }) => {
+                (self.is_transfer_slow, self.upload_end) = (true, now);
+            }
+            _ if message.is_keepalive() => self.busy_until = now + Duration::from_millis(KEEPALIVE_INTERVAL_MS * 3 / 2),
+            _ => {}
+        }
     }
 
     /// A full socket has accepted more bytes, so the other side is reading.
@@ -107,9 +109,13 @@ impl Liveness {
         self.upload_end = self.upload_end.min(now);
     }
 
-    /// A replacement waits twice as long as the connection that it replaced, whose node may only be slow.
+    /// A replacement waits twice as long as the connection that it replaced, whose node may only be slow. That ends
+    /// at [`SLOW_TRANSFER_DELAY`], because a link that keeps failing silently needs a replacement each time.
     pub fn inherit_delays(&mut self, replaced: &Self, now: Instant) {
+        let max_factor =
+            SLOW_TRANSFER_DELAY.div_duration_f64(BASE_DELAY + self.round_trip + self.round_trip / 4) as u32;
         self.double_delays(replaced.delay_factor, now);
+        self.delay_factor = self.delay_factor.min(max_factor.max(2));
     }
 
     fn double_delays(&mut self, delay_factor: u32, now: Instant) {

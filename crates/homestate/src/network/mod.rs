@@ -5,6 +5,7 @@
 mod addresses;
 mod backoff;
 mod cloud;
+mod congestion;
 mod connect;
 mod demand;
 mod discovery;
@@ -15,6 +16,7 @@ mod liveness;
 mod peer;
 mod persistence;
 mod priority;
+mod route;
 mod routing;
 mod standby;
 mod state;
@@ -42,6 +44,19 @@ pub(crate) use self::{
 };
 use crate::{Options, Result, Store};
 
+/// The decisions of a device's connection to its cloud, without I/O, for simulators and custom transports.
+pub mod connection_policy {
+    pub use homestate_net::Priority;
+
+    pub use super::{
+        addresses::AddressBook,
+        backoff::{Backoff, SessionResult},
+        congestion::CongestionDetector,
+        liveness::{Alarm, Liveness},
+        route::{DialPlan, Route},
+    };
+}
+
 /// What a device's handles and tasks share.
 pub(crate) struct Context {
     pub store: Store,
@@ -51,6 +66,8 @@ pub(crate) struct Context {
     pub network_changes: watch::Sender<()>,
     pub shutdown: CancellationToken,
     pub tasks: TaskTracker,
+    /// When the message that the cloud's slow download is in is expected to be complete.
+    pub download_end_time: Mutex<Option<tokio::time::Instant>>,
     enrollment: Mutex<Enrollment>,
     connector: connect::CachedConnector,
     routing: Mutex<routing::Routing>,
@@ -68,6 +85,7 @@ impl Context {
             household: enrollment.parse_identity()?.household,
             routing: Mutex::new(routing::Routing::load(&store, &enrollment.addresses)?),
             enrollment: Mutex::new(enrollment),
+            download_end_time: Mutex::default(),
             connector: Default::default(),
             unsaved_changes,
             store,

@@ -252,7 +252,7 @@ async fn stay_synchronized(context: &Arc<Context>, mut link: Link, backoff: &mut
         match run_next_step(context, &mut link).await {
             Ok(events) => has_synchronized |= events.contains(&Event::Synchronized),
             Err(error) => {
-                backoff.record_session(link.is_productive(), has_synchronized);
+                backoff.record_session(link.get_result(), has_synchronized);
                 link.close(Some(&error)).await;
                 return Err(error);
             }

@@ -1,6 +1,6 @@
 //! Which node to connect to, and the stored copy of that state.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use homestate_core::wire::AddressList;
 use tokio::sync::watch;
@@ -8,23 +8,19 @@ use tokio::sync::watch;
 use super::{
     Context,
     addresses::{AddressBook, MAX_ADDRESS_COUNT},
+    route::Route,
 };
 use crate::{Device, Error, Result, Store};
 
 const DOCUMENT_NAME: &str = "addresses";
 /// Written by release 0.1.0, and read until the first change of the address book.
 const VERSION_1_LEADER_DOCUMENT_NAME: &str = "leader_hint";
-/// Assumed until a handshake has measured it.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct Routing {
-    pub book: AddressBook,
+    pub route: Route,
     /// The newest list, which every peer session passes on.
     pub shared_list: watch::Sender<AddressList>,
-    /// The node whose session failed last. It is tried after the others.
-    pub failed_address: Option<String>,
-    pub round_trip: Duration,
     /// A wrong wall clock must not cause a renewal at every connection.
     pub has_attempted_renewal: bool,
 }
@@ -40,39 +36,29 @@ impl Routing {
         })?;
         Ok(Self {
             shared_list: watch::Sender::new(book.get_newest_list().clone()),
-            book,
-            failed_address: None,
-            round_trip: INITIAL_ROUND_TRIP,
+            route: Route::new(book),
             has_attempted_renewal: false,
         })
-    }
-
-    /// The device may have moved to a slower network since its last handshake.
-    pub fn record_dial(&mut self, dial_time: Duration) {
-        self.round_trip = self.round_trip.max(dial_time);
     }
 }
 
 impl Context {
     /// Returns the node addresses in the order in which to try them.
     pub(super) fn list_addresses(&self) -> Vec<String> {
-        let routing = self.routing.lock();
-        let mut addresses = routing.book.list_addresses(self.options.random.generate_u64() as usize);
-        addresses.sort_by_key(|address| routing.failed_address.as_ref() == Some(address));
-        addresses
+        self.routing.lock().route.list_addresses(self.options.random.generate_u64() as usize)
     }
 
-    /// Applies `update` to the address book. A change is stored in the background, and one that brings a
+    /// Applies `update` to the route. A change of its address book is stored in the background, and one that brings a
     /// new address ends the backoff.
-    pub(super) fn update_addresses(self: &Arc<Self>, update: impl FnOnce(&mut AddressBook)) {
+    pub(super) fn update_route(self: &Arc<Self>, update: impl FnOnce(&mut Route)) {
         let mut routing = self.routing.lock();
-        let previous = routing.book.clone();
-        update(&mut routing.book);
-        if routing.book == previous {
+        let previous = routing.route.book.clone();
+        update(&mut routing.route);
+        if routing.route.book == previous {
             return;
         }
-        if routing.book.get_newest_list().addresses != previous.get_newest_list().addresses {
-            routing.shared_list.send_replace(routing.book.get_newest_list().clone());
+        if routing.route.book.get_newest_list().addresses != previous.get_newest_list().addresses {
+            routing.shared_list.send_replace(routing.route.book.get_newest_list().clone());
         }
         self.unsaved_changes.mark_addresses();
         drop(routing);
@@ -81,12 +67,13 @@ impl Context {
 
     pub(super) fn write_address_book(&self) -> Result<()> {
         // Read within the transaction, so that the last one to commit has the latest book.
-        self.store.write(|transaction| transaction.write_document(DOCUMENT_NAME, &self.routing.lock().book.clone()))
+        self.store
+            .write(|transaction| transaction.write_document(DOCUMENT_NAME, &self.routing.lock().route.book.clone()))
     }
 
     /// Sets and stores the leader's address of a device that has not connected yet. It blocks.
     pub(crate) fn initialize_leader_address(&self, address: String) {
-        self.routing.lock().book.preferred = Some(address);
+        self.routing.lock().route.book.preferred = Some(address);
         if let Err(error) = self.write_address_book() {
             tracing::warn!(%error, "the leader's address was not saved");
         }
@@ -96,7 +83,7 @@ impl Context {
 impl Device {
     /// Returns the `host:port` addresses at which the device looks for its cloud.
     pub fn list_cloud_addresses(&self) -> Vec<String> {
-        self.context.routing.lock().book.list_addresses(0)
+        self.context.routing.lock().route.book.list_addresses(0)
     }
 
     /// Replaces the cloud's addresses, without connecting. They come before any that the cloud or a
@@ -109,9 +96,9 @@ impl Device {
         for address in &addresses {
             homestate_net::parse_host(address).map_err(|error| Error::from_invalid_input(error.to_string()))?;
         }
-        let previous = self.context.routing.lock().book.clone();
-        self.context.routing.lock().book.set_supplied(addresses);
-        self.context.write_address_book().inspect_err(|_| self.context.routing.lock().book = previous)?;
+        let previous = self.context.routing.lock().route.book.clone();
+        self.context.routing.lock().route.book.set_supplied(addresses);
+        self.context.write_address_book().inspect_err(|_| self.context.routing.lock().route.book = previous)?;
         self.notify_network_available();
         Ok(())
     }

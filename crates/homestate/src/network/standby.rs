@@ -67,7 +67,7 @@ impl<'a> Standbys<'a> {
 
     pub fn schedule_move(&mut self, leader_address: String, active: &Link) {
         let delay = apply_jitter(MOVE_DELAY, &*self.context.options.random);
-        let is_allowed = self.context.routing.lock().book.allows_hint(&leader_address);
+        let is_allowed = self.context.routing.lock().route.book.allows_hint(&leader_address);
         self.move_time = (leader_address != active.address && is_allowed).then(|| Instant::now() + delay);
         self.leader_hint = Some(leader_address);
     }
@@ -97,7 +97,7 @@ impl<'a> Standbys<'a> {
             // Behind a gateway, the nodes' own addresses may be unreachable.
             let hint = self.leader_hint.take();
             self.move_time = None;
-            self.context.update_addresses(|book| book.record_session(&active.address, hint.as_deref()));
+            self.context.update_route(|route| route.book.record_session(&active.address, hint.as_deref()));
         }
     }
 }

@@ -117,12 +117,6 @@ pub(super) fn describe_cloud_error(error: &Error) -> String {
     }
 }
 
-/// Estimates the round trip from the durations of the two handshakes, which take one each.
-pub(super) fn estimate_round_trip(dial_time: Duration, tls_time: Duration) -> Duration {
-    // A busy node delays TLS, but its kernel answers TCP at once. An instant dial ended at a local proxy.
-    if dial_time < Duration::from_millis(1) { tls_time / 2 } else { dial_time.min(tls_time) }
-}
-
 pub(super) fn translate_error(address: &str, error: homestate_net::Error) -> Error {
     use homestate_net::Error as Net;
     let (address, cause) = (address.to_owned(), error.to_string());

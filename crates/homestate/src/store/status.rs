@@ -67,12 +67,14 @@ impl Store {
 
     /// Reports whether a write or an action waits for the cloud.
     pub(crate) fn has_pending_work(&self) -> Result<bool> {
-        self.read(|transaction| {
-            let state = &transaction.state;
-            Ok(state.is_repairing
-                || !state.acknowledged.contains_all(&state.unpositioned)
-                || crate::action::count_held_actions(transaction)? > 0)
-        })
+        Ok(self.has_unacknowledged_writes()?
+            || self.read(|transaction| {
+                Ok(transaction.state.is_repairing || crate::action::count_held_actions(transaction)? > 0)
+            })?)
+    }
+
+    pub(crate) fn has_unacknowledged_writes(&self) -> Result<bool> {
+        self.read(|transaction| Ok(!transaction.state.acknowledged.contains_all(&transaction.state.unpositioned)))
     }
 
     /// Returns the size of the database file and its WAL, or 0 for a store in memory.

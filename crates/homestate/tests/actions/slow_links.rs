@@ -172,3 +172,37 @@ fn large_held_actions_are_compressed_and_a_live_one_waits_behind_few_of_them() {
     assert_refused(&world.get_status(LAPTOP, "0"), Reason::StaleRead);
     (1..HELD_COUNT).for_each(|index| assert_committed(&world.get_status(LAPTOP, &index.to_string())));
 }
+
+#[test]
+fn large_action_whose_reply_was_lost_is_neither_sent_nor_answered_in_full_again() {
+    let count_bytes = |messages: &[Message]| postcard::to_stdvec(messages).unwrap().len();
+    for changed_count in [0, 100] {
+        let mut world = World::create();
+        let keys: Vec<String> = (0..300).map(|index| format!("memory/conversation/{index:020}")).collect();
+        let reads = keys.iter().map(|key| world.get_store(WATCH).get(key).unwrap().token).collect();
+        world.get_store(WATCH).submit_action(Action { reads, ..Action::new("trip", "book") }).unwrap();
+        keys[..changed_count].iter().for_each(|key| world.put_from_cloud(key, "changed"));
+        world.open_link(WATCH);
+        world.step_device(WATCH, Vec::new());
+        let is_response = |message: &Message| matches!(message, Message::Response { .. });
+        assert!(world.take_cloud_messages(WATCH).iter().any(is_response));
+        world.disconnect(WATCH);
+
+        let messages = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
+        assert!(count_bytes(&messages) < 500, "{messages:?}");
+        world.open_link(WATCH);
+        world.step_device(WATCH, Vec::new());
+        let messages = world.take_cloud_messages(WATCH);
+        let responses: Vec<Message> = messages.iter().filter(|message| is_response(message)).cloned().collect();
+        assert!(count_bytes(&responses) < 500, "{responses:?}");
+        world.step_device(WATCH, messages);
+        world.deliver_messages();
+        let status = world.get_status(WATCH, "trip");
+        if changed_count == 0 {
+            assert_committed(&status)
+        } else {
+            assert_refused(&status, Reason::StaleRead)
+        }
+        assert_eq!(status.changed_keys.len(), changed_count);
+    }
+}

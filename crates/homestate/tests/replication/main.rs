@@ -3,6 +3,7 @@
 mod callers;
 mod damage;
 mod erasure;
+mod manifests;
 mod network;
 mod properties;
 mod reference;

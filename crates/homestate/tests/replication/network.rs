@@ -63,6 +63,7 @@ pub struct Network {
     /// The last preview of a frame that is cut off goes to `withheld_preview`, as if the link had become silent.
     pub withholds_last_preview: bool,
     pub withheld_preview: Option<Message>,
+    pub paces_downloads: bool,
     authority: Authority,
     last_id: u64,
 }
@@ -82,6 +83,7 @@ impl Network {
             coverage,
             withholds_last_preview,
             withheld_preview,
+            paces_downloads: false,
             authority,
             last_id: 1,
         };
@@ -139,7 +141,11 @@ impl Network {
                 self.authority.open_session(session, self.stores[index].get_principal().clone());
                 // All replicas but one are on a slow link, with packed keys and fragments.
                 let round_trip = Duration::from_millis(if index == 1 { 0 } else { 100 });
-                [Some((index, Exchange::for_cloud().with_round_trip(round_trip))), None]
+                let mut exchange = Exchange::for_cloud().with_round_trip(round_trip);
+                if self.paces_downloads {
+                    exchange.pace_download();
+                }
+                [Some((index, exchange)), None]
             }
         };
         let endpoints = replicas.map(|replica| Endpoint { replica, inbox: VecDeque::new() });

@@ -6,7 +6,7 @@ use crate::network::Network;
 
 const SESSION_BYTES: usize = 20_000;
 
-fn generate_value(seed: u64, byte_count: usize) -> Vec<u8> {
+pub fn generate_value(seed: u64, byte_count: usize) -> Vec<u8> {
     let random = SeededRandom::new(seed);
     std::iter::repeat_with(|| random.generate_u64().to_le_bytes()).flatten().take(byte_count).collect()
 }
@@ -24,7 +24,7 @@ const BACKLOGS: [fn(&Store); 4] = [
     },
 ];
 
-fn list_values(store: &Store) -> Vec<(String, Vec<bytes::Bytes>)> {
+pub fn list_values(store: &Store) -> Vec<(String, Vec<bytes::Bytes>)> {
     let items = store.list("").unwrap().items.into_iter().filter(|item| !item.key.starts_with("noise"));
     items.map(|item| (item.key.clone(), item.iter_values().cloned().collect())).collect()
 }
@@ -41,12 +41,23 @@ fn run_short_sessions(
     network: &mut Network,
     index: usize,
     peer: Option<usize>,
+    between_sessions: impl FnMut(&mut Network, u64),
+) -> usize {
+    run_limited_sessions(network, index, peer, SESSION_BYTES, between_sessions)
+}
+
+/// As [`run_short_sessions`], with `session_bytes` in each direction.
+pub fn run_limited_sessions(
+    network: &mut Network,
+    index: usize,
+    peer: Option<usize>,
+    session_bytes: usize,
     mut between_sessions: impl FnMut(&mut Network, u64),
 ) -> usize {
     let mut delivered_bytes = 0;
     for session_index in 0..500 {
         let (initial_bytes, connection) = (network.coverage.frame_bytes, network.connect(index, peer));
-        network.connections[connection].remaining_bytes = [SESSION_BYTES; 2];
+        network.connections[connection].remaining_bytes = [session_bytes; 2];
         while network.run_step(connection, 0, usize::MAX).unwrap()
             | network.run_step(connection, 1, usize::MAX).unwrap()
         {}
@@ -59,7 +70,7 @@ fn run_short_sessions(
         }
         between_sessions(network, session_index);
     }
-    panic!("500 sessions of {SESSION_BYTES} bytes did not synchronize replica {index} with {peer:?}");
+    panic!("500 sessions of {session_bytes} bytes did not synchronize replica {index} with {peer:?}");
 }
 
 #[track_caller]
@@ -219,5 +230,18 @@ fn catch_up_end_that_exceeds_a_session_resumes_while_the_log_changes() {
         assert!(values.len() as u64 == KEY_COUNT && values.iter().all(|(_, values)| values.len() == 1));
         network.try_sync(0, peer).unwrap();
         assert!(list_values(&network.stores[0]) == list_values(&network.stores[1]));
+    }
+}
+
+#[test]
+fn paced_download_resumes_within_a_message() {
+    for save_backlog in BACKLOGS {
+        let mut network = Network::new(3);
+        save_backlog(&network.stores[0]);
+        network.sync_cloud(0);
+        let expected_bytes = measure_session(&mut network, 2, None);
+        network.paces_downloads = true;
+        assert_no_repetition(run_short_sessions(&mut network, 1, None, |_, _| {}), expected_bytes * 103 / 100);
+        assert_eq!(list_values(&network.stores[1]), list_values(&network.stores[0]));
     }
 }

@@ -85,6 +85,30 @@ fn sync_with_a_timeout_decides_actions_first_and_reports_what_remains() {
 }
 
 #[test]
+fn action_submit_returns_its_decision_while_a_download_fills_the_link() {
+    let fixture = Fixture::start();
+    let [laptop, watch] = fixture.join_owners(["laptop", "watch"]);
+    watch.set_up_contracts();
+    let mut action = watch.plan_booking("trip");
+    action.as_object_mut().unwrap().remove("executor");
+    put_random_value(&laptop, "photo", 1 << 20);
+    laptop.call(&["sync"]);
+
+    // The proxy adds no delay, so the link looks fast. The download would take over four minutes.
+    let targets = list_node_addresses(&fixture);
+    let proxy = Proxy::start(Behavior { targets, bytes_per_second: Some(4_000.0), ..Behavior::default() });
+    watch.call(&["cloud", "set", &proxy.address]);
+    let _daemon = watch.start_daemon(&[]);
+    let mut received_bytes = 0;
+    wait_until("the download has started", || {
+        received_bytes += proxy.take_traffic().byte_counts[1];
+        received_bytes > 8_000
+    });
+    assert_eq!(watch.submit_action(&action, &["--timeout", "100"]).expect_json(0)["state"], "committed");
+    assert!(proxy.take_traffic().byte_counts[1] < 300_000);
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn measure_slow_transfers() {
     let fixture = Fixture::start();

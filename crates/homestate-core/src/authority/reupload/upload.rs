@@ -8,6 +8,7 @@ use crate::{
     authority::overlay::Overlay,
     batch::Batch,
     knowledge::VersionVector,
+    sync::{manifest::collect_knowledge, resumption::PrefixHash},
     view::ItemView,
     wire::{ReuploadActor, decode_positions},
 };
@@ -27,6 +28,7 @@ struct Progress {
 
 impl crate::system::SystemValue for Progress {}
 impl crate::system::SystemValue for Batch {}
+impl crate::system::SystemValue for PrefixHash {}
 impl crate::system::SystemValue for VersionVector {}
 impl crate::system::SystemValue for Vec<ReuploadActor> {}
 
@@ -35,6 +37,8 @@ impl crate::system::SystemValue for Vec<ReuploadActor> {}
 pub struct Upload {
     device: DeviceId,
     actors: Vec<ReuploadActor>,
+    /// Of the manifest that `actors` are from.
+    manifest_hash: Option<PrefixHash>,
     progress: Progress,
     /// The versions of the progress item when this session last read or wrote it.
     progress_versions: Vec<Version>,
@@ -54,16 +58,23 @@ fn build_knowledge_key(device: DeviceId) -> String {
     build_key(device, "knowledge")
 }
 
+/// The item holds the hash of the manifest whose upload was finished last. It outlasts the upload.
+fn build_finished_key(device: DeviceId) -> String {
+    format!("\0uploaded/{device}")
+}
+
+/// Reports whether the log has the whole upload of the manifest with `manifest_hash`. Its device is then still rewound
+/// only because its catch-up has not ended.
+pub fn is_upload_finished(overlay: &mut Overlay<'_>, device: DeviceId, manifest_hash: PrefixHash) -> Result<bool> {
+    Ok(read_private(overlay, &build_finished_key(device))? == Some(manifest_hash))
+}
+
 fn build_batch_key(device: DeviceId, index: u64) -> String {
     build_key(device, format_args!("writes/{index}"))
 }
 
 fn build_actors_key(device: DeviceId, index: usize) -> String {
     build_key(device, format_args!("actors/{index}"))
-}
-
-fn collect_knowledge(actors: &[ReuploadActor]) -> VersionVector {
-    actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect()
 }
 
 impl Upload {
@@ -74,6 +85,7 @@ impl Upload {
         device: DeviceId,
         fork: Position,
         actors: Vec<ReuploadActor>,
+        manifest_hash: Option<PrefixHash>,
     ) -> Result<Self> {
         actors.iter().try_for_each(|entry| decode_positions(&entry.live_sequences).map(drop))?;
         super::repair::build_placeholders(actors.iter(), 0).map_or(Ok(()), |batch| batch.validate())?;
@@ -85,7 +97,7 @@ impl Upload {
             progress.fork = progress.fork.min(fork);
         }
         let progress_versions = overlay.get_item(&build_progress_key(device))?.get_version_ids();
-        Ok(Self { device, actors, progress, progress_versions, has_stored_batch: false })
+        Ok(Self { device, actors, manifest_hash, progress, progress_versions, has_stored_batch: false })
     }
 
     pub fn get_last_versions(&self) -> &VersionVector {
@@ -119,6 +131,9 @@ impl Upload {
             self.progress.actor_item_count += 1;
         }
         write_private(overlay, &build_progress_key(self.device), &self.progress)?;
+        if let Some(manifest_hash) = self.manifest_hash {
+            write_private(overlay, &build_finished_key(self.device), &manifest_hash)?;
+        }
         Ok((self.progress.fork, self.progress.batch_count))
     }
 

@@ -44,6 +44,8 @@ struct SentRequest {
     /// `None` for [`contract::Request::Settle`] and for a report.
     request_id: Option<String>,
     is_cancellation: bool,
+    /// It is a [`contract::Request::FindSubmission`].
+    is_lookup: bool,
     is_live: bool,
     /// [`Entry::revision`].
     revision: u64,
@@ -54,7 +56,15 @@ struct SentRequest {
 
 impl SentRequest {
     fn for_store(sent_at: BootTime) -> Self {
-        Self { request_id: None, is_cancellation: false, is_live: true, revision: u64::MAX, sent_at, byte_count: 0 }
+        Self {
+            request_id: None,
+            is_cancellation: false,
+            is_lookup: false,
+            is_live: true,
+            revision: u64::MAX,
+            sent_at,
+            byte_count: 0,
+        }
     }
 }
 
@@ -67,6 +77,8 @@ enum Wait {
     Room,
     /// The permit is requested again once the replica's cursor has left this position.
     Permit { cursor_position: Position },
+    /// The action's record is too large for a reply, and the log through this position has it.
+    Record { position: Position },
     /// The answer was an error, or a cancellation that stands.
     NextSession,
 }
@@ -84,6 +96,8 @@ pub(crate) struct ActionSession {
     full_position: Position,
     /// The actions that no earlier session has sent, until the welcome.
     first_sent: BTreeSet<String>,
+    /// The large actions that this session has sent or looked up.
+    large_action_ids: BTreeSet<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
     /// What the cloud has said about the household since the last poll.
@@ -126,6 +140,7 @@ impl ActionSession {
             waiting: BTreeMap::new(),
             full_position: 0,
             first_sent: BTreeSet::new(),
+            large_action_ids: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
             is_household_deleted: None,
@@ -261,6 +276,12 @@ impl ActionSession {
         };
         let reply = match result {
             Ok(request::Response::Contract(Response::Gate { reply, .. })) => reply,
+            Ok(request::Response::Contract(Response::Done { position, .. })) if request.is_lookup => {
+                self.waiting.insert(request_id, (Wait::Record { position }, false));
+                return Ok(());
+            }
+            // The submission follows.
+            Err(_) if request.is_lookup => return Ok(()),
             Ok(other) => {
                 return Err(core::Error::Protocol(format!("the gate answered an action with {other:?}")).into());
             }
@@ -275,6 +296,9 @@ impl ActionSession {
             GateReply::Decided { record, permit } => {
                 adopt_decision(step, entry, &record)?;
                 entry.apply(step.transaction, phase::Event::Decide(record))?;
+                if request.is_lookup {
+                    return Ok(());
+                }
                 let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);
                 let is_postponed = permit == Permit::Postponed;
                 use_permit(step, entry, permit, age_ms.is_some_and(|age_ms| age_ms < PERMIT_LIFETIME_MS))?;

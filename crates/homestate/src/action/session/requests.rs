@@ -18,6 +18,8 @@ use crate::{
 /// Of the live actions, and of the backlog.
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
 const INITIAL_BACKLOG_WINDOW_BYTES: usize = 512 << 10;
+/// An action of this size that an earlier session has sent is looked up first. It takes a second at 32 kbit/s.
+const MIN_LOOKUP_BYTES: usize = 4 << 10;
 
 /// Bounds the bytes of the backlog, before compression, behind which a live request waits on the link.
 #[derive(Debug, Default)]
@@ -93,6 +95,10 @@ impl ActionSession {
                 if matches!(entry.progress.phase, Phase::Unsent(_)) && self.connection_token.is_none() {
                     self.first_sent.insert(request_id.to_owned());
                 }
+                let is_lookup = entry.encoded_bytes >= MIN_LOOKUP_BYTES
+                    && self.large_action_ids.insert(request_id.to_owned())
+                    && matches!(entry.progress.phase, Phase::Sent(_));
+                let request_bytes = if is_lookup { 0 } else { entry.encoded_bytes };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
                 if entry.record_send(step.transaction, step.process.nonce)? {
                     step.holder.record_send(step.transaction)?;
@@ -100,13 +106,14 @@ impl ActionSession {
                 let sent = SentRequest {
                     request_id,
                     is_cancellation,
+                    is_lookup,
                     is_live,
                     revision: entry.revision,
                     sent_at,
-                    byte_count: entry.encoded_bytes,
+                    byte_count: request_bytes,
                 };
-                requests.push((request::Request::Contract(build_request(step, entry)), sent));
-                (free_count, byte_count) = (free_count - 1, byte_count + entry.encoded_bytes);
+                requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));
+                (free_count, byte_count) = (free_count - 1, byte_count + request_bytes);
             }
         }
         Ok(requests)
@@ -137,6 +144,7 @@ impl ActionSession {
                 }
                 Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
                 Wait::Permit { cursor_position: position } => *position != cursor_position,
+                Wait::Record { position } => cursor_position >= *position,
                 Wait::NextSession => false,
             };
             if !is_over {
@@ -159,11 +167,17 @@ fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     Ok(step.can_execute(submission) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
 }
 
-fn build_request(step: &Step<'_, '_>, entry: &Entry) -> Request {
+fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request {
     let (submission, progress) = (&entry.submission, &entry.progress);
     if progress.phase.is_cancelling() {
         let (request_id, kind) = (submission.request_id.clone(), submission.kind.clone());
         return Request::CancelSubmission { request_id, content_hash: submission.content_hash, kind };
+    }
+    if is_lookup {
+        return Request::FindSubmission {
+            request_id: submission.request_id.clone(),
+            content_hash: submission.content_hash,
+        };
     }
     let payload = submission.payload.clone().filter(|_| submission.executor == Executor::Cloud);
     let attempt = Attempt {

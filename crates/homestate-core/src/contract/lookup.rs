@@ -1,0 +1,36 @@
+//! Tells a device whether a large submission has arrived, so that it need not send it in every short session.
+
+use super::{
+    ActionId, ContentHash, GateReply, Permit, Response, get_record_or_hold,
+    hold::{self, Condition, HoldIndex},
+    is_same_content,
+};
+use crate::{Error, Result, request::Context, sync::resumption::MIN_PREVIEWED_BYTES};
+
+/// Answers [`super::Request::FindSubmission`], and changes nothing.
+pub(super) fn find_submission(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    content_hash: &ContentHash,
+) -> Result<Response> {
+    let (view, now_ms) = (&mut *context.transaction, context.now_ms);
+    let build_error = || Error::NotFound(format!("the submission of action {:?}", id.request_id));
+    let record = get_record_or_hold(view, id)?.filter(|record| is_same_content(&record.content_hash, content_hash));
+    let record = record.ok_or_else(build_error)?;
+    if record.is_held() {
+        // The submitter learns the deadline of a recall from its submission, and a restore may have lost the content.
+        let condition = HoldIndex::load(view)?.get_entry(id).map(|entry| entry.condition);
+        if matches!(condition, None | Some(Condition::Recall { .. })) || hold::get_content(view, id)?.is_none() {
+            return Err(build_error());
+        }
+    }
+    // A reply cannot be resumed, and the log can.
+    if postcard::experimental::serialized_size(&record)? >= MIN_PREVIEWED_BYTES {
+        return Ok(Response::Done { position: view.get_knowledge()?.cursor.position, now_ms });
+    }
+    let reply = match record.is_held() {
+        true => GateReply::Held { record, decision_delay_ms: None },
+        false => GateReply::Decided { record, permit: Permit::None },
+    };
+    Ok(Response::Gate { reply, now_ms })
+}

@@ -1,0 +1,118 @@
+//! Lets a `Hello` of any size cross in short sessions, and then costs each further session a few bytes.
+//!
+//! Two parts of a `Hello` have no bound: the actors with pending writes, and the actor table of a reupload. Every session
+//! needs them until the backlog has its positions, so resuming the message would not be enough. The device instead
+//! *pins* a snapshot of both, the manifest, and its counterpart keeps a copy:
+//!
+//! 1. The device sends [`ManifestMessage::Reference`], and then a `Hello` with only what differs from the manifest.
+//! 2. The counterpart requests the bytes that it lacks, and stores each part as it arrives.
+//! 3. It rebuilds the `Hello`, and states its answer relative to the manifest too.
+//!
+//! The pending writes of the rebuilt `Hello` are exact. Its actor table is that of the reupload's first session, as if
+//! that session had never ended. The counterpart's copy is only a cache, which it checks against the hash.
+
+mod receiver;
+mod sender;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::receiver::{ManifestContext, ManifestReceiver};
+pub(super) use self::{receiver::PeerManifest, sender::ManifestSender};
+use super::resumption::{Part, PrefixHash, compute_hash};
+use crate::{
+    Cursor, Result, Version,
+    knowledge::VersionVector,
+    wire::{Hello, Message, ReuploadActor, Welcome},
+};
+
+/// A `Hello` lists up to this many actors itself, in about 1.5 KB.
+const MAX_LISTED_ACTOR_COUNT: usize = 128;
+/// A part is never previewed, so it leaves the receiver's partial message in place.
+const PART_BYTES: usize = 1 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ManifestMessage {
+    /// Precedes `Hello`, whose pending writes also have the `matches`. A manifest of one part follows it unrequested.
+    Reference {
+        hash: PrefixHash,
+        byte_count: u32,
+        matches: Matches,
+    },
+    /// Asks for the manifest from `offset` on.
+    Request {
+        offset: u32,
+    },
+    Part(Part),
+    /// The versions of the next `Welcome` or `Staged` also have these.
+    Matches(Matches),
+}
+
+/// A subset of a manifest's versions, as one bit for each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Matches(Bytes);
+
+impl Matches {
+    /// Moves the versions that `base` has too out of `versions`.
+    fn extract(base: &VersionVector, versions: &mut VersionVector) -> Self {
+        let mut bits = Vec::new();
+        for (index, version) in base.iter().enumerate() {
+            if versions.get_sequence(version.actor) == version.sequence {
+                bits.resize(index / 8 + 1, 0);
+                bits[index / 8] |= 1 << (index % 8);
+            }
+        }
+        versions.retain(|version| version.sequence != 0 && version.sequence != base.get_sequence(version.actor));
+        Self(bits.into())
+    }
+
+    fn restore(&self, base: &VersionVector, versions: &mut VersionVector) {
+        let is_set = |index: usize| self.0.get(index / 8).is_some_and(|byte| byte & (1 << (index % 8)) != 0);
+        versions.extend(base.iter().enumerate().filter(|(index, _)| is_set(*index)).map(|(_, version)| version));
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Manifest {
+    versions: VersionVector,
+    /// With the cursor to which the device was rewound.
+    reupload: Option<(Cursor, Vec<ReuploadActor>)>,
+}
+
+impl Manifest {
+    /// The hash comes first, so that a prefix shows which manifest it belongs to.
+    fn encode(&self) -> Result<Vec<u8>> {
+        let content = postcard::to_stdvec(self)?;
+        Ok([&compute_hash(&content), &content[..]].concat())
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (_, content) = bytes.split_first_chunk().filter(|(hash, content)| **hash == compute_hash(content))?;
+        postcard::from_bytes(content).ok()
+    }
+
+    /// Reports whether `hello` is from the same reupload, if any, and has few versions that this lacks.
+    fn can_abridge(&self, hello: &Hello) -> bool {
+        let is_same_reupload = match (&self.reupload, &hello.reupload) {
+            (Some((cursor, pinned_actors)), Some(actors)) => {
+                *cursor == hello.knowledge.cursor
+                    && collect_knowledge(actors).contains_all(&collect_knowledge(pinned_actors))
+            }
+            (pinned, current) => pinned.is_none() && current.is_none(),
+        };
+        let is_changed = |version: &Version| self.versions.get_sequence(version.actor) != version.sequence;
+        is_same_reupload && hello.knowledge.unpositioned.iter().filter(is_changed).count() <= MAX_LISTED_ACTOR_COUNT
+    }
+}
+
+/// Returns every version that the device with the actor table `actors` has seen.
+pub(crate) fn collect_knowledge(actors: &[ReuploadActor]) -> VersionVector {
+    actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect()
+}
+
+fn get_reply_versions(message: &mut Message) -> Option<&mut VersionVector> {
+    match message {
+        Message::Welcome(Welcome { seen: versions, .. }) | Message::Staged(versions) => Some(versions),
+        _ => None,
+    }
+}

@@ -1,0 +1,122 @@
+//! The order and the times in which a device dials its cloud's addresses, without I/O.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use homestate_net::Priority;
+
+use super::addresses::AddressBook;
+
+/// Assumed until a handshake has measured it.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Added to three round trips, it is how long a handshake may take before the next node is tried.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// For a node that has started its answer. It is busy, and another node would only relay the session to it.
+const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// One shed handshake may be a node that has just stopped. This many mean overload.
+pub(super) const OVERLOAD_SHED_COUNT: u32 = 2;
+
+/// What a device knows of the way to its cloud.
+#[derive(Debug)]
+pub struct Route {
+    pub book: AddressBook,
+    /// The node whose session failed last. It is tried after the others.
+    failed_address: Option<String>,
+    /// The addresses that lost a dial to one that started later. They are tried last, unless one is preferred.
+    unresponsive_addresses: BTreeSet<String>,
+    round_trip: Duration,
+}
+
+impl Route {
+    pub fn new(book: AddressBook) -> Self {
+        Self { book, failed_address: None, unresponsive_addresses: BTreeSet::new(), round_trip: INITIAL_ROUND_TRIP }
+    }
+
+    /// Returns the addresses in the order in which to try them. `rotation` spreads devices over the nodes.
+    pub fn list_addresses(&self, rotation: usize) -> Vec<String> {
+        let mut addresses = self.book.list_addresses(rotation);
+        addresses.sort_by_key(|address| {
+            let is_unresponsive =
+                self.unresponsive_addresses.contains(address) && self.book.preferred.as_ref() != Some(address);
+            (is_unresponsive, self.failed_address.as_ref() == Some(address))
+        });
+        addresses
+    }
+
+    /// The device may have moved to a slower network since its last handshake.
+    pub fn record_dial(&mut self, dial_time: Duration) {
+        self.round_trip = self.round_trip.max(dial_time);
+    }
+
+    /// Estimates the round trip from the durations of the TCP and TLS handshakes, which take one each.
+    pub fn record_handshake(&mut self, dial_time: Duration, tls_time: Duration) -> Duration {
+        self.round_trip = estimate_round_trip(dial_time, tls_time);
+        self.round_trip
+    }
+
+    /// Records that `address` was the first of `plan` to connect.
+    pub fn record_dial_winner(&mut self, plan: &DialPlan, address: &str) {
+        self.unresponsive_addresses.extend(plan.addresses.iter().take_while(|earlier| *earlier != address).cloned());
+        self.unresponsive_addresses.retain(|known| known != address && plan.addresses.contains(known));
+    }
+
+    /// Records that the cloud has accepted a session at `address`. `hint` is the leader, if `address` is not.
+    pub fn record_welcome(&mut self, address: &str, hint: Option<&str>) {
+        self.failed_address = None;
+        self.book.record_session(address, hint);
+    }
+
+    pub fn record_failed_session(&mut self, address: &str) {
+        self.failed_address = Some(address.to_owned());
+    }
+}
+
+fn estimate_round_trip(dial_time: Duration, tls_time: Duration) -> Duration {
+    // A busy node delays TLS, but its kernel answers TCP at once. An instant dial ended at a local proxy.
+    if dial_time < Duration::from_millis(1) { tls_time / 2 } else { dial_time.min(tls_time) }
+}
+
+/// One pass over the addresses. The next attempt starts when one fails, or after [`Self::get_hedge_delay`].
+#[derive(Debug)]
+pub struct DialPlan {
+    addresses: Vec<String>,
+    next_index: usize,
+    priority: Priority,
+    running_count: u32,
+    shed_count: u32,
+}
+
+impl DialPlan {
+    pub fn new(addresses: Vec<String>, priority: Priority) -> Self {
+        Self { addresses, next_index: 0, priority, running_count: 0, shed_count: 0 }
+    }
+
+    /// Returns the address of the next attempt. There is none once nodes have shown that they are overloaded.
+    pub fn start_attempt(&mut self) -> Option<String> {
+        let address = self.get_next_address()?.clone();
+        (self.next_index, self.running_count) = (self.next_index + 1, self.running_count + 1);
+        Some(address)
+    }
+
+    fn get_next_address(&self) -> Option<&String> {
+        self.addresses.get(self.next_index).filter(|_| self.shed_count < OVERLOAD_SHED_COUNT)
+    }
+
+    /// `is_shed` means that the node accepted the connection and closed it during the handshake.
+    pub fn record_failure(&mut self, is_shed: bool) {
+        (self.running_count, self.shed_count) = (self.running_count - 1, self.shed_count + u32::from(is_shed));
+    }
+
+    pub fn get_shed_count(&self) -> u32 {
+        self.shed_count
+    }
+
+    /// Returns the time from the last call of [`Self::start_attempt`] to the next, or `None` if no address is left.
+    /// It grows if a dial shows a longer round trip, or if the last attempt's node `has_answered` with a byte.
+    pub fn get_hedge_delay(&self, route: &Route, has_answered: bool) -> Option<Duration> {
+        let base_delay = if self.priority == Priority::Background { BACKGROUND_HEDGE_DELAY } else { HEDGE_DELAY };
+        // One silent node is likely a failure, and several are likely an overload.
+        let delay = (base_delay + 3 * route.round_trip) * self.running_count.pow(2);
+        self.get_next_address().map(|_| if has_answered { delay.max(BUSY_HEDGE_DELAY) } else { delay })
+    }
+}

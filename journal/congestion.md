@@ -1,0 +1,51 @@
+# Replies behind the download, and slow links in the simulator
+
+## Problem
+
+The window for pushes depended on a guess: a round trip above 20 ms. Behind a local proxy a 32 kbit/s link looks fast, and a
+decision waited over 15 s. Three more cases had no window on any link: a catch-up, a stream of messages below 4 KiB, and a
+message above 1 MiB.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| A window on every link, sized by the first acknowledgement's rate | One more round trip in every reconnect, and acknowledgements on fast links. A link that degrades later still has a large window |
+| The bandwidth of the last session, or the duration of the TLS handshake | Guesses too. A busy node looks like a slow link |
+| Send times in the download, to measure its queue | It detects the queue, and cannot empty it |
+| A second connection beside the first | It shares the bottleneck, and its `Hello` describes a prefix that is still growing |
+| The device closes the connection, and opens a paced one | Chosen. Closing is the only way to empty the buffers, resumption makes it cheap, and a fast link never gets there |
+
+The device waits as long as a reconnect would cost, 1 s and four round trips, so it loses at most a factor of two. An
+unconfirmed write does not count: during a catch-up that would cost a reconnect and gain nothing.
+
+## `action submit`
+
+It waited for a whole sync. Now it returns about 1 s after the gate's answer. An action's own writes follow the download, and a
+caller expects to read them. So it still waits for them, unless the message that is arriving will end after the timeout. A
+download of many small messages gives no such estimate.
+
+**Wrong guess:** that the audit's action had no writes. The first version always waited for them, and its test ran for 275 s.
+
+## The mixed cohort of `hard-to-reach.toml`
+
+The link's minimum was right. The worst watch of seed 4104 needed 4 KB and received 23 KB, because its one chunk also had what
+the phone had uploaded while the watch was connecting. With a larger upload, the watch's own confirmation also waits behind it.
+From 200 ms on, a large record is now a chunk of its own, and recent writes go under the window.
+
+Pacing the whole catch-up there was rejected: acknowledgements queue behind the device's own upload, so the two directions
+would take turns.
+
+## The simulator
+
+Running the real `Device` on a paused Tokio clock would have covered the drivers too, but its blocking pool and `select!` are
+not deterministic. So the order and timing of dials moved out of the driver into `Route` and `DialPlan`. Writing the bounds
+showed two faults:
+
+- After each cut the working address went last, so every reconnect tried the unresponsive ones first: 5 s for two at 300 ms.
+- Each replacement of a silent connection doubled the next one's delays, up to 64 times. That now ends at 3 s.
+
+The first bounds failed 10 of 24 seeds, both times through the model. They allowed nothing for acknowledgements, which take
+3% of a paced download, and the driver lacked TCP's keepalive, by which an idle device notices silence.

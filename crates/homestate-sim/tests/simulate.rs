@@ -69,6 +69,24 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
     assert!(summary.counts["cloud.host_started"] > 2 * summary.seed_count);
 }
 
+#[test]
+fn devices_converge_within_the_bounds_of_their_links() {
+    let summary = run_seeds(0, 24, 2, &Options { links: true, ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (24, 0), "{:#?}", summary.failures);
+    let expected_events = [
+        "checked.link_bounds",
+        "link.changed_addresses",
+        "link.cut",
+        "link.manifest",
+        "link.paced",
+        "link.refusing_address",
+        "link.unresponsive_address",
+    ];
+    for name in expected_events {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
 /// A change to the scenario changes what a seed does, so each bug also needs a test of its own.
 #[test]
 fn seeds_that_once_failed_pass() {

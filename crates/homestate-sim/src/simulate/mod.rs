@@ -14,6 +14,7 @@ mod history;
 mod host;
 mod household;
 mod kinds;
+mod links;
 mod network;
 mod operator;
 mod outbox;
@@ -47,6 +48,8 @@ pub use self::kinds::Kind;
 
 /// The summary describes the violations of this many seeds, lowest first.
 const MAX_LISTED_FAILURE_COUNT: usize = 20;
+/// One seed in this many also runs the scenario of the links, which simulates minutes.
+const LINK_SEED_INTERVAL: u64 = 16;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -71,6 +74,9 @@ pub struct Options {
     /// The optional parts that every seed has, in place of those that it would draw.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub kinds: Option<Vec<Kind>>,
+    /// Runs only the scenario of slow links and changed addresses, for every seed.
+    #[arg(long, conflicts_with = "kinds")]
+    pub links: bool,
 }
 
 fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
@@ -121,8 +127,21 @@ impl Summary {
     }
 }
 
+fn run_scenarios(seed: u64, options: &Options) -> Result<(u64, Counts)> {
+    if options.links {
+        return links::run_scenario(seed, options);
+    }
+    let (mut trace_hash, mut counts) = scenario::run_scenario(seed, options)?;
+    if seed.is_multiple_of(LINK_SEED_INTERVAL) && options.kinds.is_none() {
+        let (link_hash, link_counts) = links::run_scenario(seed, options).context("in the scenario of --links")?;
+        trace_hash ^= link_hash;
+        link_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    }
+    Ok((trace_hash, counts))
+}
+
 fn run_seed(seed: u64, options: &Options) -> Result<(u64, Counts), String> {
-    match panic::catch_unwind(|| scenario::run_scenario(seed, options)) {
+    match panic::catch_unwind(|| run_scenarios(seed, options)) {
         Ok(result) => result.map_err(|error| format!("{error:#}")),
         Err(payload) => {
             let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());

@@ -1,0 +1,48 @@
+//! A second scenario: devices return over slow and unreliable links, to a cloud whose addresses may have changed.
+//!
+//! The devices run the production address book, dial plan, backoff, liveness and congestion detector. Each must converge
+//! within the time and the bytes that [`bounds`] computes from its link alone.
+
+mod bounds;
+mod channel;
+mod client;
+mod directory;
+mod scenario;
+mod session;
+
+use std::{hash::Hasher as _, time::Duration};
+
+use homestate_core::{
+    HouseholdId,
+    wire::{ManifestMessage, Message},
+};
+use tokio::time::Instant;
+
+use self::directory::Directory;
+pub use self::scenario::run_scenario;
+use super::{cloud::Cloud, history::History};
+
+/// What the devices' connections share.
+struct Environment<'a> {
+    cloud: &'a mut Cloud,
+    household: HouseholdId,
+    directory: &'a Directory,
+    history: &'a mut History,
+    /// Stands for the simulated time 0. Only differences from it are used.
+    origin: Instant,
+}
+
+impl Environment<'_> {
+    fn get_instant(&self) -> Instant {
+        self.origin + Duration::from_millis(self.cloud.now_ms)
+    }
+
+    /// Records a message that a device sends.
+    fn record_message(&mut self, message: &Message) {
+        self.history.trace.write_u64(self.cloud.now_ms);
+        self.history.trace.write_usize(message.get_bulk_bytes());
+        if let Message::Manifest(ManifestMessage::Reference { .. }) = message {
+            self.history.count_event("link.manifest");
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! Benchmarks of the server's storage engine alone. `docs/storage.md` has the results.
 
+mod aged;
+mod checkpoint;
 mod engines;
 mod gate;
 mod interference;
@@ -15,6 +17,10 @@ use clap::Parser;
 enum Command {
     /// Storage's share of a heavy reconnect, cold, on this engine or another.
     Reconnect(reconnect::Arguments),
+    /// The weekly erase and cold reads of households that have aged for months.
+    Aged(aged::Arguments),
+    /// Checkpoints of 20,000 households, of which few change.
+    Checkpoint,
     /// The lookups and the append of one gate commit.
     Gate,
     /// The latency of small synced appends during a large checkpoint.
@@ -28,6 +34,8 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Reconnect(arguments) => reconnect::run_benchmark(&arguments),
+        Command::Aged(arguments) => aged::run_benchmark(&arguments),
+        Command::Checkpoint => checkpoint::run_benchmark(),
         Command::Gate => gate::run_benchmark(),
         Command::Interference => interference::run_benchmark(),
         Command::Paging => paging::run_benchmark(),

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use homestate_core::view::ItemView;
-use homestate_storage::{Storage, StorageOptions};
+use homestate_storage::{HouseholdHandle, Storage, StorageOptions};
 
 use crate::{
     engines::{Engine, build_household_id},
@@ -28,6 +28,22 @@ pub fn run_benchmark() -> Result<()> {
     }
     evict_page_cache(directory.path())?;
     let household = storage.get_household(build_household_id(0)).context("the household is missing")?;
+    std::thread::scope(|scope| {
+        let pager = scope.spawn(|| list_all_items(&household));
+        let mut max_gate_duration = Duration::ZERO;
+        household.lock()?.get_item("\0policy")?;
+        while !pager.is_finished() {
+            std::thread::sleep(Duration::from_millis(1));
+            let start = Instant::now();
+            household.lock()?.get_item("\0policy")?;
+            max_gate_duration = max_gate_duration.max(start.elapsed());
+        }
+        println!("the longest concurrent lookup of a system key took {max_gate_duration:.2?}");
+        pager.join().expect("the pager does not panic")
+    })
+}
+
+fn list_all_items(household: &HouseholdHandle) -> Result<()> {
     let (start, mut last_key, mut item_count, mut max_duration) = (Instant::now(), None, 0, Duration::ZERO);
     loop {
         let fetch_start = Instant::now();

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use homestate_storage::Storage;
+use rand::seq::SliceRandom;
 
 use crate::{
     engines::{Engine, open_storage},
@@ -54,6 +55,8 @@ pub fn run_benchmark(&Arguments { household_count, item_count, week_count, uploa
         (0..UPLOAD_WRITE_COUNT).for_each(|_| generator.push_insert(&mut class));
         apply_upload(&mut storage, &mut generator)?;
     }
+    // Otherwise the oldest records would hold all the popular items.
+    class.items.shuffle(&mut generator.rng);
     for week in 0..=week_count {
         let is_printed = week < 2 || week == week_count;
         match is_printed {

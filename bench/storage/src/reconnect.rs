@@ -123,14 +123,17 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
 
     drop(engine);
     let stored_mb = get_directory_bytes(directory.path())? as f64 / 1e6;
-    let mut engine = open_engine(arguments.engine, directory.path())?;
-    evict_page_cache(directory.path())?;
+    println!("stored {stored_mb:.0} MB");
     let has_index = !matches!(arguments.engine, EngineKind::FjallLogOnly | EngineKind::SqliteLogOnly);
-    let start = Instant::now();
-    for (household, (_, class)) in (0..).zip(&households) {
-        let (number, version, _) = class.items[class.items.len() / 8];
-        ensure!(engine.find_version(household, &class.format_key(number))? == has_index.then_some(version));
+    for (name, divisor) in [("a user key", 8), ("the most written key", usize::MAX)] {
+        let mut engine = open_engine(arguments.engine, directory.path())?;
+        evict_page_cache(directory.path())?;
+        let start = Instant::now();
+        for (household, (_, class)) in (0..).zip(&households) {
+            let (number, version, _) = class.items[class.items.len() / divisor];
+            ensure!(engine.find_version(household, &class.format_key(number))? == has_index.then_some(version));
+        }
+        println!("cold lookup of {name} {:.2?}", start.elapsed() / households.len() as u32);
     }
-    println!("stored {stored_mb:.0} MB; cold lookup of a user key {:.2?}", start.elapsed() / households.len() as u32);
     Ok(())
 }

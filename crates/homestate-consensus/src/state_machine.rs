@@ -62,6 +62,11 @@ pub trait StateMachine: Send + Sync + 'static {
         None
     }
 
+    /// *Non-blocking.* The size of all shards, which sizes the WAL's spare files.
+    fn get_stored_bytes(&self) -> u64 {
+        0
+    }
+
     /// *Non-blocking.* Called at every tick with the led shards whose voters' disks limit their growth. The proposer
     /// enforces that, because only it knows which entries free space.
     fn set_shard_allowances(&self, _allowances: std::collections::BTreeMap<ShardId, u64>) {}

@@ -10,11 +10,13 @@ mod system;
 
 use std::{ffi::OsString, fmt::Debug, io, ops::Range, path::Path, time::SystemTime};
 
+use bytes::Bytes;
+
 pub use self::{
     buffer::{AlignedBuffer, PAGE_BYTES},
     location::Location,
     memory::{Damage, MemoryFileSystem},
-    system::SystemFileSystem,
+    system::{MIN_DIRECT_BYTES, SystemFileSystem},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +68,21 @@ pub trait FileHandle: Send + Sync {
     /// Returns as much of the range, from its start, as needs no wait for the disk. Its capacity is `length`.
     fn read_cached_prefix(&self, _offset: u64, length: usize) -> Vec<u8> {
         Vec::with_capacity(length)
+    }
+
+    /// Reads a large range that is not needed again soon, without the page cache where that is possible.
+    fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length];
+        self.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
+    }
+
+    /// Tells the kernel not to read beyond the requested ranges.
+    fn disable_read_ahead(&self) {}
+
+    /// As [`Self::write_all_at`], but the whole pages of a large write bypass the page cache if the address of `bytes`
+    /// and `offset` are equal modulo [`PAGE_BYTES`]. It may wait for the disk, and makes nothing durable.
+    fn write_uncached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
     }
 
     /// After an error, any part of `bytes` may have been written.

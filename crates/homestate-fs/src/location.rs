@@ -52,7 +52,7 @@ impl Location {
     }
 
     pub fn from_system_path(path: impl Into<PathBuf>) -> Self {
-        Self::new(Arc::new(SystemFileSystem), path)
+        Self::new(Arc::new(SystemFileSystem::default()), path)
     }
 
     pub fn get_file_system(&self) -> &dyn FileSystem {

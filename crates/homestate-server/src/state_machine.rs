@@ -90,6 +90,10 @@ impl StateMachine for StorageStateMachine {
         self.disk_reserve.get_own_allowance()
     }
 
+    fn get_stored_bytes(&self) -> u64 {
+        self.storage.get_stored_bytes()
+    }
+
     fn set_shard_allowances(&self, allowances: BTreeMap<ShardId, u64>) {
         self.disk_reserve.set_shard_allowances(allowances);
     }

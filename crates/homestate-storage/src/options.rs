@@ -76,7 +76,7 @@ impl Default for StorageOptions {
             min_filtered_write_count: 256,
             scrub_bytes_per_second: 4 << 20,
             run_blocking: run_directly,
-            file_system: Arc::new(SystemFileSystem),
+            file_system: Arc::new(SystemFileSystem::default()),
         }
     }
 }

@@ -27,6 +27,10 @@ const IDLE_DELAY: Duration = Duration::from_secs(1);
 /// Freed entries leave the files this long after a start, and then at every `ERASE_INTERVAL`.
 const FIRST_ERASE_DELAY: Duration = Duration::from_secs(600);
 const ERASE_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// The WAL's spare files take this fraction (1/n) of the state machine's size, up to `MAX_SPARE_BYTES`.
+const SPARE_BYTES_DIVISOR: u64 = 8;
+const MAX_SPARE_BYTES: u64 = 256 << 20;
+const SPARE_UPDATE_INTERVAL: Duration = Duration::from_secs(10);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The channels need no bound: the node has one write, one checkpoint and one task per transfer outstanding.
@@ -88,8 +92,10 @@ impl Workers {
                 }
             })
         };
-        let shared = shared.clone();
-        let wal = spawn_worker("raft-wal", events, move |writes, events| run_writes(wal, &shared, writes, events))?;
+        let (shared, state_machine) = (shared.clone(), state_machine.clone());
+        let wal = spawn_worker("raft-wal", events, move |writes, events| {
+            run_writes(wal, &*state_machine, &shared, writes, events)
+        })?;
         let checkpoints = spawn_task_worker("raft-checkpoint")?;
         let tasks = spawn_task_worker("raft-snapshot")?;
         Ok(Self {
@@ -107,15 +113,25 @@ impl Workers {
 
 fn run_writes(
     mut wal: Wal,
+    state_machine: &dyn StateMachine,
     shared: &Shared,
     writes: mpsc::Receiver<Vec<WalOperation>>,
     events: &UnboundedSender<Event>,
 ) {
     set_time_slice(RAFT_TIME_SLICE);
     let (mut is_idle, mut erase_time) = (false, Instant::now() + FIRST_ERASE_DELAY);
+    let mut spare_time = Instant::now();
     loop {
-        let received = match (wal.has_surplus_files(), is_idle) {
-            (false, _) => writes.recv_timeout(erase_time.saturating_duration_since(Instant::now())),
+        let now = Instant::now();
+        if now >= spare_time {
+            spare_time = now + SPARE_UPDATE_INTERVAL;
+            wal.set_spare_bytes(match state_machine.get_disk_allowance() {
+                None => MAX_SPARE_BYTES.min(state_machine.get_stored_bytes() / SPARE_BYTES_DIVISOR),
+                Some(_) => 0,
+            });
+        }
+        let received = match (wal.has_work(), is_idle) {
+            (false, _) => writes.recv_timeout(erase_time.min(spare_time).saturating_duration_since(now)),
             (true, false) => writes.recv_timeout(IDLE_DELAY),
             (true, true) => writes.recv_timeout(Duration::ZERO),
         };

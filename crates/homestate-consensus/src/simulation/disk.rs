@@ -85,7 +85,8 @@ impl World {
         let disk = &self.machines[&node].disk;
         disk.file_system.set_seed(boot_number);
         let state_machine = (self.setup.open_state_machine)(disk)?;
-        let (wal, stored) = Wal::open(&disk.file_system.get_location("/wal"), self.setup.wal_segment_bytes)?;
+        let (mut wal, stored) = Wal::open(&disk.file_system.get_location("/wal"), self.setup.wal_segment_bytes)?;
+        wal.set_spare_bytes(boot_number % 4 * self.setup.wal_segment_bytes);
         let (options, initial_map) = (self.options.clone(), self.initial_map.clone());
         let config = NodeConfig { node, seed: boot_number, options, initial_map, log_reader: wal.get_reader() };
         Ok(Process {

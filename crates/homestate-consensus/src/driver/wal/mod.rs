@@ -8,6 +8,7 @@ mod frame;
 mod index;
 #[cfg(test)]
 mod model;
+mod pool;
 mod replay;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,6 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
     sync::Arc,
-    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -26,6 +26,7 @@ use parking_lot::RwLock;
 use self::{
     frame::{FrameHeader, HEADER_BYTES},
     index::{EntryLocation, FileId, Index},
+    pool::FilePool,
     replay::{Replayed, get_file_path},
 };
 use crate::{
@@ -35,15 +36,12 @@ use crate::{
 
 pub(crate) const DEFAULT_SEGMENT_BYTES: u64 = 4 << 20;
 /// A small write that extends its file also fills this fraction of a segment with zeros, so that the next ones are
-/// overwrites. `fallocate` would not do: the first write to its blocks still changes the file's metadata.
+/// overwrites.
 const PREALLOCATION_DIVISOR: u64 = 32;
 /// A write is small if this many fit in the preallocated bytes.
 const MIN_PREALLOCATED_WRITE_COUNT: usize = 4;
 /// Live entries are relocated only when the segments exceed twice their bytes by this many segments.
 const SLACK_SEGMENT_COUNT: u64 = 8;
-/// Free files beyond this count are deleted when they stay unused for `FREE_FILE_LIFETIME`, or the WAL is idle.
-const MIN_FREE_FILE_COUNT: usize = 2;
-const FREE_FILE_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 struct Segment {
@@ -67,10 +65,6 @@ impl Reader {
             true => Ok(data.into()),
             false => Err(io::Error::new(ErrorKind::InvalidData, "an entry has the wrong checksum")),
         }
-    }
-
-    fn get_time(&self) -> SystemTime {
-        self.directory.get_file_system().get_time()
     }
 
     fn convert_error(&self, error: io::Error) -> Error {
@@ -105,12 +99,9 @@ pub(crate) struct Wal {
     /// Between writes: the last, partial page of the active segment.
     buffer: AlignedBuffer,
     next_number: u64,
-    /// With the time at which each was freed, oldest first.
-    free_files: VecDeque<(FileId, SystemTime)>,
-    next_file: FileId,
+    pool: FilePool,
     /// The segments that start below this frame number are relocated, and their files are not reused.
     erased_number: u64,
-    erased_files: Vec<FileId>,
     _lock: File,
 }
 
@@ -133,7 +124,7 @@ impl Wal {
         *reader.index.write() = index;
         let next_file = files.iter().max().map_or(0, |file| file + 1);
         files.retain(|file| segments.iter().all(|segment| segment.file != *file));
-        let free_files = files.into_iter().map(|file| (file, reader.get_time())).collect();
+        let pool = FilePool::new(&reader.directory, segment_bytes, files, next_file);
         let wal = Self {
             reader,
             segment_bytes,
@@ -142,10 +133,8 @@ impl Wal {
             file_length: 0,
             buffer: AlignedBuffer::default(),
             next_number,
-            free_files,
-            next_file,
+            pool,
             erased_number: 0,
-            erased_files: Vec::new(),
             _lock: lock,
         };
         Ok((wal, stored))
@@ -205,24 +194,13 @@ impl Wal {
                 "freed file {} has live entries",
                 segment.file
             );
-            match segment.first_number < self.erased_number {
-                true => self.erased_files.push(segment.file),
-                false => self.free_files.push_back((segment.file, self.reader.get_time())),
-            }
+            self.pool.release_file(segment.file, segment.first_number < self.erased_number);
         }
         Ok(())
     }
 
     fn start_segment(&mut self) -> io::Result<()> {
-        let reused = self.free_files.back().map(|(file, _)| *file);
-        let file_id = reused.unwrap_or(self.next_file);
-        let path = get_file_path(&self.reader.directory, file_id);
-        let file = path.open_file(OpenMode::Durable)?;
-        let file_length = file.get_length()?;
-        if self.free_files.pop_back().is_none() {
-            self.reader.directory.sync_directory()?;
-            self.next_file += 1;
-        }
+        let (file_id, file, file_length) = self.pool.take_file()?;
         self.segments.push_back(Segment { file: file_id, first_number: self.next_number, length: 0 });
         self.active = Some((file, self.reader.directory.get_file_system().generate_id()));
         self.file_length = file_length;
@@ -230,25 +208,27 @@ impl Wal {
         Ok(())
     }
 
-    pub fn has_surplus_files(&self) -> bool {
-        self.free_files.len() > MIN_FREE_FILE_COUNT || self.is_erasing()
+    /// Keeps about `byte_count` of written files ready for new segments.
+    pub fn set_spare_bytes(&mut self, byte_count: u64) {
+        self.pool.set_spare_bytes(byte_count);
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.pool.has_work() || self.is_erasing()
     }
 
     /// Does a bounded amount of work, and usually none. Call it after each write, and repeatedly while idle.
     pub fn reclaim_space(&mut self, is_idle: bool) -> Result<()> {
-        let (freed, deleted) = (self.free_segments(), self.delete_free_file(is_idle));
+        let (freed, deleted) = (self.free_segments(), self.pool.run_step(is_idle));
         freed.and(deleted).map_err(|error| self.reader.convert_error(error))
     }
 
     /// Starts to remove every byte that is not live from the directory: entries hold values that were since deleted.
-    /// Call [`Self::reclaim_space`] while [`Self::has_surplus_files`] to finish.
+    /// Call [`Self::reclaim_space`] while [`Self::has_work`] to finish.
     pub fn start_erasure(&mut self) -> Result<()> {
         let mut start = || {
             replay::remove_old_quarantine(&self.reader.directory)?;
-            while let Some((file, _)) = self.free_files.back() {
-                get_file_path(&self.reader.directory, *file).remove_file()?;
-                self.free_files.pop_back();
-            }
+            self.pool.erase_free_files();
             // An empty segment may hold a frame whose write failed, and no two segments may start with the same number.
             self.active.take_if(|_| self.segments.back().is_some_and(|segment| segment.length > 0));
             self.erased_number = self.next_number;
@@ -258,8 +238,7 @@ impl Wal {
     }
 
     fn is_erasing(&self) -> bool {
-        !self.erased_files.is_empty()
-            || self.segments.front().is_some_and(|segment| segment.first_number < self.erased_number)
+        self.segments.front().is_some_and(|segment| segment.first_number < self.erased_number)
     }
 
     fn free_segments(&mut self) -> io::Result<()> {
@@ -270,9 +249,7 @@ impl Wal {
         let total_bytes: u64 = self.segments.iter().map(|segment| segment.length).sum();
         let is_sparse =
             total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_SEGMENT_COUNT * self.segment_bytes;
-        if files.is_empty()
-            && (is_sparse || self.segments.front().is_some_and(|oldest| oldest.first_number < self.erased_number))
-        {
+        if files.is_empty() && (is_sparse || self.is_erasing()) {
             files.extend(sealed.take(1));
             for (shard, entry_index, location) in files.iter().flat_map(|file| index.list_entries(*file)) {
                 let position = LogPosition { term: location.summary.term, index: entry_index };
@@ -289,19 +266,5 @@ impl Wal {
             records.iter().for_each(|record| frame::encode_record(record, output));
             entries.iter().for_each(|(shard, entry)| frame::encode_entry(*shard, entry, true, output));
         })
-    }
-
-    fn delete_free_file(&mut self, is_idle: bool) -> io::Result<()> {
-        if let Some(file) = self.erased_files.pop() {
-            return get_file_path(&self.reader.directory, file).remove_file();
-        }
-        let has_surplus = self.free_files.len() > MIN_FREE_FILE_COUNT;
-        match self
-            .free_files
-            .pop_front_if(|(_, freed)| has_surplus && (is_idle || *freed + FREE_FILE_LIFETIME < self.reader.get_time()))
-        {
-            Some((file, _)) => get_file_path(&self.reader.directory, file).remove_file(),
-            None => Ok(()),
-        }
     }
 }

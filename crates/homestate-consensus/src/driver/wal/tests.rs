@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use homestate_fs::MemoryFileSystem;
+use homestate_fs::{MemoryFileSystem, SystemFileSystem};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 
@@ -79,9 +79,19 @@ fn measure_directory_bytes(directory: &Path) -> u64 {
 
 #[test]
 fn replay_matches_the_model_and_space_is_bounded() {
+    check_replay_and_space(SystemFileSystem::default());
+}
+
+#[test]
+fn replay_matches_the_model_where_direct_writes_are_refused() {
+    check_replay_and_space(SystemFileSystem::without_direct_io());
+}
+
+fn check_replay_and_space(file_system: SystemFileSystem) {
     let (directory, model, mut random) = (TempDir::new().unwrap(), MemoryWal::default(), SmallRng::seed_from_u64(1));
+    let location = Location::new(Arc::new(file_system), directory.path());
     for _ in 0..30 {
-        let (mut wal, stored) = open_wal(directory.path()).unwrap();
+        let (mut wal, stored) = Wal::open(&location, SEGMENT_BYTES).unwrap();
         assert_eq!(stored, model.load_state());
         for _ in 0..random.random_range(0..150) {
             let operation = generate_operation(&mut random, &model.load_state());
@@ -180,6 +190,38 @@ fn small_writes_rarely_extend_the_file_and_are_all_replayed() {
 }
 
 #[test]
+fn spare_files_take_a_burst_without_growing_and_are_deleted_when_no_longer_needed() {
+    let directory = TempDir::new().unwrap();
+    let (mut wal, _) = open_wal(directory.path()).unwrap();
+    let set_spare_bytes = |wal: &mut Wal, byte_count| {
+        wal.set_spare_bytes(byte_count);
+        while wal.has_work() {
+            wal.reclaim_space(true).unwrap();
+        }
+        list_files(directory.path()).unwrap().len()
+    };
+    assert_eq!(set_spare_bytes(&mut wal, 6 * SEGMENT_BYTES), 6);
+    let spare_bytes = measure_directory_bytes(directory.path());
+    (1..=3).for_each(|index| write_entry(&mut wal, index).unwrap());
+    assert_eq!(measure_directory_bytes(directory.path()), spare_bytes);
+    assert_eq!(set_spare_bytes(&mut wal, 0), 3);
+    drop(wal);
+    assert_eq!(count_entries(directory.path()), Some(3));
+}
+
+#[test]
+fn entries_in_a_spare_file_survive_a_power_loss() {
+    let counts = count_entries_after_power_loss(|file_system| {
+        let (mut wal, _) = Wal::open(&file_system.get_location("/wal"), SEGMENT_BYTES).unwrap();
+        wal.set_spare_bytes(2 * SEGMENT_BYTES);
+        (0..6).for_each(|_| wal.reclaim_space(true).unwrap());
+        (1..=3).for_each(|index| write_entry(&mut wal, index).unwrap());
+        file_system
+    });
+    assert_eq!(counts, [Some(3)].into());
+}
+
+#[test]
 fn second_process_and_newer_format_are_refused() {
     let directory = TempDir::new().unwrap();
     let get_error = || open_wal(directory.path()).err().unwrap().to_string();
@@ -217,7 +259,7 @@ fn erasure_removes_truncated_entries_from_every_file_and_keeps_the_live_ones() {
     };
     assert!(list_stored_entries().contains(&22));
     wal.start_erasure().unwrap();
-    while wal.has_surplus_files() {
+    while wal.has_work() {
         wal.reclaim_space(true).unwrap();
     }
     assert_eq!(list_stored_entries(), Vec::from_iter(23..=30));

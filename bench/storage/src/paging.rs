@@ -47,7 +47,7 @@ fn list_all_items(household: &HouseholdHandle) -> Result<()> {
     let (start, mut last_key, mut item_count, mut max_duration) = (Instant::now(), None, 0, Duration::ZERO);
     loop {
         let fetch_start = Instant::now();
-        let mut items = household.lock()?.list_items("", last_key.as_deref(), FETCH_COUNT)?;
+        let mut items = household.lock_for_query()?.list_items("", last_key.as_deref(), FETCH_COUNT)?;
         max_duration = max_duration.max(fetch_start.elapsed());
         item_count += items.len();
         let Some(item) = items.pop() else { break };

@@ -202,7 +202,7 @@ fn read_chunk(
 ) -> Result<(IncrementReader, Vec<Record>, Option<HouseholdState>)> {
     let (mut chunk, mut byte_count) = (Vec::new(), 0);
     while byte_count < CHUNK_BYTES {
-        let (records, end) = reader.read_records(&mut household.lock()?)?;
+        let (records, end) = reader.read_records(&mut household.lock_for_query()?)?;
         byte_count += count_bytes(&records);
         chunk.extend(records);
         if let Some(IncrementEnd::Compacted(state)) = end {

@@ -113,7 +113,7 @@ impl Node {
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
     ) -> NodeResult<T> {
         let handle = self.storage.get_household(household).ok_or_else(|| build_not_found(household))?;
-        run_blocking(|| Ok(read(&mut handle.lock()?)?))
+        run_blocking(|| Ok(read(&mut handle.lock_for_query()?)?))
     }
 
     /// Runs a short `operation` on the current thread. Storage hands the thread's other tasks over

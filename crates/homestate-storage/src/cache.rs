@@ -15,6 +15,13 @@ use parking_lot::Mutex;
 
 use crate::{StorageOptions, household::Household, reader::LogCache};
 
+/// A household has one cache of each kind, so that a long query never delays its gate.
+#[derive(Clone, Copy)]
+pub enum CacheKind {
+    Authority,
+    Query,
+}
+
 #[derive(Default)]
 pub struct CacheSlot {
     pub log: Option<Box<LogCache>>,
@@ -30,7 +37,7 @@ pub struct CacheBudget {
     max_descriptors: usize,
     used_bytes: AtomicUsize,
     used_descriptors: AtomicUsize,
-    queue: Mutex<VecDeque<Weak<Household>>>,
+    queue: Mutex<VecDeque<(Weak<Household>, CacheKind)>>,
 }
 
 impl CacheBudget {
@@ -54,11 +61,11 @@ impl CacheBudget {
     }
 
     /// Accounts for a reader's use of `slot`, and evicts caches until the budget is met.
-    pub fn release_slot(&self, household: &Arc<Household>, slot: &mut CacheSlot) {
+    pub fn release_slot(&self, household: &Arc<Household>, kind: CacheKind, slot: &mut CacheSlot) {
         slot.is_recently_used = true;
         self.update_charge(slot);
         if !std::mem::replace(&mut slot.is_queued, true) {
-            self.queue.lock().push_back(Arc::downgrade(household));
+            self.queue.lock().push_back((Arc::downgrade(household), kind));
         }
         if self.is_exceeded() {
             let max_step_count = 2 * self.queue.lock().len();
@@ -97,13 +104,14 @@ impl CacheBudget {
     }
 
     fn advance_clock(&self) {
-        let Some(household) = self.queue.lock().pop_front().and_then(|household| household.upgrade()) else { return };
-        if let Some(mut slot) = household.cache.try_lock()
+        let Some((household, kind)) = self.queue.lock().pop_front() else { return };
+        let Some(household) = household.upgrade() else { return };
+        if let Some(mut slot) = household.caches[kind as usize].try_lock()
             && !std::mem::take(&mut slot.is_recently_used)
         {
             slot.is_queued = false;
             return self.clear_slot(&mut slot);
         }
-        self.queue.lock().push_back(Arc::downgrade(&household));
+        self.queue.lock().push_back((Arc::downgrade(&household), kind));
     }
 }

@@ -6,6 +6,8 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use homestate_fs::AlignedBuffer;
+
 use crate::{
     Result, StorageError,
     error::PathContext,
@@ -20,15 +22,13 @@ use crate::{
     writeback::UnsyncedPaths,
 };
 
-const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
-
 /// The state behind the node's writer lock. Only its holder changes a household's written state.
 #[derive(Default)]
 pub struct Writer {
     pub unsynced_paths: UnsyncedPaths,
     /// The households whose directories may hold files that the next catalog does not name.
     cleanup_queue: Vec<Arc<Household>>,
-    buffer: Vec<u8>,
+    buffer: AlignedBuffer,
 }
 
 impl Writer {
@@ -78,9 +78,6 @@ impl Node {
             if is_indexing_due(&household.state.lock().written, &self.options) {
                 self.signals.queue_job(household, Job::Index);
             }
-        }
-        if writer.buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
-            writer.buffer = Vec::new();
         }
         Ok((applied_index, record, households))
     }
@@ -136,17 +133,20 @@ impl Node {
     /// Deletes what the catalog just written does not name. Returns `false` if the files are in use.
     fn delete_unused_files(&self, household: &Household, is_committed: bool) -> Result<bool> {
         let Some(_maintenance) = household.maintenance.try_lock() else { return Ok(false) };
-        let Some(mut slot) = household.cache.try_lock() else { return Ok(false) };
+        let [Some(first_slot), Some(second_slot)] = household.caches.each_ref().map(|cache| cache.try_lock()) else {
+            return Ok(false);
+        };
         let state = household.state.lock();
         let (log, is_pinned) = (state.written.clone(), state.pin_count > 0);
         drop(state);
         if is_pinned {
             return Ok(false);
         }
-        if !is_committed || slot.log.as_ref().is_some_and(|cache| cache.manifest_file != log.manifest) {
-            self.cache_budget.clear_slot(&mut slot);
+        for mut slot in [first_slot, second_slot] {
+            if !is_committed || slot.log.as_ref().is_some_and(|cache| cache.manifest_file != log.manifest) {
+                self.cache_budget.clear_slot(&mut slot);
+            }
         }
-        drop(slot);
 
         let directory = self.get_household_directory(household);
         if !is_committed {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use homestate_core::{Cursor, HouseholdId, knowledge::Epoch, record::Append};
-use homestate_fs::{File, Location, OpenMode};
+use homestate_fs::{AlignedBuffer, File, Location, OpenMode, PAGE_BYTES};
 use parking_lot::Mutex;
 
 use crate::{
@@ -16,7 +16,6 @@ use crate::{
     error::PathContext,
     format::{
         catalog::{HouseholdEntry, LogState, TailFile},
-        compression::Compression,
         encode_file_header,
         file::{FileExtent, FileSet},
         frame::{Frame, Metadata},
@@ -25,13 +24,16 @@ use crate::{
     writeback::UnsyncedPaths,
 };
 
+/// Bounds the buffer in which frames are encoded.
+const MAX_WRITE_BYTES: usize = 1 << 20;
+
 pub struct Household {
     pub id: HouseholdId,
     pub generation: u32,
     /// Never held during I/O.
     pub state: Mutex<HouseholdState>,
-    /// Held by a reader for as long as it reads the household's files.
-    pub cache: Mutex<CacheSlot>,
+    /// By [`CacheKind`](crate::cache::CacheKind). Held by a reader for as long as it reads the household's files.
+    pub caches: [Mutex<CacheSlot>; 2],
     /// Held while the household is indexed or compacted.
     pub maintenance: Mutex<()>,
     /// A reader has needed the index of user keys since the household was last indexed.
@@ -139,7 +141,7 @@ impl Household {
             id,
             generation,
             state: Mutex::new(state),
-            cache: Mutex::default(),
+            caches: Default::default(),
             maintenance: Mutex::new(()),
             are_user_keys_read: AtomicBool::new(false),
         })
@@ -164,7 +166,7 @@ impl Household {
         &self,
         households_directory: &Location,
         write: &PendingWrite,
-        buffer: &mut Vec<u8>,
+        buffer: &mut AlignedBuffer,
         unsynced_paths: &mut UnsyncedPaths,
     ) -> Result<()> {
         let mut tail = {
@@ -176,7 +178,8 @@ impl Household {
         };
         let directory = self.get_directory(households_directory);
         let path = tail.file.id.get_path(&directory);
-        buffer.clear();
+        // The bytes have the same offset within a page in memory as in the file.
+        buffer.resize(tail.file.length as usize % PAGE_BYTES);
         let file = if tail.file.length == 0 {
             match directory.create_directory() {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error).with_path(&directory),
@@ -184,16 +187,23 @@ impl Household {
                 Ok(()) => unsynced_paths.insert_directory(households_directory.to_owned()),
             }
             unsynced_paths.insert_directory(directory);
-            buffer.extend(encode_file_header());
+            buffer.append(|output| output.extend(encode_file_header()));
             path.open_file(OpenMode::Truncate).with_path(&path)?
         } else {
             open_truncated(&path, tail.file.length)?
         };
-        write.frames.iter().for_each(|frame| frame.encode(buffer, Compression::Disabled));
-        file.write_all_at(buffer, tail.file.length).with_path(&path)?;
-        unsynced_paths.insert_file(path, tail.file.length..tail.file.length + buffer.len() as u64);
+        let first_offset = tail.file.length;
+        for (index, frame) in write.frames.iter().enumerate() {
+            buffer.append(|output| frame.encode_for_tail(output));
+            if buffer.len() >= MAX_WRITE_BYTES || index + 1 == write.frames.len() {
+                let bytes = &buffer[tail.file.length as usize % PAGE_BYTES..];
+                file.write_uncached(bytes, tail.file.length).with_path(&path)?;
+                tail.file.length += bytes.len() as u64;
+                buffer.resize(tail.file.length as usize % PAGE_BYTES);
+            }
+        }
+        unsynced_paths.insert_file(path, first_offset..tail.file.length);
 
-        tail.file.length += buffer.len() as u64;
         tail.frame_count += write.frames.len() as u64;
         tail.write_count += write.frames.iter().map(Frame::get_write_count).sum::<usize>() as u64;
         let mut state = self.state.lock();

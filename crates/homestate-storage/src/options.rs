@@ -24,7 +24,7 @@ pub struct StorageOptions {
     pub max_tail_records: u64,
     /// The size of compaction's output files, and the largest tail that is left unindexed.
     pub segment_bytes: u64,
-    /// The uncompressed size of compaction's output records.
+    /// The uncompressed size of compaction's output records. Erasing one value compresses its record again.
     pub record_bytes: usize,
     /// The size of an index block of user keys.
     pub block_bytes: usize,
@@ -62,7 +62,7 @@ impl Default for StorageOptions {
             max_tail_writes: 16_384,
             max_tail_records: 1024,
             segment_bytes: 8 << 20,
-            record_bytes: 64 << 10,
+            record_bytes: 16 << 10,
             block_bytes: 8 << 10,
             // A day less than the promised week, for the queue of erasures.
             erase_interval: Duration::from_secs(6 * 24 * 3600),

@@ -13,7 +13,8 @@ use crate::{
         FILE_HEADER_BYTES,
         catalog::{Catalog, LogState},
         file::FileSet,
-        frame::{FrameReader, LazyFrame},
+        frame_reader::{FrameReader, LazyFrame},
+        lazy_record::LazyRecord,
         manifest::Manifest,
         strip_file_header,
     },
@@ -23,6 +24,8 @@ use crate::{
 
 /// Verifying a household of any size costs about as much as this many bytes.
 const MIN_COST_BYTES: u64 = 64 << 10;
+/// The scrub pauses after about this many bytes.
+const STEP_BYTES: usize = 1 << 20;
 const PASS_INTERVAL: Duration = Duration::from_secs(20);
 /// During a burst of writes, such as a storm of reconnects, the rate is divided by up to this much.
 const MAX_SLOWDOWN_FACTOR: usize = 8;
@@ -47,7 +50,7 @@ impl Node {
         while self.scrub_files(pace) && !wait(PASS_INTERVAL) {}
     }
 
-    /// Calls `pace` with the cost of each household, and returns `false` as soon as that does.
+    /// Calls `pace` with the cost of each step, and returns `false` as soon as that does.
     fn scrub_files(&self, mut pace: impl FnMut(u64) -> bool) -> bool {
         if !matches!(Catalog::read(&self.directory), Ok(Some(_))) {
             tracing::warn!("the catalog is unreadable; the next checkpoint replaces it");
@@ -57,18 +60,29 @@ impl Node {
         let mut households = self.list_all_households();
         let first_index = self.directory.get_file_system().generate_id() as usize % (households.len() + 1);
         households.rotate_left(first_index);
-        households.into_iter().all(|household| pace(self.scrub_household(household).max(MIN_COST_BYTES)))
+        households.into_iter().all(|household| self.scrub_household(household, &mut pace))
     }
 
-    fn scrub_household(&self, household: Arc<Household>) -> u64 {
-        let files = PinnedFiles::new(household);
-        if files.household.state.lock().is_removed || self.is_damaged(files.household.id) {
-            return 0;
+    fn scrub_household(&self, household: Arc<Household>, pace: &mut impl FnMut(u64) -> bool) -> bool {
+        let is_skipped = || household.state.lock().is_removed || self.is_damaged(household.id);
+        if is_skipped() {
+            return true;
         }
-        if let Err(error) = self.verify_household(&files) {
-            tracing::warn!(household = %files.household.id, %error, "cannot verify the household's files");
+        // It pins nothing while it pauses, so a file may be deleted meanwhile. A failure is therefore confirmed.
+        let (log, mut is_running) = (household.state.lock().written.clone(), true);
+        let result = verify_in_steps(&self.get_household_directory(&household), &log, |byte_count| {
+            is_running = pace(byte_count.max(MIN_COST_BYTES));
+            is_running
+        });
+        if result.is_err() {
+            let files = PinnedFiles::new(household.clone());
+            if !is_skipped()
+                && let Err(error) = self.verify_household(&files)
+            {
+                tracing::warn!(household = %household.id, %error, "cannot verify the household's files");
+            }
         }
-        files.log.get_stored_bytes()
+        is_running
     }
 
     pub(crate) fn verify_household(&self, PinnedFiles { household, log }: &PinnedFiles) -> Result<()> {
@@ -84,27 +98,48 @@ fn iter_delays(delay: Duration, mut has_burst: impl FnMut() -> bool) -> impl Ite
 
 /// Reads every checksummed byte that `log` refers to.
 pub fn verify_files(directory: &Location, log: &LogState) -> Result<()> {
+    verify_in_steps(directory, log, |_| true)
+}
+
+/// Calls `pace` with the bytes of each step, and stops early if that returns `false`.
+fn verify_in_steps(directory: &Location, log: &LogState, mut pace: impl FnMut(u64) -> bool) -> Result<()> {
     let mut files = FileSet::new(directory.to_owned());
+    let mut end_step = |files: &mut FileSet, min_bytes| {
+        let byte_count = files.get_read_bytes();
+        byte_count < min_bytes || {
+            files.clear_cache();
+            pace(byte_count as u64)
+        }
+    };
     let manifest = Manifest::read(&mut files, log.manifest)?;
     for file in manifest.iter_files().chain(log.iter_tail_files()) {
         strip_file_header(&file.id.get_path(directory), &files.read_bytes(file.id, 0, FILE_HEADER_BYTES as usize)?)?;
     }
     for file in manifest.segments.iter().map(|segment| segment.file).chain(log.iter_tail_files()) {
-        let mut reader = FrameReader::new(file.id, FILE_HEADER_BYTES..file.length);
-        while let Some(frame) = reader.read_frame(&mut files)? {
-            if let LazyFrame::Record(mut record) = frame {
-                record.load_record(&mut files)?;
+        let mut reader = FrameReader::new(file.id, FILE_HEADER_BYTES..file.length).with_full_read();
+        while let Some((frame, bytes)) = reader.read_stored_frame(&mut files)? {
+            if let LazyFrame::Record(LazyRecord { location: Some(location), .. }) = frame {
+                location.verify_columns(&files, &bytes)?;
+            }
+            if !end_step(&mut files, STEP_BYTES) {
+                return Ok(());
             }
         }
     }
     for run in &manifest.runs {
-        let mut blocks: Vec<_> =
-            [run.actor_dictionary, run.live_positions].into_iter().chain(run.purgeable_tombstones).collect();
+        let mut blocks = Vec::new();
         for root in run.tables.iter().flatten() {
             blocks.extend(files.read_table_index(run.file.id, *root)?.iter_blocks());
         }
-        blocks.into_iter().try_for_each(|block| files.read_block(run.file.id, block).map(drop))?;
+        for block in blocks.into_iter().chain([run.actor_dictionary, run.summary]).chain(run.purgeable_tombstones) {
+            let bytes = files.read_bytes(run.file.id, block.offset, block.length as usize)?;
+            files.verify_block(run.file.id, block, &bytes)?;
+            if !end_step(&mut files, STEP_BYTES) {
+                return Ok(());
+            }
+        }
     }
+    end_step(&mut files, 0);
     Ok(())
 }
 

@@ -229,6 +229,34 @@ fn overwrites_that_nothing_reads_are_compacted() {
 }
 
 #[test]
+fn an_erase_copies_the_records_that_lost_no_write() {
+    let fixture = Fixture::new(build_manual_options());
+    let build_write = |number: u64| Write::put(format!("item/{number:04}"), generate_bytes(number, 100).repeat(3));
+    fixture.write_batch((0..2000).map(build_write));
+    let erase_item = |number| {
+        fixture.write_batch([Write::delete(build_write(number).key)]);
+        fixture.storage.compact_household(&fixture.get_household()).unwrap();
+        assert!(!fixture.contains_bytes(&generate_bytes(number, 100)[..32]));
+        fixture.get_household().lock().unwrap().read_records(0, usize::MAX).unwrap()
+    };
+    let (earlier, later) = (erase_item(0), erase_item(1000));
+    let changed = later.iter().filter(|record| !earlier.contains(record));
+    let changed_count: usize = changed.map(|record| record.batch.get_write_count()).sum();
+    assert!((1..100).contains(&changed_count), "{changed_count} writes were compressed again");
+}
+
+#[test]
+fn a_query_and_the_authority_read_at_the_same_time() {
+    let fixture = Fixture::new(build_tiny_options());
+    fixture.write_batch((0..30).map(|number| Write::put(format!("item/{number}"), "first")));
+    let household = fixture.get_household();
+    let mut query = household.lock_for_query().unwrap();
+    fixture.write_batch((0..30).map(|number| Write::put(format!("item/{number}"), "second")));
+    assert!(household.lock().unwrap().get_item("item/7").unwrap().iter_values().eq(["second"]));
+    assert!(query.get_item("item/7").unwrap().iter_values().eq(["first"]));
+}
+
+#[test]
 fn pages_show_the_writes_that_follow_their_read_ahead() {
     let (fixture, mut expected) = (Fixture::new(build_tiny_options()), MemoryLog::default());
     let write_items = |expected: &mut MemoryLog, writes| {

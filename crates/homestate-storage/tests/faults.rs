@@ -48,7 +48,7 @@ fn check_every_flipped_bit(has_user_index: bool) {
     let directory = TempDir::new().unwrap();
     let mut expected = create_indexed_household(directory.path(), has_user_index).1;
     let read_all = |log: &mut dyn LogSource| -> homestate_core::Result<_> {
-        let items = log.list_items("", None, usize::MAX)?;
+        let items = (log.get_item("a/1/0")?, log.list_items("", None, usize::MAX)?);
         Ok((items, log.read_records(0, usize::MAX)?, log.get_live_positions()?, log.get_actor_changes(0)?))
     };
     let expected_result = read_all(&mut expected).unwrap();

@@ -66,7 +66,13 @@ fn generate_write() -> impl Strategy<Value = Write> {
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
-    let writes = prop_oneof![6 => vec(generate_write(), 1..6), 1 => vec(generate_write(), 1..60)];
+    // As in a device's upload, few of these are system writes, so the record's header repeats them.
+    let upload = vec(generate_write(), 32..60).prop_map(|mut writes| {
+        let moved = writes.iter_mut().enumerate().filter(|(index, _)| index % 10 != 3);
+        moved.for_each(|(_, write)| write.key = write.key.replace("\0a/", "a/").replace("\0b", "b/"));
+        writes
+    });
+    let writes = prop_oneof![12 => vec(generate_write(), 1..6), 2 => vec(generate_write(), 1..60), 1 => upload];
     let append = (proptest::bool::weighted(0.2), proptest::bool::weighted(0.15), vec(writes, 1..4));
     prop_oneof![
         30 => append.prop_map(|(is_second, starts_epoch, batches)| {
@@ -214,7 +220,10 @@ impl Harness {
         let storage = self.storage.as_ref().unwrap();
         assert!(storage.list_households(SHARD).iter().eq(self.expected.keys()));
         for (id, expected) in &mut self.expected {
-            assert_logs_match(&mut storage.get_household(*id).unwrap().lock().unwrap(), expected, &list_keys());
+            let household = storage.get_household(*id).unwrap();
+            let reader =
+                if self.entries.len().is_multiple_of(3) { household.lock_for_query() } else { household.lock() };
+            assert_logs_match(&mut reader.unwrap(), expected, &list_keys());
         }
         assert!(storage.get_cache_bytes() <= self.options.cache_bytes);
         assert!(storage.get_open_file_count() <= self.options.max_open_files);

@@ -58,10 +58,12 @@ impl KeyColumn {
         (self.has_system_key || !is_system_key(prefix)) && memchr::memmem::find(&self.rows, prefix.as_bytes()).is_some()
     }
 
-    /// It decodes no detail, and so is several times faster than a pass over the entries.
-    pub fn compute_totals(&self) -> KeyTotals {
+    /// It decodes no detail, and so is several times faster than a pass over the entries. It calls `visit_key`
+    /// for each row.
+    pub fn compute_totals(&self, mut visit_key: impl FnMut(&[u8])) -> KeyTotals {
         let (mut totals, mut decoder) = (KeyTotals::default(), self.decode());
         while let Some(Row { key, detail, value_range, .. }) = decoder.find_row(&mut |_| true) {
+            visit_key(key);
             let write_bytes = (key.len() + value_range.len()) as u64;
             // The flags and each integer end with a byte below 0x80. Two integers precede the pairs for the versions.
             let superseded_count = detail.iter().filter(|byte| **byte < 0x80).count().saturating_sub(3) as u64 / 2;
@@ -235,6 +237,6 @@ mod tests {
             replaced_version_count: 3,
             replacement_bytes: 2 * 33 + 3,
         };
-        assert_eq!(encoder.finish().compute_totals(), expected);
+        assert_eq!(encoder.finish().compute_totals(|_| ()), expected);
     }
 }

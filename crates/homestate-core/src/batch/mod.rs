@@ -174,6 +174,17 @@ impl Batch {
         self.visit_writes(|_, _| Ok(()))
     }
 
+    /// Returns the indexes, the versions and the keys of the writes whose key bytes satisfy `is_match`.
+    pub fn select_keys(&self, is_match: impl FnMut(&[u8]) -> bool) -> (Vec<usize>, VersionColumn, KeyColumn) {
+        let (mut indexes, mut versions, mut keys) = <(Vec<_>, versions::VersionEncoder, keys::KeyEncoder)>::default();
+        for Entry { index, header, value_range } in find_entries(&self.versions, &self.keys, is_match) {
+            indexes.push(index);
+            versions.push(header.version, header.device);
+            keys.push(&header, value_range.len());
+        }
+        (indexes, versions.finish(), keys.finish())
+    }
+
     /// Returns a batch of the writes that `is_retained` selects, or `None` if there is none.
     pub fn filter(&self, mut is_retained: impl FnMut(&Entry<'_>) -> bool) -> Result<Option<Self>> {
         let mut builder = BatchBuilder::default();

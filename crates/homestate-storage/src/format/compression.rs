@@ -48,6 +48,10 @@ fn compress(plain: &[u8]) -> Option<Vec<u8>> {
     compressed.filter(|compressed| compressed.len() < plain.len() - plain.len() / 8)
 }
 
+pub fn is_compressed(stored: &[u8]) -> bool {
+    stored.first() == Some(&ZSTD_TAG)
+}
+
 /// Returns the bytes that [`Compression::encode`] stored. The caller has verified their checksum.
 pub fn decode_stored(stored: &Bytes) -> Option<Bytes> {
     let Some((&tag, mut body)) = stored.split_first() else { return Some(Bytes::new()) };

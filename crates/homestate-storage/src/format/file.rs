@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use homestate_fs::{File, Location, OpenMode};
+use homestate_fs::{AlignedBuffer, File, Location, MIN_DIRECT_BYTES, OpenMode, PAGE_BYTES};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ use crate::{
 };
 
 const MAX_OPEN_FILES_PER_HOUSEHOLD: usize = 16;
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const WRITE_BUFFER_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FileKind {
@@ -73,7 +73,7 @@ pub struct FileWriter {
     path: Location,
     file: File,
     /// The end of `extent`, not yet written.
-    buffer: Vec<u8>,
+    buffer: AlignedBuffer,
 }
 
 impl FileWriter {
@@ -81,7 +81,7 @@ impl FileWriter {
         let id = FileId::generate(directory, kind);
         let path = id.get_path(directory);
         let file = path.open_file(OpenMode::CreateNew).with_path(&path)?;
-        let mut writer = Self { extent: FileExtent { id, length: 0 }, path, file, buffer: Vec::new() };
+        let mut writer = Self { extent: FileExtent { id, length: 0 }, path, file, buffer: AlignedBuffer::default() };
         writer.write_bytes(&encode_file_header())?;
         Ok(writer)
     }
@@ -92,8 +92,11 @@ impl FileWriter {
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.extent.length += bytes.len() as u64;
-        self.buffer.extend_from_slice(bytes);
-        if self.buffer.len() >= WRITE_BUFFER_BYTES { self.flush() } else { Ok(()) }
+        self.buffer.append(|buffer| buffer.extend_from_slice(bytes));
+        match self.buffer.len() {
+            length @ WRITE_BUFFER_BYTES.. => self.write_prefix(length - length % PAGE_BYTES),
+            _ => Ok(()),
+        }
     }
 
     pub fn write_block(&mut self, bytes: &[u8], compression: Compression) -> Result<Block> {
@@ -109,8 +112,18 @@ impl FileWriter {
     }
 
     pub fn flush(&mut self) -> Result<()> {
-        self.file.write_all_at(&self.buffer, self.extent.length - self.buffer.len() as u64).with_path(&self.path)?;
-        self.buffer.clear();
+        self.write_prefix(self.buffer.len())
+    }
+
+    fn write_prefix(&mut self, length: usize) -> Result<()> {
+        let (bytes, offset) = (&self.buffer[..length], self.extent.length - self.buffer.len() as u64);
+        // An index is read in small blocks, through the page cache.
+        let result = match self.extent.id.kind {
+            FileKind::Log => self.file.write_uncached(bytes, offset),
+            FileKind::Index | FileKind::Manifest => self.file.write_all_at(bytes, offset),
+        };
+        result.with_path(&self.path)?;
+        self.buffer.remove_prefix(length);
         Ok(())
     }
 
@@ -167,13 +180,20 @@ impl FileSet {
             }
             let path = file.get_path(&self.directory);
             let descriptor = call_blocking(self.run_blocking, || path.open_file(OpenMode::Read));
-            self.descriptors.insert(file, descriptor.with_committed_path(&path)?);
+            let descriptor = descriptor.with_committed_path(&path)?;
+            // The kernel would take a pass over the headers for a pass over the values between them.
+            if file.kind == FileKind::Log {
+                descriptor.disable_read_ahead();
+            }
+            self.descriptors.insert(file, descriptor);
         }
         self.read_bytes += length;
-        match read_exact(&self.descriptors[&file], offset, length, self.run_blocking) {
-            Ok(bytes) => Ok(bytes.into()),
-            Err(error) => Err(error).with_committed_path(&file.get_path(&self.directory)),
-        }
+        let descriptor = &self.descriptors[&file];
+        let result = match file.kind == FileKind::Log && length >= MIN_DIRECT_BYTES {
+            true => call_blocking(self.run_blocking, || descriptor.read_uncached(offset, length)),
+            false => read_exact(descriptor, offset, length, self.run_blocking).map(Bytes::from),
+        };
+        result.or_else(|error| Err(error).with_committed_path(&file.get_path(&self.directory)))
     }
 
     pub fn verify_block(&self, file: FileId, block: Block, bytes: &[u8]) -> Result<()> {

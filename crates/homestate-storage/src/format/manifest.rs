@@ -15,7 +15,7 @@ use crate::{Result, StorageError, error::PathContext};
 
 const FORMAT_VERSION: u32 = 2;
 /// A reader that starts in the middle of a segment decodes at most about this much before its record.
-const SPAN_BYTES: u64 = 32 << 10;
+pub const SPAN_BYTES: u64 = 32 << 10;
 /// The approximate size of a write's version, lengths and detail.
 const WRITE_OVERHEAD_BYTES: u64 = 12;
 
@@ -180,8 +180,9 @@ pub struct Run {
     pub tables: [Option<Block>; 3],
     /// The actors that the key entries refer to by index, 8 bytes each.
     pub actor_dictionary: Block,
-    /// The bitmap of the whole household's live positions at `last_position`. Empty in a deferred run.
-    pub live_positions: Block,
+    /// The bitmap of the whole household's live positions at `last_position`. A deferred run instead has the key filter
+    /// of each record in its range.
+    pub summary: Block,
     /// The tombstones that could be purged at `last_position`, oldest first, if any.
     pub purgeable_tombstones: Option<Block>,
 }

@@ -5,7 +5,11 @@ pub mod catalog;
 pub mod compression;
 pub mod file;
 pub mod frame;
+pub mod frame_reader;
+pub mod key_filter;
+pub mod lazy_record;
 pub mod manifest;
+pub mod summary;
 pub mod table;
 pub mod tombstone_ages;
 

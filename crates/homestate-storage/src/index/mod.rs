@@ -124,6 +124,6 @@ pub fn encode_actor_value(entry: &ActorEntry, output: &mut Vec<u8>) {
 /// Returns the positions that are live at the end of the last of `runs`.
 pub fn read_live_positions(files: &mut FileSet, runs: &[Run]) -> Result<RoaringTreemap> {
     let Some(run) = runs.last() else { return Ok(RoaringTreemap::new()) };
-    let bytes = files.read_block(run.file.id, run.live_positions)?;
+    let bytes = files.read_block(run.file.id, run.summary)?;
     homestate_core::wire::decode_positions(&bytes).map_err(|error| files.build_corrupt(run.file.id, error))
 }

@@ -10,6 +10,9 @@ use smallvec::SmallVec;
 
 use crate::format::manifest::TableKind;
 
+/// Precedes a system version that is stored without its payload. Any other starts with its position, which is not 0.
+const NO_PAYLOAD_PREFIX: u8 = 0;
+
 pub type Versions = SmallVec<[StoredVersion; 1]>;
 
 #[derive(Clone, Debug)]
@@ -18,7 +21,8 @@ pub struct StoredVersion {
     pub position: Position,
     pub is_put: bool,
     pub value_length: u32,
-    /// The index holds it for system keys, so that the gate reads no segment.
+    /// The index holds it for system keys, so that the gate reads no segment. A deferred run lacks those of large
+    /// records, which every replica would have to decompress.
     pub payload: Option<Box<Payload>>,
 }
 
@@ -104,7 +108,6 @@ pub struct VersionEncoder {
 }
 
 impl VersionEncoder {
-    /// Every version of a system key must have its payload.
     pub fn encode(&mut self, kind: TableKind, versions: &[StoredVersion]) -> &[u8] {
         let output = &mut self.buffer;
         output.clear();
@@ -113,12 +116,14 @@ impl VersionEncoder {
                 self.dictionary.extend(actor.0.to_le_bytes());
                 self.dictionary.len() as u64 / 8 - 1
             });
+            if kind == TableKind::SystemKeys && stored.payload.is_none() {
+                output.push(NO_PAYLOAD_PREFIX);
+            }
             let length_and_flag = u64::from(stored.value_length) << 1 | u64::from(stored.is_put);
             for field in [stored.position, actor_index, stored.version.sequence, length_and_flag] {
                 varint::write_unsigned(output, field);
             }
-            if kind == TableKind::SystemKeys {
-                let payload = stored.payload.as_ref().expect("a system version is indexed with its payload");
+            if let (TableKind::SystemKeys, Some(payload)) = (kind, &stored.payload) {
                 for field in [payload.device.0, payload.read_position, payload.timestamp_ms as u64] {
                     varint::write_unsigned(output, field);
                 }
@@ -132,13 +137,15 @@ impl VersionEncoder {
 pub fn decode_versions(kind: TableKind, mut input: &[u8], dictionary: &[u8]) -> Option<Versions> {
     let mut versions = Versions::new();
     while !input.is_empty() {
+        let reference = input.strip_prefix(&[NO_PAYLOAD_PREFIX]);
+        input = reference.unwrap_or(input);
         let position = varint::read_unsigned(&mut input)?;
         let actor = ActorId(u64::from_le_bytes(*dictionary.as_chunks().0.get(varint::read_length(&mut input)?)?));
         let version = Version { actor, sequence: varint::read_unsigned(&mut input)? };
         let length_and_flag = varint::read_unsigned(&mut input)?;
         let value_length = (length_and_flag >> 1) as u32;
         let payload = match kind {
-            TableKind::SystemKeys => Some(Box::new(Payload {
+            TableKind::SystemKeys if reference.is_none() => Some(Box::new(Payload {
                 device: DeviceId(varint::read_unsigned(&mut input)?),
                 read_position: varint::read_unsigned(&mut input)?,
                 timestamp_ms: varint::read_unsigned(&mut input)? as i64,

@@ -2,6 +2,9 @@
 //!
 //! Liveness comes from the index's bitmap, never from the writes that the segments still hold, so
 //! dropping a write cannot revive one that it superseded.
+//!
+//! Compressing is most of the cost. So the output's records are small, and one that has lost no write is copied as it
+//! is stored, with its checksums.
 
 use homestate_core::{
     Position,
@@ -13,9 +16,11 @@ use roaring::RoaringTreemap;
 use crate::{
     Result, StorageOptions,
     format::{
+        FILE_HEADER_BYTES,
         compression::Compression,
         file::{FileKind, FileSet, FileWriter},
-        frame::{Frame, FrameReader},
+        frame::Frame,
+        frame_reader::{FrameReader, LazyFrame},
         manifest::Segment,
     },
 };
@@ -41,45 +46,50 @@ pub fn compact_segments(
         key_compression,
         builder: BatchBuilder::default(),
         positions: Vec::new(),
-        buffer: Vec::new(),
     };
     let mut last_dropped_position = 0;
     for segment in segments {
-        for span_index in 0..segment.spans.len() {
-            let reader = FrameReader::new(segment.file.id, segment.get_span_range(span_index)).with_full_read();
-            for mut lazy_record in reader.read_records(files)? {
-                let positions = &lazy_record.positions;
-                let live_count = positions.iter().filter(|position| live_positions.contains(*position)).count();
-                if live_count == 0 {
-                    last_dropped_position = positions.get_last();
-                    continue;
-                }
-                let is_large = lazy_record.get_raw_bytes() >= options.record_bytes as u64 / 2;
-                let record = lazy_record.load_record(files)?;
-                if is_large && live_count == record.batch.get_write_count() {
-                    writer.flush_builder()?;
-                    writer.write_record(record)?;
-                    continue;
-                }
-                let mut write_result = Ok(());
-                let visit_result = record.visit_writes(|position, entry, value| {
-                    if live_positions.contains(position) {
-                        writer.builder.push(&entry.header, value);
-                        writer.positions.push(position);
-                    } else {
-                        last_dropped_position = position;
-                    }
-                    if entry.header.ends_transaction {
-                        writer.builder.end_transaction();
-                        if writer.builder.get_raw_bytes() >= options.record_bytes && write_result.is_ok() {
-                            write_result = writer.flush_builder();
-                        }
-                    }
-                    Ok::<_, homestate_core::Error>(())
-                });
-                visit_result.map_err(|error| files.build_corrupt(segment.file.id, error))?;
-                write_result?;
+        let mut reader = FrameReader::new(segment.file.id, FILE_HEADER_BYTES..segment.file.length).with_full_read();
+        while let Some((frame, stored_bytes)) = reader.read_stored_frame(files)? {
+            let LazyFrame::Record(mut lazy_record) = frame else { continue };
+            let (first_position, last_position) = (lazy_record.positions.get_first(), lazy_record.positions.get_last());
+            let live_count = live_positions.rank(last_position) - live_positions.rank(first_position - 1);
+            if live_count == 0 {
+                last_dropped_position = last_position;
+                continue;
             }
+            let is_retained = live_count == lazy_record.versions.get_write_count() as u64
+                && lazy_record.estimate_raw_bytes() >= options.record_bytes as u64 / 2;
+            if is_retained && lazy_record.is_compacted(&stored_bytes) {
+                writer.flush_builder()?;
+                writer.write_frame(&stored_bytes, last_position)?;
+                continue;
+            }
+            lazy_record.decode_frame(files, &stored_bytes)?;
+            let record = lazy_record.load_record(files)?;
+            if is_retained {
+                writer.flush_builder()?;
+                writer.write_record(record)?;
+                continue;
+            }
+            let mut write_result = Ok(());
+            let visit_result = record.visit_writes(|position, entry, value| {
+                if live_positions.contains(position) {
+                    writer.builder.push(&entry.header, value);
+                    writer.positions.push(position);
+                } else {
+                    last_dropped_position = position;
+                }
+                if entry.header.ends_transaction {
+                    writer.builder.end_transaction();
+                    if writer.builder.get_raw_bytes() >= options.record_bytes && write_result.is_ok() {
+                        write_result = writer.flush_builder();
+                    }
+                }
+                Ok::<_, homestate_core::Error>(())
+            });
+            visit_result.map_err(|error| files.build_corrupt(segment.file.id, error))?;
+            write_result?;
         }
     }
     writer.flush_builder()?;
@@ -95,7 +105,6 @@ struct SegmentWriter {
     builder: BatchBuilder,
     /// The positions of the writes in `builder`.
     positions: Vec<Position>,
-    buffer: Vec<u8>,
 }
 
 impl SegmentWriter {
@@ -107,10 +116,14 @@ impl SegmentWriter {
     }
 
     fn write_record(&mut self, record: Record) -> Result<()> {
-        let last_position = record.positions.get_last();
-        self.buffer.clear();
-        Frame::Record(record).encode(&mut self.buffer, self.key_compression);
-        self.output.write_bytes(&self.buffer)?;
+        let (last_position, mut bytes) =
+            (record.positions.get_last(), Vec::with_capacity(record.batch.get_encoded_bytes()));
+        Frame::Record(record).encode(&mut bytes, None, self.key_compression);
+        self.write_frame(&bytes, last_position)
+    }
+
+    fn write_frame(&mut self, bytes: &[u8], last_position: Position) -> Result<()> {
+        self.output.write_bytes(bytes)?;
         self.segment.push_record(last_position, self.output.get_extent().length);
         Ok(())
     }

@@ -7,7 +7,7 @@
 use super::policy::{MAX_SUPERSEDED_SHARE, get_allowed_bytes};
 use crate::{
     Result, StorageOptions,
-    format::{file::FileSet, frame::LazyRecord, manifest::Deferred},
+    format::{file::FileSet, lazy_record::LazyRecord, manifest::Deferred},
     reader::LogCache,
 };
 

@@ -20,7 +20,7 @@ use crate::{
         IndexCursor, encode_actor_key, encode_actor_value,
         versions::{StoredVersion, VersionEncoder, Versions, is_absent},
     },
-    reader::LogCache,
+    reader::{LogCache, read_record_filters},
 };
 
 /// A run is merged into the new one unless it is this many times larger.
@@ -46,6 +46,10 @@ impl ChangedKeys {
         self.entries.push((start..self.key_bytes.len(), versions));
         self.system_key_count += usize::from(TableKind::for_key(key) == TableKind::SystemKeys);
     }
+
+    fn iter_system_versions(&mut self) -> impl Iterator<Item = &mut StoredVersion> {
+        self.entries[..self.system_key_count].iter_mut().flat_map(|(_, versions)| versions)
+    }
 }
 
 /// Returns the manifest of `log` with its tail as deferred segments. `cache` was loaded from `log`, with its totals.
@@ -61,7 +65,14 @@ pub fn index_system_keys(
     let complete_count = manifest.get_complete_runs().len();
     let retained_count =
         complete_count + count_retained_runs(&manifest.runs[complete_count..], changed.entries.len() as u64);
-    let (output, run) = write_run(cache, changed, &[], retained_count, options, Compression::Disabled)?;
+    let is_in_small_record = |stored: &&mut StoredVersion| {
+        let record = cache.tail.get(cache.find_tail_index(stored.position - 1));
+        record.is_some_and(|record| record.positions.get_first() <= stored.position && !record.has_summary())
+    };
+    let versions: Vec<_> = changed.iter_system_versions().filter(is_in_small_record).collect();
+    cache.load_payloads(versions.into_iter())?;
+    let filters = encode_record_filters(cache, retained_count)?;
+    let (output, run) = write_run(cache, changed, &filters, retained_count, options, Compression::Disabled)?;
     manifest.runs.truncate(retained_count);
     manifest.runs.push(Run { file: output.finish()?, ..run });
     manifest.deferred = Deferred {
@@ -70,6 +81,19 @@ pub fn index_system_keys(
         ..deferred
     };
     Ok(manifest)
+}
+
+/// Encodes the key filters of the deferred runs after the first `retained_count`, and those of the tail.
+fn encode_record_filters(cache: &mut LogCache, retained_count: usize) -> Result<Vec<u8>> {
+    let (mut filters, mut bytes) = (Vec::new(), Vec::new());
+    for run in &cache.manifest.runs[retained_count..] {
+        filters.extend(read_record_filters(&mut cache.files, run)?);
+    }
+    for record in &mut cache.tail {
+        filters.push((record.positions.get_first(), record.load_key_filter(&mut cache.files)?));
+    }
+    append_serialized(&mut bytes, &filters);
+    Ok(bytes)
 }
 
 /// Returns the manifest of `log` with its deferred segments and its tail indexed. `cache` was loaded from `log`.
@@ -85,6 +109,7 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
         update_counts(&mut manifest, key, &new_versions, 1);
         changed.push(key, new_versions);
     })?;
+    cache.load_payloads(changed.iter_system_versions())?;
     let change_count = changed.entries.len() as u64;
     let retained_count = if job == Job::Erase { 0 } else { count_retained_runs(&manifest.runs, change_count) };
     manifest.runs.truncate(retained_count);
@@ -112,14 +137,13 @@ pub fn index_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions
 /// Writes a run that replaces the runs of `cache` after the first `retained_count`. More blocks may follow it.
 fn write_run(
     cache: &mut LogCache,
-    mut changed: ChangedKeys,
-    live_positions: &[u8],
+    changed: ChangedKeys,
+    summary: &[u8],
     retained_count: usize,
     options: &StorageOptions,
     compression: Compression,
 ) -> Result<(FileWriter, Run)> {
-    let (system_entries, user_entries) = changed.entries.split_at_mut(changed.system_key_count);
-    cache.load_payloads(system_entries.iter_mut().flat_map(|(_, versions)| versions))?;
+    let (system_entries, user_entries) = changed.entries.split_at(changed.system_key_count);
     let merged_runs = cache.manifest.runs[retained_count..].to_vec();
     let mut writer = RunWriter {
         output: FileWriter::create(cache.files.get_directory(), FileKind::Index)?,
@@ -141,11 +165,10 @@ fn write_run(
     ];
     let RunWriter { mut output, encoder, entry_count, .. } = writer;
     let actor_dictionary = output.write_block(&encoder.dictionary, Compression::Disabled)?;
-    let live_positions = output.write_block(live_positions, Compression::Disabled)?;
+    let summary = output.write_block(summary, Compression::Disabled)?;
     output.flush()?;
     let (file, last_position) = (output.get_extent(), cache.head.position);
-    let run =
-        Run { file, last_position, entry_count, tables, actor_dictionary, live_positions, purgeable_tombstones: None };
+    let run = Run { file, last_position, entry_count, tables, actor_dictionary, summary, purgeable_tombstones: None };
     Ok((output, run))
 }
 

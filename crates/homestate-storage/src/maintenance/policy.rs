@@ -56,7 +56,7 @@ pub fn select_segments(manifest: &Manifest, options: &StorageOptions, erases_all
         .iter()
         .map(|segment| {
             let is_fragmented = segment.record_count >= options.max_tail_records / 4
-                && segment.file.length / segment.record_count < options.record_bytes as u64 / 32;
+                && segment.file.length / segment.record_count < options.record_bytes as u64 / 8;
             is_fragmented
                 || segment.get_superseded_share() > MAX_SUPERSEDED_SHARE
                 || (erases_all && segment.live_bytes < segment.raw_bytes)

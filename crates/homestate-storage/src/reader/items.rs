@@ -11,7 +11,7 @@ use homestate_core::{
 use super::{
     LogCache,
     log_cache::Columns,
-    overlay::KeyFilter,
+    overlay::KeyRange,
     read_ahead::{MAX_HOUSEHOLD_BYTES, ReadAhead, get_item_bytes},
 };
 use crate::{
@@ -23,10 +23,14 @@ use crate::{
 
 impl LogCache {
     pub(super) fn get_item(&mut self, key: &str) -> Result<Item> {
-        let (changes, mut cursor, files) = self.open_keys(KeyFilter::Key(key), BlockCaching::Enabled)?;
+        let (changes, mut cursor, files) = self.open_keys(KeyRange::Key(key), BlockCaching::Enabled)?;
         cursor.find_key(files, key.as_bytes())?;
         let mut versions = cursor.read_versions(files)?;
-        if let Some(change) = changes.get(key.as_bytes()) {
+        let change = changes.get(key.as_bytes()).cloned();
+        if !is_system_key(key) {
+            self.apply_deferred_writes(key, &mut versions)?;
+        }
+        if let Some(change) = change {
             change.apply_to(&mut versions);
         }
         self.load_payloads(versions.iter_mut())?;
@@ -82,7 +86,7 @@ impl LogCache {
         max_bytes: usize,
     ) -> Result<Vec<(String, Versions)>> {
         let start = after_key.map_or(prefix, |after_key| after_key.max(prefix));
-        let filter = KeyFilter::Prefix { prefix, start };
+        let filter = KeyRange::Prefix { prefix, start };
         let caching = if is_system_key(prefix) { BlockCaching::Enabled } else { BlockCaching::Disabled };
         let (all_changes, mut cursor, files) = self.open_keys(filter, caching)?;
         let mut changes = filter.iter_matches(&all_changes).peekable();

@@ -8,6 +8,7 @@ use super::{LogCache, log_cache::Columns, sorted_tail::SortedTail};
 use crate::{
     Result,
     format::{
+        lazy_record::KeyKinds,
         manifest::{Segment, TableKind},
         table::BlockCaching,
     },
@@ -29,7 +30,7 @@ impl LogCache {
     pub fn resolve_tail(&mut self, mut visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<RoaringTreemap> {
         self.load_deferred_records()?;
         let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::new());
-        self.resolve_keys(true, |key, old_versions, new_versions| {
+        self.resolve_keys(KeyKinds::All, |key, old_versions, new_versions| {
             removed_positions.extend(old_versions.iter().map(|stored| stored.position));
             added_positions.extend(new_versions.iter().map(|stored| stored.position));
             visit(key, old_versions, new_versions);
@@ -40,21 +41,15 @@ impl LogCache {
 
     /// As [`Self::resolve_tail`], for the system keys alone.
     pub fn resolve_system_keys(&mut self, visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<()> {
-        self.resolve_keys(false, visit)
+        self.resolve_keys(KeyKinds::System, visit)
     }
 
-    fn resolve_keys(
-        &mut self,
-        has_user_keys: bool,
-        mut visit: impl FnMut(&str, &[StoredVersion], Versions),
-    ) -> Result<()> {
+    fn resolve_keys(&mut self, kinds: KeyKinds, mut visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<()> {
         let (files, runs) = (&mut self.files, &self.manifest.runs);
-        for record in self.tail.iter_mut().filter(|record| has_user_keys || record.has_system_key) {
-            record.load_keys(files)?;
-        }
-        let tail = SortedTail::new(&self.tail, has_user_keys);
+        self.tail.iter_mut().try_for_each(|record| record.load_writes(files, kinds))?;
+        let tail = SortedTail::new(&self.tail, kinds);
         let mut system_cursor = IndexCursor::open(files, runs, TableKind::SystemKeys, BlockCaching::Disabled)?;
-        let user_runs = if has_user_keys { &runs[..] } else { &[] };
+        let user_runs = if kinds == KeyKinds::All { &runs[..] } else { &[] };
         let mut user_cursor = IndexCursor::open(files, user_runs, TableKind::UserKeys, BlockCaching::Disabled)?;
         for writes in tail.iter_keys() {
             let key = writes.clone().next().expect("a key has a write").key;
@@ -103,8 +98,9 @@ impl LogCache {
             return Ok(false);
         }
         let indexed_position = self.manifest.split_segments().0.last().map_or(0, Segment::get_last_position);
-        let (mut total_bytes, superseding_share) = self.sample_superseding_share(after.max(indexed_position))?;
-        let mut superseded_bytes = total_bytes * superseding_share;
+        let unindexed_after = after.max(indexed_position);
+        let (unindexed_bytes, max_superseding_share) = self.bound_superseding_share(unindexed_after)?;
+        let (mut total_bytes, mut superseded_bytes) = (unindexed_bytes, 0.0);
         if let Some((first_index, mut span_index)) = self.manifest.find_span(after + 1) {
             for segment in self.manifest.split_segments().0.iter().skip(first_index) {
                 let byte_count =
@@ -115,12 +111,25 @@ impl LogCache {
         }
         let max_share =
             if after < self.compaction_horizon { MAX_STAGED_SUPERSEDED_SHARE } else { MAX_SUPERSEDED_SHARE };
-        Ok(superseded_bytes > total_bytes * max_share)
+        let is_exceeded = |share: f64| superseded_bytes + unindexed_bytes * share > total_bytes * max_share;
+        Ok(is_exceeded(max_superseding_share) && is_exceeded(self.sample_superseding_share(unindexed_after)?))
     }
 
-    /// Returns the stored bytes of the records after `after`, and the share of their writes that supersede another one
-    /// of them.
-    fn sample_superseding_share(&mut self, after: Position) -> Result<(f64, f64)> {
+    /// Returns the stored bytes of the records after `after`, and the versions that they supersede for each write.
+    fn bound_superseding_share(&mut self, after: Position) -> Result<(f64, f64)> {
+        let (mut byte_count, mut write_count, mut superseded_count) = (0, 0, 0);
+        self.visit_records(after, Columns::Keys, |record, files| {
+            let totals = record.load_totals(files)?;
+            byte_count += record.get_column_bytes();
+            write_count += record.versions.get_write_count();
+            superseded_count += totals.deleted_version_count + totals.replaced_version_count;
+            Ok(true)
+        })?;
+        Ok((byte_count as f64, superseded_count as f64 / write_count.max(1) as f64))
+    }
+
+    /// Returns the share of the writes after `after` that supersede another one of them.
+    fn sample_superseding_share(&mut self, after: Position) -> Result<f64> {
         let segments = &self.manifest.segments[self.manifest.find_segment(after + 1)..];
         let record_count = segments.iter().map(|segment| segment.record_count as usize).sum::<usize>()
             + (self.tail.len() - self.find_tail_index(after));
@@ -128,12 +137,11 @@ impl LogCache {
         let position_step =
             (self.head.position.saturating_sub(after) / (record_step * SAMPLED_WRITE_COUNT) as u64).max(1);
         let mut first_sequences = FxHashMap::<ActorId, u64>::default();
-        let (mut record_index, mut byte_count, mut sample_count, mut superseding_count) = (0, 0, 0u32, 0u32);
+        let (mut record_index, mut sample_count, mut superseding_count) = (0, 0u32, 0u32);
         self.visit_records(after, Columns::Keys, |record, files| {
             for range in record.versions.get_actors() {
                 first_sequences.entry(range.actor).or_insert(range.first_sequence);
             }
-            byte_count += record.get_column_bytes();
             record_index += 1;
             if (record_index - 1) % record_step != 0 {
                 return Ok(true);
@@ -154,7 +162,7 @@ impl LogCache {
             }
             Ok(true)
         })?;
-        Ok((byte_count as f64, f64::from(superseding_count) / f64::from(sample_count.max(1))))
+        Ok(f64::from(superseding_count) / f64::from(sample_count.max(1)))
     }
 }
 

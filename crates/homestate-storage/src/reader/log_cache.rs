@@ -15,8 +15,10 @@ use crate::{
         FILE_HEADER_BYTES,
         catalog::LogState,
         file::{FileExtent, FileSet},
-        frame::{Frame, FrameReader, LazyFrame, LazyRecord},
-        manifest::{Deferred, Manifest, Segment, TableKind},
+        frame::Frame,
+        frame_reader::{FrameReader, LazyFrame},
+        lazy_record::LazyRecord,
+        manifest::{Manifest, SPAN_BYTES, TableKind},
         table::BlockCaching,
     },
     index::{IndexCursor, encode_actor_key, versions::Payload},
@@ -24,6 +26,8 @@ use crate::{
 
 /// Above this size, whatever a household has cached apart from its tail's keys is dropped.
 const MAX_TRANSIENT_BYTES: usize = 4 << 20;
+/// A reader that passes over consecutive spans reads about this much at once.
+const SEQUENTIAL_READ_BYTES: u64 = 256 << 10;
 const RECENT_RECORD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,13 +50,13 @@ pub struct LogCache {
     pub tail_actors: FxHashMap<ActorId, ActorEntry>,
     /// The frames that `tail` reflects, whether they came from a file or from memory.
     pub tail_frame_count: u64,
-    tail_bytes: usize,
+    pub(super) tail_bytes: usize,
     /// The uncompressed size of `tail`.
     pub(super) tail_raw_bytes: u64,
     /// How far the tail files were read: file index, offset, and frames before it.
     tail_read_cursor: (usize, u64, u64),
 
-    /// Whether [`Self::load_deferred_records`] was called, and whether it found any. The reader resets it.
+    /// Whether a user key was read, and whether any were deferred then. The reader resets it.
     pub(super) user_key_read: Option<bool>,
     pub(super) read_ahead: ReadAhead,
     pub(super) system_overlay: Overlay,
@@ -61,7 +65,9 @@ pub struct LogCache {
     pub(super) payloads: FxHashMap<Position, Payload>,
     /// The memory of `payloads` and `spans` beyond the bytes read from files.
     pub(super) decoded_bytes: usize,
-    spans: FxHashMap<(usize, usize), Vec<LazyRecord>>,
+    pub(super) spans: FxHashMap<(usize, usize), Vec<LazyRecord>>,
+    /// The segment and span indexes that follow the last spans that were read.
+    next_span: Option<(usize, usize)>,
 }
 
 impl LogCache {
@@ -90,6 +96,7 @@ impl LogCache {
             payloads: FxHashMap::default(),
             decoded_bytes: 0,
             spans: FxHashMap::default(),
+            next_span: None,
         };
         cache.read_tail(log)?;
         Ok(cache)
@@ -109,31 +116,6 @@ impl LogCache {
             }
             self.tail_read_cursor = (file_index, tail.file.length.max(FILE_HEADER_BYTES), frame_count);
         }
-        Ok(())
-    }
-
-    /// Moves the deferred segments from the manifest to the start of the tail, so that the runs that remain and the
-    /// tail have every user key.
-    pub fn load_deferred_records(&mut self) -> Result<()> {
-        let has_deferred = self.manifest.deferred.run_count > 0;
-        *self.user_key_read.get_or_insert_default() |= has_deferred;
-        if !has_deferred {
-            return Ok(());
-        }
-        let run_count = self.manifest.get_complete_runs().len();
-        let (actors, mut records) = (self.list_actors(run_count)?, Vec::new());
-        let (indexed_segments, deferred_segments) = self.manifest.split_segments();
-        for Segment { file, .. } in deferred_segments {
-            records.extend(FrameReader::new(file.id, FILE_HEADER_BYTES..file.length).read_records(&mut self.files)?);
-        }
-        self.manifest.segments.truncate(indexed_segments.len());
-        self.manifest.runs.truncate(run_count);
-        self.tail_raw_bytes += self.manifest.deferred.raw_bytes;
-        self.manifest.deferred = Deferred::default();
-        self.tail_actors.extend(actors.into_iter().map(|entry| (entry.actor, entry)));
-        self.tail_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
-        self.tail.splice(..0, records);
-        (self.system_overlay, self.user_overlay, self.spans) = Default::default();
         Ok(())
     }
 
@@ -198,19 +180,35 @@ impl LogCache {
             None => &mut self.tail,
             Some((segment_index, span_index)) => {
                 if !self.spans.contains_key(&(segment_index, span_index)) {
-                    self.trim_transient();
-                    let segment = &self.manifest.segments[segment_index];
-                    let reader = FrameReader::new(segment.file.id, segment.get_span_range(span_index));
-                    let reader = if columns == Columns::All { reader.with_full_read() } else { reader };
-                    let records = reader.read_records(&mut self.files)?;
-                    self.decoded_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
-                    self.spans.insert((segment_index, span_index), records);
+                    self.load_spans(segment_index, span_index, columns)?;
                 }
                 self.spans.entry((segment_index, span_index)).or_default()
             }
         };
         let index = count_records_before(records, position);
         Ok(records.get_mut(index).map(|record| (record, &mut self.files)))
+    }
+
+    /// Loads one span or, if it follows the previous ones, several.
+    fn load_spans(&mut self, segment_index: usize, first_index: usize, columns: Columns) -> Result<()> {
+        self.trim_transient();
+        let segment = &self.manifest.segments[segment_index];
+        let first_range = segment.get_span_range(first_index);
+        // Only a span of one large record has enough values to be worth skipping.
+        let is_full = columns == Columns::All || first_range.end - first_range.start <= 2 * SPAN_BYTES;
+        let is_sequential = is_full && self.next_span == Some((segment_index, first_index));
+        let max_offset = first_range.start + if is_sequential { SEQUENTIAL_READ_BYTES } else { 0 };
+        let end_index = segment.spans.partition_point(|span| span.end_offset <= max_offset).max(first_index + 1);
+        let reader = FrameReader::new(segment.file.id, first_range.start..segment.spans[end_index - 1].end_offset);
+        let records = if is_full { reader.with_full_read() } else { reader }.read_records(&mut self.files)?;
+        self.decoded_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
+        let mut records = records.into_iter().peekable();
+        for (span, span_index) in segment.spans[first_index..end_index].iter().zip(first_index..) {
+            let is_within = |record: &LazyRecord| record.positions.get_last() <= span.last_position;
+            self.spans.insert((segment_index, span_index), std::iter::from_fn(|| records.next_if(is_within)).collect());
+        }
+        self.next_span = Some((segment_index, end_index));
+        Ok(())
     }
 
     /// Calls `visit` with each record that has a position greater than `after`, until it returns

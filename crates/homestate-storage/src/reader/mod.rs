@@ -1,5 +1,6 @@
 //! Reads one household through the core's storage traits.
 
+mod deferred;
 mod items;
 mod liveness;
 mod log_cache;
@@ -24,9 +25,13 @@ use parking_lot::MutexGuard;
 use roaring::RoaringTreemap;
 
 use self::log_cache::Columns;
-pub(crate) use self::log_cache::LogCache;
+pub(crate) use self::{deferred::read_record_filters, log_cache::LogCache};
 use crate::{
-    Result, StorageError, blocking::call_blocking, cache::CacheSlot, household::Household, maintenance::Job,
+    Result, StorageError,
+    blocking::call_blocking,
+    cache::{CacheKind, CacheSlot},
+    household::Household,
+    maintenance::Job,
     storage::Node,
 };
 
@@ -56,7 +61,7 @@ impl HouseholdHandle {
 
     /// Reports whether `lock` would return without I/O and without waiting for another reader.
     pub fn is_cached(&self) -> bool {
-        let Some(slot) = self.household.cache.try_lock() else { return false };
+        let Some(slot) = self.household.caches[CacheKind::Authority as usize].try_lock() else { return false };
         let written = &self.household.state.lock().written;
         slot.log.as_ref().is_some_and(|log| {
             log.manifest_file == written.manifest && log.tail_frame_count >= written.get_tail_frame_count()
@@ -65,11 +70,20 @@ impl HouseholdHandle {
 
     /// Returns a view of everything applied so far, which later appends do not change.
     ///
-    /// It excludes other readers of this household, but never `apply`. It may read from disk.
+    /// It excludes the other callers for this household, but never `apply`. It may read from disk.
     pub fn lock(&self) -> Result<HouseholdReader<'_>> {
-        let cache = &self.household.cache;
+        self.lock_cache(CacheKind::Authority)
+    }
+
+    /// As [`Self::lock`], for reads that may take long. Neither waits for the other.
+    pub fn lock_for_query(&self) -> Result<HouseholdReader<'_>> {
+        self.lock_cache(CacheKind::Query)
+    }
+
+    fn lock_cache(&self, kind: CacheKind) -> Result<HouseholdReader<'_>> {
+        let cache = &self.household.caches[kind as usize];
         let slot = cache.try_lock().unwrap_or_else(|| call_blocking(self.node.options.run_blocking, || cache.lock()));
-        let mut reader = HouseholdReader { handle: self, slot };
+        let mut reader = HouseholdReader { handle: self, kind, slot };
         if let Err(error) = self.refresh_cache(&mut reader.slot) {
             reader.slot.log = None;
             return Err(self.node.report_error(self.get_id(), error));
@@ -111,12 +125,13 @@ impl HouseholdHandle {
 /// A consistent view of one household.
 pub struct HouseholdReader<'a> {
     handle: &'a HouseholdHandle,
+    kind: CacheKind,
     slot: MutexGuard<'a, CacheSlot>,
 }
 
 impl Drop for HouseholdReader<'_> {
     fn drop(&mut self) {
-        self.handle.node.cache_budget.release_slot(&self.handle.household, &mut self.slot);
+        self.handle.node.cache_budget.release_slot(&self.handle.household, self.kind, &mut self.slot);
     }
 }
 

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::LogCache;
 use crate::{
     Result,
-    format::{file::FileSet, manifest::TableKind, table::BlockCaching},
+    format::{file::FileSet, key_filter::KeyHash, lazy_record::KeyKinds, manifest::TableKind, table::BlockCaching},
     index::{IndexCursor, versions::KeyChange},
 };
 
@@ -43,7 +43,7 @@ impl Overlay {
 }
 
 #[derive(Clone, Copy)]
-pub enum KeyFilter<'a> {
+pub enum KeyRange<'a> {
     Key(&'a str),
     /// The keys under `prefix` that are at least `start`.
     Prefix {
@@ -52,7 +52,7 @@ pub enum KeyFilter<'a> {
     },
 }
 
-impl<'a> KeyFilter<'a> {
+impl<'a> KeyRange<'a> {
     pub fn iter_matches(self, changes: &'a KeyChanges) -> impl Iterator<Item = (&'a Key, &'a KeyChange)> {
         let (Self::Key(start) | Self::Prefix { start, .. }) = self;
         let range = changes.range::<[u8], _>((Bound::Included(start.as_bytes()), Bound::Unbounded));
@@ -69,19 +69,20 @@ impl<'a> KeyFilter<'a> {
 
 impl LogCache {
     /// Returns a map that has all of the tail's changes to the keys that `filter` selects, and a
-    /// cursor over the index that they apply to.
+    /// cursor over the index that they apply to. For one user key, the deferred writes come between the two.
     pub(super) fn open_keys(
         &mut self,
-        filter: KeyFilter<'_>,
+        filter: KeyRange<'_>,
         caching: BlockCaching,
     ) -> Result<(Cow<'_, KeyChanges>, IndexCursor, &mut FileSet)> {
-        let (KeyFilter::Key(name) | KeyFilter::Prefix { prefix: name, .. }) = filter;
+        let (KeyRange::Key(name) | KeyRange::Prefix { prefix: name, .. }) = filter;
         let kind = TableKind::for_key(name);
-        if kind == TableKind::UserKeys {
+        let hash = if let KeyRange::Key(key) = filter { Some(KeyHash::new(key.as_bytes())) } else { None };
+        if kind == TableKind::UserKeys && hash.is_none() {
             self.load_deferred_records()?;
         }
         // A scan for a page would collect most of the keys, which is as much work as folding them.
-        let is_page = matches!(filter, KeyFilter::Prefix { prefix, start } if prefix.is_empty() || start != prefix);
+        let is_page = matches!(filter, KeyRange::Prefix { prefix, start } if prefix.is_empty() || start != prefix);
         self.update_overlay(kind, !is_page)?;
         let files = &mut self.files;
         let cursor = IndexCursor::open(files, &self.manifest.runs, kind, caching)?;
@@ -92,7 +93,7 @@ impl LogCache {
         let folded_changes = filter.iter_matches(&overlay.changes);
         let mut changes: KeyChanges = folded_changes.map(|(key, change)| (key.clone(), change.clone())).collect();
         for record in &mut self.tail[overlay.record_count..] {
-            if record.load_keys(files)?.may_contain(name) {
+            if hash.is_none_or(|hash| record.may_contain(hash)) && record.load_keys(files)?.may_contain(name) {
                 for (position, entry) in record.find_entries(|_, key| filter.matches(key)) {
                     get_or_insert_change(&mut changes, entry.header.key).push(position, &entry);
                 }
@@ -115,14 +116,13 @@ impl LogCache {
             }
             overlay.scan_cost = 0;
         }
+        let kinds = if is_system { KeyKinds::System } else { KeyKinds::User };
         for record in records {
-            if record.has_system_key || !is_system {
-                record.load_keys(&mut self.files)?;
-                for (position, entry) in record.find_entries(|_, key| (key.first() == Some(&0)) == is_system) {
-                    let key_count = overlay.changes.len();
-                    get_or_insert_change(&mut overlay.changes, entry.header.key).push(position, &entry);
-                    overlay.key_bytes += (overlay.changes.len() - key_count) * entry.header.key.len();
-                }
+            record.load_writes(&mut self.files, kinds)?;
+            for (position, entry) in record.iter_writes(kinds) {
+                let key_count = overlay.changes.len();
+                get_or_insert_change(&mut overlay.changes, entry.header.key).push(position, &entry);
+                overlay.key_bytes += (overlay.changes.len() - key_count) * entry.header.key.len();
             }
             overlay.record_count += 1;
         }

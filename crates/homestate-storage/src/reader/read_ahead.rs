@@ -10,7 +10,7 @@ use crate::index::versions::{Payload, StoredVersion, Versions};
 
 const GROWTH_FACTOR: usize = 8;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
-/// Filling a window may decompress the whole household while its gate waits, so a larger one gets none.
+/// Filling a window may decompress the whole household while other queries wait, so a larger one gets none.
 pub const MAX_HOUSEHOLD_BYTES: u64 = 16 * MAX_WINDOW_BYTES as u64;
 
 #[derive(Default)]

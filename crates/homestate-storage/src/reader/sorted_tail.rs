@@ -2,7 +2,10 @@
 
 use homestate_core::Version;
 
-use crate::{format::frame::LazyRecord, index::versions::WriteSummary};
+use crate::{
+    format::lazy_record::{KeyKinds, LazyRecord},
+    index::versions::WriteSummary,
+};
 
 /// A sort key is this many bytes of a write's key, their count, and the write's index.
 const CHUNK_BYTES: usize = 11;
@@ -23,13 +26,13 @@ pub struct TailWrite<'a> {
 }
 
 impl<'a> SortedTail<'a> {
-    /// The keys of `records` must be loaded. Without `has_user_keys`, only those of the records with system keys.
-    pub fn new(records: &'a [LazyRecord], has_user_keys: bool) -> Self {
+    /// The writes of `kinds` must be loaded.
+    pub fn new(records: &'a [LazyRecord], kinds: KeyKinds) -> Self {
         let write_count = records.iter().map(|record| record.versions.get_write_count()).sum();
         let (mut writes, mut superseded) =
-            (Vec::with_capacity(if has_user_keys { write_count } else { 0 }), Vec::new());
-        for record in records.iter().filter(|record| has_user_keys || record.has_system_key) {
-            for (position, entry) in record.find_entries(move |_, key| has_user_keys || key.first() == Some(&0)) {
+            (Vec::with_capacity(if kinds == KeyKinds::All { write_count } else { 0 }), Vec::new());
+        for record in records {
+            for (position, entry) in record.iter_writes(kinds) {
                 let start = superseded.len() as u32;
                 superseded.extend_from_slice(&entry.header.supersedes);
                 let (key, summary) = (entry.header.key, WriteSummary::new(position, &entry));

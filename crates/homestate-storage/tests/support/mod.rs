@@ -154,9 +154,12 @@ pub fn assert_logs_match(actual: &mut dyn HouseholdLog, expected: &mut MemoryLog
     assert_eq!(actual.get_knowledge(), expected.get_knowledge());
     assert_eq!(actual.get_epochs(), expected.get_epochs());
     let live_positions = expected.get_live_positions().unwrap();
-    assert_eq!(actual.get_live_positions().unwrap(), live_positions);
-    for key in keys {
-        assert_eq!(actual.get_item(key), expected.get_item(key), "key {key:?}");
+    // Reading the live positions loads the deferred records, so the items are read in both ways.
+    for _ in 0..2 {
+        for key in keys {
+            assert_eq!(actual.get_item(key), expected.get_item(key), "key {key:?}");
+        }
+        assert_eq!(actual.get_live_positions().unwrap(), live_positions);
     }
     let after_keys = [None, keys.first(), keys.get(keys.len() / 2), keys.last()];
     for (index, prefix) in ["", "a/", "b/1", "\0", "\0a/", "missing"].into_iter().enumerate() {

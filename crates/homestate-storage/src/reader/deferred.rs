@@ -1,0 +1,76 @@
+//! Reads the user keys of the deferred segments, which no run has.
+
+use homestate_core::Position;
+
+use super::{LogCache, log_cache::Columns};
+use crate::{
+    Result,
+    format::{
+        FILE_HEADER_BYTES,
+        file::FileSet,
+        frame_reader::FrameReader,
+        key_filter::{KeyFilter, KeyHash},
+        lazy_record::LazyRecord,
+        manifest::{Deferred, Run, Segment},
+    },
+    index::versions::{Versions, WriteSummary},
+};
+
+/// A deferred record's first position, and its user keys. A deferred run has a sequence of these.
+pub type RecordFilter = (Position, KeyFilter);
+
+pub fn read_record_filters(files: &mut FileSet, run: &Run) -> Result<Vec<RecordFilter>> {
+    let bytes = files.read_cached_block(run.file.id, run.summary)?;
+    let filters = homestate_core::shared_bytes::with_source(&bytes, |bytes| postcard::from_bytes(bytes));
+    filters.map_err(|error| files.build_corrupt(run.file.id, error))
+}
+
+impl LogCache {
+    /// Applies the deferred writes to `key` to its `versions`. It reads only the records whose filters match.
+    pub(super) fn apply_deferred_writes(&mut self, key: &str, versions: &mut Versions) -> Result<()> {
+        self.record_user_key_read();
+        let (hash, mut positions) = (KeyHash::new(key.as_bytes()), Vec::new());
+        for run in &self.manifest.runs[self.manifest.get_complete_runs().len()..] {
+            let filters = read_record_filters(&mut self.files, run)?.into_iter();
+            positions.extend(filters.filter(|(_, filter)| filter.may_contain(hash)).map(|(position, _)| position));
+        }
+        for position in positions {
+            let Some((record, files)) = self.find_record(position, Columns::Keys)? else { continue };
+            record.load_keys(files)?;
+            for (position, entry) in record.find_entries(|_, other| other == key.as_bytes()) {
+                WriteSummary::new(position, &entry).apply_to(&entry.header.supersedes, versions, |_| ());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether there are deferred writes.
+    fn record_user_key_read(&mut self) -> bool {
+        let has_deferred = self.manifest.deferred.run_count > 0;
+        *self.user_key_read.get_or_insert_default() |= has_deferred;
+        has_deferred
+    }
+
+    /// Moves the deferred segments from the manifest to the start of the tail, so that the runs that remain and the
+    /// tail have every user key.
+    pub fn load_deferred_records(&mut self) -> Result<()> {
+        if !self.record_user_key_read() {
+            return Ok(());
+        }
+        let run_count = self.manifest.get_complete_runs().len();
+        let (actors, mut records) = (self.list_actors(run_count)?, Vec::new());
+        let (indexed_segments, deferred_segments) = self.manifest.split_segments();
+        for Segment { file, .. } in deferred_segments {
+            records.extend(FrameReader::new(file.id, FILE_HEADER_BYTES..file.length).read_records(&mut self.files)?);
+        }
+        self.manifest.segments.truncate(indexed_segments.len());
+        self.manifest.runs.truncate(run_count);
+        self.tail_raw_bytes += self.manifest.deferred.raw_bytes;
+        self.manifest.deferred = Deferred::default();
+        self.tail_actors.extend(actors.into_iter().map(|entry| (entry.actor, entry)));
+        self.tail_bytes += records.iter().map(LazyRecord::get_retained_bytes).sum::<usize>();
+        self.tail.splice(..0, records);
+        (self.system_overlay, self.user_overlay, self.spans) = Default::default();
+        Ok(())
+    }
+}

@@ -3,22 +3,24 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, Weak, atomic::Ordering},
 };
 
+use homestate_core::HouseholdId;
 use homestate_fs::AlignedBuffer;
+use rustc_hash::FxHashSet;
 
 use crate::{
     Result, StorageError,
     error::PathContext,
     format::{
-        catalog::{Catalog, ShardEntry, TailFile},
+        catalog::{ShardUpdate, TailFile},
+        catalog_file::CatalogFile,
         frame::Frame,
     },
-    household::{Household, list_files},
+    household::{Household, PendingWrite, list_files},
     maintenance::{Job, is_indexing_due},
-    shard_record::ShardRecord,
-    storage::{Node, Shard},
+    storage::{Node, Shard, ShardState},
     writeback::UnsyncedPaths,
 };
 
@@ -26,6 +28,10 @@ use crate::{
 #[derive(Default)]
 pub struct Writer {
     pub unsynced_paths: UnsyncedPaths,
+    /// With the shards that it has. `None` if the next checkpoint must write a whole catalog.
+    pub catalog: Option<(CatalogFile, Vec<Weak<Shard>>)>,
+    /// The households whose entries in the catalog may be outdated.
+    changed_households: BTreeSet<HouseholdId>,
     /// The households whose directories may hold files that the next catalog does not name.
     cleanup_queue: Vec<Arc<Household>>,
     buffer: AlignedBuffer,
@@ -42,79 +48,109 @@ impl Node {
     pub(crate) fn flush(&self) -> Result<()> {
         let mut writer = self.writer.lock();
         writer.cleanup_queue.extend(self.take_removed_households());
-        self.list_shards().iter().try_for_each(|(_, shard)| self.flush_shard(&mut writer, shard).map(drop))
+        self.list_shards().iter().try_for_each(|(_, shard)| self.flush_shard(&mut writer, shard, |_, _| ()))
     }
 
-    /// Writes the shard's buffered records. Returns a Raft index, the shard's record at it, and the households,
-    /// whose written state is exactly that of the index for as long as the caller holds the writer lock.
-    pub(crate) fn flush_shard(
+    /// Writes the shard's buffered records, through the Raft index at which it calls `capture` with the shard and the
+    /// node's changed households. Their written state is that of the index while the caller holds the writer lock.
+    pub(crate) fn flush_shard<T>(
         &self,
         writer: &mut Writer,
         shard: &Shard,
-    ) -> Result<(u64, ShardRecord, Vec<Arc<Household>>)> {
-        let state = shard.state.lock();
-        let (applied_index, households) = (state.applied_index, state.households.values().cloned().collect::<Vec<_>>());
+        capture: impl FnOnce(&mut ShardState, &BTreeSet<HouseholdId>) -> T,
+    ) -> Result<T> {
+        let mut state = shard.state.lock();
+        let ids = std::mem::take(&mut state.changed_households);
+        let households = ids.iter().filter_map(|id| state.households.get(id));
         let writes: Vec<_> = households
-            .iter()
-            .filter_map(|household| Some((household, household.state.lock().capture_pending()?)))
+            .filter_map(|household| Some((household.clone(), household.state.lock().capture_pending()?)))
             .collect();
-        let record = state.record.clone();
+        writer.changed_households.extend(&ids);
+        let captured = capture(&mut state, &writer.changed_households);
         drop(state);
-
-        for (household, write) in writes {
-            let Writer { buffer, unsynced_paths, .. } = writer;
-            let mut write_pending =
-                || household.write_pending(&self.households_directory, &write, buffer, unsynced_paths);
-            match write_pending() {
-                // A new tail file takes the records, so that a damaged household delays no checkpoint.
-                Err(error @ StorageError::Corrupt { .. }) => {
-                    self.report_error(household.id, error);
-                    household.state.lock().written.tail.push(TailFile::generate(&self.directory));
-                    write_pending()?;
-                }
-                result => result?,
-            }
-            self.signals.release_buffer(write.frames.iter().map(Frame::get_memory_bytes).sum());
-            if is_indexing_due(&household.state.lock().written, &self.options) {
-                self.signals.queue_job(household, Job::Index);
-            }
+        let result =
+            writes.into_iter().try_for_each(|(household, write)| self.write_household(writer, &household, write));
+        if result.is_err() {
+            shard.state.lock().changed_households.extend(ids);
         }
-        Ok((applied_index, record, households))
+        result.map(|()| captured)
+    }
+
+    fn write_household(&self, writer: &mut Writer, household: &Arc<Household>, write: PendingWrite) -> Result<()> {
+        let Writer { buffer, unsynced_paths, .. } = writer;
+        let mut write_pending = || household.write_pending(&self.households_directory, &write, buffer, unsynced_paths);
+        match write_pending() {
+            // A new tail file takes the records, so that a damaged household delays no checkpoint.
+            Err(error @ StorageError::Corrupt { .. }) => {
+                self.report_error(household.id, error);
+                household.state.lock().written.tail.push(TailFile::generate(&self.directory));
+                write_pending()?;
+            }
+            result => result?,
+        }
+        self.signals.release_buffer(write.frames.iter().map(Frame::get_memory_bytes).sum());
+        if is_indexing_due(&household.state.lock().written, &self.options) {
+            self.signals.queue_job(household, Job::Index);
+        }
+        Ok(())
+    }
+
+    /// Flushes the shard, and returns what the catalog lacks of it or, if `is_whole`, everything.
+    fn prepare_update(&self, writer: &mut Writer, number: u32, shard: &Shard, is_whole: bool) -> Result<ShardUpdate> {
+        let (update, households) = self.flush_shard(writer, shard, |state, changed_households| {
+            let has_record = std::mem::take(&mut state.is_record_changed) || is_whole;
+            let (applied_index, record) = (state.applied_index, has_record.then(|| state.record.clone()));
+            let mut update = ShardUpdate { shard: number, applied_index, record, ..ShardUpdate::default() };
+            if is_whole {
+                return (update, Vec::from_iter(state.households.values().cloned()));
+            }
+            let [first, last] = [0, u64::MAX].map(|suffix| HouseholdId { shard: number, suffix });
+            let mut households = Vec::new();
+            for id in changed_households.range(first..=last) {
+                match state.households.get(id) {
+                    Some(household) => households.push(household.clone()),
+                    None => update.removed_households.push(*id),
+                }
+            }
+            (update, households)
+        })?;
+        Ok(ShardUpdate { households: households.iter().map(|household| household.get_entry()).collect(), ..update })
     }
 
     pub(crate) fn checkpoint(&self) -> Result<()> {
-        let mut writer = self.writer.lock();
+        let writer = &mut *self.writer.lock();
         let change_count = self.change_count.load(Ordering::SeqCst);
         if change_count == self.committed_change_count.load(Ordering::SeqCst) {
             return Ok(());
         }
         // A household is listed here only after it has left its shard, so the catalog lacks it.
         writer.cleanup_queue.extend(self.take_removed_households());
-        let (shards, mut catalog) = (self.list_shards(), Catalog::default());
-        for (number, shard) in &shards {
-            let (applied_index, record, households) = self.flush_shard(&mut writer, shard)?;
-            let households = households.iter().map(|household| household.get_entry()).collect();
-            catalog.shards.push(ShardEntry { shard: *number, applied_index, households, record });
-        }
+        writer.changed_households.extend(writer.cleanup_queue.iter().map(|household| household.id));
+        let shards = self.list_shards();
+        let references: Vec<_> = shards.iter().map(|(_, shard)| Arc::downgrade(shard)).collect();
+        // It is put back only on success, so the checkpoint after a failed one writes a whole catalog.
+        let file = writer.catalog.take().filter(|(file, previous)| {
+            !file.is_rewrite_due() && previous.iter().map(Weak::as_ptr).eq(references.iter().map(Weak::as_ptr))
+        });
+        let updates = shards.iter().map(|(number, shard)| self.prepare_update(writer, *number, shard, file.is_none()));
+        let updates = updates.collect::<Result<Vec<_>>>()?;
         writer.unsynced_paths.sync_all()?;
-        catalog.write(&self.directory)?;
-        for ((_, shard), entry) in shards.iter().zip(&catalog.shards) {
-            let previous_index = shard.durable_index.swap(entry.applied_index, Ordering::Release);
+        let file = match file {
+            Some((file, _)) => file.append_updates(&self.directory, &updates)?,
+            None => CatalogFile::create(&self.directory, &updates)?,
+        };
+        writer.catalog = Some((file, references));
+        writer.changed_households.clear();
+        for ((number, shard), update) in shards.iter().zip(&updates) {
+            let previous_index = shard.durable_index.swap(update.applied_index, Ordering::Release);
             assert!(
-                previous_index <= entry.applied_index,
-                "the durable index of shard {} fell from {previous_index}",
-                entry.shard
+                previous_index <= update.applied_index,
+                "the durable index of shard {number} fell from {previous_index}"
             );
         }
-        let is_committed = |household: &Household| {
-            let shard = catalog.shards.iter().find(|entry| entry.shard == household.id.shard);
-            shard.is_some_and(|shard| {
-                shard
-                    .households
-                    .iter()
-                    .any(|entry| (entry.id, entry.generation) == (household.id, household.generation))
-            })
-        };
+        let entries = updates.iter().flat_map(|update| &update.households);
+        let committed: FxHashSet<_> = entries.map(|entry| (entry.id, entry.generation)).collect();
+        let is_committed = |household: &Household| committed.contains(&(household.id, household.generation));
         writer.cleanup_queue.retain(|household| {
             let result = self.delete_unused_files(household, is_committed(household));
             !result.unwrap_or_else(|error| {

@@ -60,7 +60,7 @@ impl HouseholdRepair {
             node.signals.charge_buffer(new.push_frames(frames), &node.options);
             (new.head, new.restore_attempt) = (old.head, old.restore_attempt);
         }
-        shard.households.insert(id, copy);
+        shard.insert_household(copy);
         node.retire_household(self.damaged.clone());
         Ok(())
     }

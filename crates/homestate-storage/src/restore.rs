@@ -78,7 +78,7 @@ impl Storage {
             );
             let byte_count = new.state.lock().push_metadata(Metadata::default());
             self.node.signals.charge_buffer(byte_count, &self.node.options);
-            if let Some(old) = shard.households.insert(household, new) {
+            if let Some(old) = shard.insert_household(new) {
                 self.node.retire_household(old);
             }
             true

@@ -11,7 +11,8 @@ use crate::{
     Result, Storage,
     format::{
         FILE_HEADER_BYTES,
-        catalog::{Catalog, LogState},
+        catalog::LogState,
+        catalog_file::verify_catalog,
         file::FileSet,
         frame_reader::{FrameReader, LazyFrame},
         lazy_record::LazyRecord,
@@ -52,15 +53,30 @@ impl Node {
 
     /// Calls `pace` with the cost of each step, and returns `false` as soon as that does.
     fn scrub_files(&self, mut pace: impl FnMut(u64) -> bool) -> bool {
-        if !matches!(Catalog::read(&self.directory), Ok(Some(_))) {
-            tracing::warn!("the catalog is unreadable; the next checkpoint replaces it");
-            self.mark_dirty();
-        }
+        // A pass may take days, and a node with a damaged catalog cannot restart.
+        let mut catalog_time = Instant::now();
+        self.scrub_catalog();
+        let mut pace = |byte_count| {
+            if catalog_time.elapsed() >= PASS_INTERVAL {
+                catalog_time = Instant::now();
+                self.scrub_catalog();
+            }
+            pace(byte_count)
+        };
         // A node that restarts more often than a pass ends still covers every household.
         let mut households = self.list_all_households();
         let first_index = self.directory.get_file_system().generate_id() as usize % (households.len() + 1);
         households.rotate_left(first_index);
         households.into_iter().all(|household| self.scrub_household(household, &mut pace))
+    }
+
+    fn scrub_catalog(&self) {
+        let mut writer = self.writer.lock();
+        if let Err(error) = verify_catalog(&self.directory) {
+            tracing::warn!(%error, "the next checkpoint replaces the catalog");
+            writer.catalog = None;
+            self.mark_dirty();
+        }
     }
 
     fn scrub_household(&self, household: Arc<Household>, pace: &mut impl FnMut(u64) -> bool) -> bool {

@@ -150,6 +150,7 @@ impl Storage {
     pub fn apply_shard_change(&self, shard: u32, index: u64, change: ShardChange) {
         let mut removed = Vec::new();
         self.node.apply_entry(shard, index, |state| {
+            state.is_record_changed = true;
             let status = &mut state.record.status;
             match change {
                 ShardChange::RollBack => (status.phase, status.session) = (ShardPhase::RolledBack, None),
@@ -165,8 +166,7 @@ impl Storage {
                 }
                 ShardChange::DeleteHouseholds(households) => {
                     for household in households {
-                        removed.extend(state.households.remove(&household));
-                        state.record.add_tombstone(household, index);
+                        removed.extend(state.delete_household(household, index));
                     }
                 }
                 ShardChange::FinishRestore if status.phase != ShardPhase::RolledBack => {

@@ -64,7 +64,9 @@ impl Storage {
     fn export_households(&self, shard: u32, is_included: impl Fn(HouseholdId) -> bool) -> Result<ShardExport> {
         let (node, state) = (&self.node, self.node.find_shard(shard).unwrap_or_default());
         let mut writer = node.writer.lock();
-        let (applied_index, record, mut households) = node.flush_shard(&mut writer, &state)?;
+        let (applied_index, record, mut households) = node.flush_shard(&mut writer, &state, |state, _| {
+            (state.applied_index, state.record.clone(), Vec::from_iter(state.households.values().cloned()))
+        })?;
         households.retain(|household| is_included(household.id));
         if let Some(damaged) = households.iter().find(|household| node.is_damaged(household.id)) {
             return Err(StorageError::build_corrupt(&node.get_household_directory(damaged), "it awaits its repair"));

@@ -22,7 +22,8 @@ use crate::{
     checkpoint::Writer,
     error::PathContext,
     format::{
-        catalog::{CATALOG_FILE_NAME, Catalog, LogState},
+        catalog::{Catalog, LogState},
+        catalog_file::{CATALOG_FILE_NAME, CatalogFile, recover_catalog},
         frame::Frame,
     },
     household::{Household, HouseholdState},
@@ -68,8 +69,28 @@ pub(crate) struct ShardState {
     pub applied_index: u64,
     pub households: FxHashMap<HouseholdId, Arc<Household>>,
     pub record: ShardRecord,
+    /// The households that gained frames, joined the shard or left it since the last flush.
+    pub changed_households: BTreeSet<HouseholdId>,
+    /// The catalog has an older `record`.
+    pub is_record_changed: bool,
     /// While the shard has an archive, it includes every household whose head is above its archived position.
     pub unarchived_candidates: BTreeSet<HouseholdId>,
+}
+
+impl ShardState {
+    /// Returns the household that it replaces, which the caller retires.
+    pub fn insert_household(&mut self, household: Arc<Household>) -> Option<Arc<Household>> {
+        self.changed_households.insert(household.id);
+        self.households.insert(household.id, household)
+    }
+
+    /// Leaves a tombstone. The caller retires the household.
+    pub fn delete_household(&mut self, id: HouseholdId, index: u64) -> Option<Arc<Household>> {
+        self.record.add_tombstone(id, index);
+        self.is_record_changed = true;
+        self.changed_households.insert(id);
+        self.households.remove(&id)
+    }
 }
 
 impl Shard {
@@ -81,7 +102,13 @@ impl Shard {
     ) -> Arc<Self> {
         let households: FxHashMap<_, _> = households.map(|household| (household.id, household)).collect();
         let unarchived_candidates = households.keys().copied().filter(|_| record.has_archive()).collect();
-        let state = Mutex::new(ShardState { applied_index, households, record, unarchived_candidates });
+        let state = Mutex::new(ShardState {
+            applied_index,
+            households,
+            record,
+            unarchived_candidates,
+            ..ShardState::default()
+        });
         Arc::new(Self { state, durable_index: durable_index.into() })
     }
 }
@@ -94,9 +121,9 @@ impl Storage {
         households_directory.create_directories().with_path(&households_directory)?;
         let lock_file = lock_directory(directory)?;
         let catalog = read_or_create_catalog(directory, &households_directory)?;
-        let shards = catalog.shards.into_iter().map(|entry| {
-            let households = entry.households.into_iter().map(Household::new);
-            (entry.shard, Shard::new(entry.applied_index, entry.applied_index, households, entry.record))
+        let shards = catalog.into_iter().map(|(number, entry)| {
+            let households = entry.households.into_values().map(Household::new);
+            (number, Shard::new(entry.applied_index, entry.applied_index, households, entry.record))
         });
         let node = Arc::new(Node {
             directory: directory.to_owned(),
@@ -134,10 +161,7 @@ impl Storage {
     /// Applies a Raft entry that deletes `household`, and returns whether it existed. It leaves a
     /// tombstone, and its files are deleted at the next checkpoint.
     pub fn delete_household(&self, index: u64, household: HouseholdId) -> bool {
-        let removed = self.node.apply_entry(household.shard, index, |shard| {
-            shard.record.add_tombstone(household, index);
-            shard.households.remove(&household)
-        });
+        let removed = self.node.apply_entry(household.shard, index, |shard| shard.delete_household(household, index));
         removed.flatten().map(|household| self.node.retire_household(household)).is_some()
     }
 
@@ -313,6 +337,7 @@ impl Node {
                 }
                 None => return None,
             };
+            state.changed_households.insert(id);
             self.signals.charge_buffer(byte_count, &self.options);
             state.unarchived_candidates.extend(state.record.has_archive().then_some(id));
             Some(())
@@ -378,17 +403,14 @@ fn lock_directory(directory: &Location) -> Result<File> {
 }
 
 fn read_or_create_catalog(directory: &Location, households_directory: &Location) -> Result<Catalog> {
-    if let Some(catalog) = Catalog::read(directory)? {
-        // A process crash may have come between its rename and this sync, and the Raft log is truncated to it.
-        directory.sync_directory().with_path(directory)?;
+    if let Some(catalog) = recover_catalog(directory)? {
         return Ok(catalog);
     }
     if !households_directory.list_directory().with_path(households_directory)?.is_empty() {
         return Err(StorageError::build_corrupt(&directory.join(CATALOG_FILE_NAME), "the file is missing"));
     }
-    let catalog = Catalog::default();
-    catalog.write(directory)?;
+    CatalogFile::create(directory, &[])?;
     let parent = directory.join("..");
     parent.sync_directory().with_path(&parent)?;
-    Ok(catalog)
+    Ok(Catalog::new())
 }

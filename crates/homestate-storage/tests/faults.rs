@@ -296,6 +296,59 @@ fn durable_index_after_a_process_crash_survives_a_power_loss() {
 }
 
 #[test]
+fn a_checkpoint_adds_only_its_changes_to_the_catalog_and_damage_to_any_of_them_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let (path, storage) =
+        (directory.path().join("catalog"), Storage::open(directory.path(), build_manual_options()).unwrap());
+    let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("key", "value")]]);
+    let build_id = |suffix| homestate_core::HouseholdId { shard: SHARD, suffix };
+    (1..=20).for_each(|index| assert!(storage.apply(SHARD, index, build_id(index), append.clone()).unwrap()));
+    storage.checkpoint().unwrap();
+    let whole_length = fs::read(&path).unwrap().len();
+    assert!(storage.apply(SHARD, 21, build_id(21), append).unwrap() && storage.delete_household(22, build_id(1)));
+    storage.checkpoint().unwrap();
+    drop(storage);
+    let catalog = fs::read(&path).unwrap();
+    assert!((1..whole_length / 5).contains(&(catalog.len() - whole_length)), "{whole_length} and {}", catalog.len());
+
+    let open_with = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        Storage::open(directory.path(), build_manual_options())
+    };
+    for offset in (0..30).chain(whole_length..catalog.len()) {
+        let mut damaged = catalog.clone();
+        damaged[offset] ^= 1 << (offset % 8);
+        assert!(open_with(&damaged).is_err() && open_with(&catalog[..offset]).is_err(), "offset {offset}");
+    }
+    let storage = open_with(&[&catalog[..], b"a torn frame"].concat()).unwrap();
+    assert_eq!(storage.list_households(SHARD), Vec::from_iter((2..=21).map(build_id)));
+    assert!(storage.is_deleted(build_id(1)));
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_later_checkpoint_leaves_one_durable_state() {
+    for (change_count, has_failed_sync) in (0..6).flat_map(|count| [(count, false), (count, true)]) {
+        let file_system = MemoryFileSystem::default();
+        let storage = open_in_memory(&file_system);
+        storage.advance(SHARD, 1);
+        storage.checkpoint().unwrap();
+        storage.advance(SHARD, 2);
+        if has_failed_sync {
+            file_system.fail_sync_after(change_count)
+        } else {
+            file_system.stop_after(change_count)
+        }
+        let min_index = if storage.checkpoint().is_ok() { 2 } else { 1 };
+        for seed in 0..10 {
+            assert!(open_in_memory(&file_system.copy_after_power_loss(seed)).get_durable_index(SHARD) >= min_index);
+            let restarted = file_system.copy_after_kill(seed);
+            let durable_index = open_in_memory(&restarted).get_durable_index(SHARD);
+            assert_eq!(open_in_memory(&restarted.copy_after_power_loss(seed)).get_durable_index(SHARD), durable_index);
+        }
+    }
+}
+
+#[test]
 fn export_that_is_read_again_from_its_start_finds_damage_that_followed_its_first_read() {
     let directory = TempDir::new().unwrap();
     let (storage, _) = create_household(directory.path());

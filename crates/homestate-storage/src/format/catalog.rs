@@ -1,33 +1,45 @@
 //! The catalog: the durable state of every shard and household on the node.
 
-use std::{io::ErrorKind, path::Path};
+use std::collections::BTreeMap;
 
 use homestate_core::{Cursor, HouseholdId};
 use homestate_fs::Location;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{
-    decode_document, decode_versioned_document, encode_versioned_document,
-    file::{FileExtent, FileId, FileKind},
-};
-use crate::{Result, StorageError, error::PathContext, shard_record::ShardRecord};
+use super::file::{FileExtent, FileId, FileKind};
+use crate::shard_record::ShardRecord;
 
-pub const CATALOG_FILE_NAME: &str = "catalog";
-const CATALOG_VERSION: u32 = 2;
+pub type Catalog = BTreeMap<u32, ShardEntry>;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Catalog {
-    pub shards: Vec<ShardEntry>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct ShardEntry {
-    pub shard: u32,
     /// The households reflect exactly the Raft entries through this index.
     pub applied_index: u64,
-    pub households: Vec<HouseholdEntry>,
+    pub households: BTreeMap<HouseholdId, HouseholdEntry>,
     pub record: ShardRecord,
+}
+
+/// What a checkpoint changes in a [`ShardEntry`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ShardUpdate {
+    pub shard: u32,
+    pub applied_index: u64,
+    pub households: Vec<HouseholdEntry>,
+    pub removed_households: Vec<HouseholdId>,
+    pub record: Option<ShardRecord>,
+}
+
+impl ShardUpdate {
+    pub fn apply_to(self, catalog: &mut Catalog) {
+        let entry = catalog.entry(self.shard).or_default();
+        entry.applied_index = self.applied_index;
+        self.removed_households.iter().for_each(|id| _ = entry.households.remove(id));
+        entry.households.extend(self.households.into_iter().map(|household| (household.id, household)));
+        if let Some(record) = self.record {
+            entry.record = record;
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -88,43 +100,5 @@ impl LogState {
 
     pub fn get_stored_bytes(&self) -> u64 {
         self.indexed_bytes + self.get_tail_bytes()
-    }
-}
-
-impl Catalog {
-    pub fn read(directory: &Location) -> Result<Option<Self>> {
-        let path = directory.join(CATALOG_FILE_NAME);
-        match path.read_file() {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => Self::decode(&path, &bytes.with_path(&path)?).map(Some),
-        }
-    }
-
-    fn decode(path: &Path, bytes: &[u8]) -> Result<Self> {
-        match decode_versioned_document(CATALOG_VERSION, path, bytes) {
-            Err(StorageError::UnsupportedVersion { version: 1, .. }) => {
-                let shards: Vec<(u32, u64, Vec<HouseholdEntry>)> = decode_document(path, bytes)?;
-                let shards = shards.into_iter().map(|(shard, applied_index, households)| ShardEntry {
-                    shard,
-                    applied_index,
-                    households,
-                    record: ShardRecord::default(),
-                });
-                Ok(Self { shards: shards.collect() })
-            }
-            result => result,
-        }
-    }
-
-    /// Replaces the catalog atomically and durably.
-    pub fn write(&self, directory: &Location) -> Result<()> {
-        let path = directory.join(CATALOG_FILE_NAME);
-        let temporary_path = directory.join(format!("{CATALOG_FILE_NAME}.new"));
-        let replace = || {
-            temporary_path.write_file(&encode_versioned_document(CATALOG_VERSION, self))?.sync_data()?;
-            temporary_path.rename_file(&path)?;
-            directory.sync_directory()
-        };
-        replace().with_path(&path)
     }
 }

@@ -2,6 +2,7 @@
 //! byte after that is covered by a CRC-32.
 
 pub mod catalog;
+pub mod catalog_file;
 pub mod compression;
 pub mod file;
 pub mod frame;

@@ -76,6 +76,9 @@ pub trait FileHandle: Send + Sync {
         self.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
     }
 
+    /// Starts to read `range` into the page cache, so that the disk serves several ranges at once.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Tells the kernel not to read beyond the requested ranges.
     fn disable_read_ahead(&self) {}
 

@@ -191,6 +191,13 @@ impl FileHandle for SystemFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        let (offset, length) = (range.start as _, (range.end - range.start) as _);
+        // SAFETY: the descriptor is open and no memory is passed. A failure costs only speed.
+        unsafe { libc::posix_fadvise(self.file.as_raw_fd(), offset, length, libc::POSIX_FADV_WILLNEED) };
+    }
+
+    #[cfg(target_os = "linux")]
     fn disable_read_ahead(&self) {
         // SAFETY: the descriptor is open and no memory is passed. A failure costs only speed.
         unsafe { libc::posix_fadvise(self.file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };

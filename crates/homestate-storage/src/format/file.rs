@@ -1,6 +1,6 @@
 //! Reads and writes the files of one household directory.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use homestate_fs::{AlignedBuffer, File, Location, MIN_DIRECT_BYTES, OpenMode, PAGE_BYTES};
@@ -170,10 +170,7 @@ impl FileSet {
         StorageError::build_corrupt(&file.get_path(&self.directory), cause)
     }
 
-    pub fn read_bytes(&mut self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
-        if length == 0 {
-            return Ok(Bytes::new());
-        }
+    fn open_descriptor(&mut self, file: FileId) -> Result<&File> {
         if !self.descriptors.contains_key(&file) {
             if self.descriptors.len() >= MAX_OPEN_FILES_PER_HOUSEHOLD {
                 self.descriptors.clear();
@@ -187,11 +184,31 @@ impl FileSet {
             }
             self.descriptors.insert(file, descriptor);
         }
+        Ok(&self.descriptors[&file])
+    }
+
+    /// Starts to read `ranges` at once, except for those that [`Self::read_bytes`] reads without the page cache.
+    pub fn prefetch_ranges(&mut self, ranges: &[(FileId, Range<u64>)]) -> Result<()> {
+        if ranges.len() < 2 {
+            return Ok(());
+        }
+        call_blocking(self.run_blocking, || {
+            let mut cached = ranges.iter().filter(|(_, range)| range.end - range.start < MIN_DIRECT_BYTES as u64);
+            cached.try_for_each(|(file, range)| {
+                self.open_descriptor(*file).map(|file| file.prefetch_range(range.clone()))
+            })
+        })
+    }
+
+    pub fn read_bytes(&mut self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
         self.read_bytes += length;
-        let descriptor = &self.descriptors[&file];
+        let (run_blocking, descriptor) = (self.run_blocking, self.open_descriptor(file)?);
         let result = match file.kind == FileKind::Log && length >= MIN_DIRECT_BYTES {
-            true => call_blocking(self.run_blocking, || descriptor.read_uncached(offset, length)),
-            false => read_exact(descriptor, offset, length, self.run_blocking).map(Bytes::from),
+            true => call_blocking(run_blocking, || descriptor.read_uncached(offset, length)),
+            false => read_exact(descriptor, offset, length, run_blocking).map(Bytes::from),
         };
         result.or_else(|error| Err(error).with_committed_path(&file.get_path(&self.directory)))
     }

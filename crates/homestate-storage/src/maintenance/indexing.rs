@@ -20,7 +20,7 @@ use crate::{
         IndexCursor, encode_actor_key, encode_actor_value,
         versions::{StoredVersion, VersionEncoder, Versions, is_absent},
     },
-    reader::{LogCache, read_record_filters},
+    reader::{LogCache, RecordFilter, read_record_filters},
 };
 
 /// A run is merged into the new one unless it is this many times larger.
@@ -90,7 +90,9 @@ fn encode_record_filters(cache: &mut LogCache, retained_count: usize) -> Result<
         filters.extend(read_record_filters(&mut cache.files, run)?);
     }
     for record in &mut cache.tail {
-        filters.push((record.positions.get_first(), record.load_key_filter(&mut cache.files)?));
+        let key_range = record.location.map_or(0..0, |location| location.offset..location.values.offset);
+        let user_keys = record.load_key_filter(&mut cache.files)?;
+        filters.push(RecordFilter { first_position: record.positions.get_first(), key_range, user_keys });
     }
     append_serialized(&mut bytes, &filters);
     Ok(bytes)

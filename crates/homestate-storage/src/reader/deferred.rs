@@ -1,6 +1,9 @@
 //! Reads the user keys of the deferred segments, which no run has.
 
+use std::ops::Range;
+
 use homestate_core::Position;
+use serde::{Deserialize, Serialize};
 
 use super::{LogCache, log_cache::Columns};
 use crate::{
@@ -16,8 +19,14 @@ use crate::{
     index::versions::{Versions, WriteSummary},
 };
 
-/// A deferred record's first position, and its user keys. A deferred run has a sequence of these.
-pub type RecordFilter = (Position, KeyFilter);
+/// A deferred run has one for each of its records.
+#[derive(Serialize, Deserialize)]
+pub struct RecordFilter {
+    pub first_position: Position,
+    /// The record's header and key column, in its segment.
+    pub key_range: Range<u64>,
+    pub user_keys: KeyFilter,
+}
 
 pub fn read_record_filters(files: &mut FileSet, run: &Run) -> Result<Vec<RecordFilter>> {
     let bytes = files.read_cached_block(run.file.id, run.summary)?;
@@ -29,13 +38,19 @@ impl LogCache {
     /// Applies the deferred writes to `key` to its `versions`. It reads only the records whose filters match.
     pub(super) fn apply_deferred_writes(&mut self, key: &str, versions: &mut Versions) -> Result<()> {
         self.record_user_key_read();
-        let (hash, mut positions) = (KeyHash::new(key.as_bytes()), Vec::new());
+        let (hash, mut matches) = (KeyHash::new(key.as_bytes()), Vec::new());
         for run in &self.manifest.runs[self.manifest.get_complete_runs().len()..] {
             let filters = read_record_filters(&mut self.files, run)?.into_iter();
-            positions.extend(filters.filter(|(_, filter)| filter.may_contain(hash)).map(|(position, _)| position));
+            matches.extend(filters.filter(|filter| filter.user_keys.may_contain(hash)));
         }
-        for position in positions {
-            let Some((record, files)) = self.find_record(position, Columns::Keys)? else { continue };
+        let uncached = matches.iter().filter_map(|filter| {
+            let (segment_index, _) =
+                self.manifest.find_span(filter.first_position).filter(|span| !self.spans.contains_key(span))?;
+            Some((self.manifest.segments[segment_index].file.id, filter.key_range.clone()))
+        });
+        self.files.prefetch_ranges(&uncached.collect::<Vec<_>>())?;
+        for RecordFilter { first_position, .. } in matches {
+            let Some((record, files)) = self.find_record(first_position, Columns::Keys)? else { continue };
             record.load_keys(files)?;
             for (position, entry) in record.find_entries(|_, other| other == key.as_bytes()) {
                 WriteSummary::new(position, &entry).apply_to(&entry.header.supersedes, versions, |_| ());

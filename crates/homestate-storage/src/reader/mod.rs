@@ -25,7 +25,10 @@ use parking_lot::MutexGuard;
 use roaring::RoaringTreemap;
 
 use self::log_cache::Columns;
-pub(crate) use self::{deferred::read_record_filters, log_cache::LogCache};
+pub(crate) use self::{
+    deferred::{RecordFilter, read_record_filters},
+    log_cache::LogCache,
+};
 use crate::{
     Result, StorageError,
     blocking::call_blocking,

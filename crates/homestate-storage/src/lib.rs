@@ -6,7 +6,7 @@
 //! |---|---|
 //! | tail (`.log`) | the newest records, as they were applied, not indexed |
 //! | segment (`.log`) | a former tail, or the output of a compaction |
-//! | run (`.index`) | sorted keys and actors for a range of positions; a deferred run has no user keys |
+//! | run (`.index`) | sorted keys and actors for a range of positions; a deferred run has only filters of the user keys |
 //! | manifest (`.manifest`) | the segments, the runs, the epochs and the compaction horizon |
 //!
 //! One `catalog` file per node is the only commit point. It names each household's manifest and

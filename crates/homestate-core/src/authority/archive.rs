@@ -2,13 +2,16 @@
 
 use super::{
     Authority,
+    overlay::Overlay,
     round::Evaluator,
     session::{Phase, Session},
 };
 use crate::{
     DeviceId, Position, Result,
+    escrow::BUDGET_PREFIX,
     restore::{ACTIVATIONS_KEY, Activation, ArchiveProgress, Generation, Observation, StoreId, read_activations},
     system,
+    token::SelectorSet,
     wire::{Hello, KEEPALIVE_INTERVAL_MS, Message},
 };
 
@@ -131,6 +134,16 @@ impl Authority {
     pub fn set_store_idle_timeout_ms(&mut self, timeout_ms: u64) {
         self.store_idle_timeout_ms = timeout_ms;
     }
+}
+
+/// Reports whether the round may have changed a pending grant.
+pub(super) fn has_ledger_writes(overlay: &Overlay<'_>) -> bool {
+    let mut is_found = false;
+    if overlay.has_system_writes() {
+        overlay
+            .visit_headers(&SelectorSet { prefixes: vec![BUDGET_PREFIX], ..Default::default() }, |_| is_found = true);
+    }
+    is_found
 }
 
 impl Evaluator<'_> {

@@ -294,7 +294,7 @@ impl Authority {
         for session in sessions {
             session.acknowledge_writes(&mut overlay, household.restore.is_held())?;
         }
-        if is_timer_due || (progress != ArchiveProgress::Disabled && overlay.has_system_writes()) {
+        if is_timer_due || (progress != ArchiveProgress::Disabled && archive::has_ledger_writes(&overlay)) {
             household.pending_grant_position = escrow::find_pending_grant(&mut overlay, progress.get_position())?;
         }
         // A decision can only postpone the deadline, and a timer that is early does no harm.

@@ -113,6 +113,69 @@ busy 45 s after the drain; the cause was not traced.
 With 10 minutes, each returning device waits for one archive write, and an outage stops the whole storm. That is why the
 default is 7 days.
 
+## Reducing the cost
+
+All runs are `storm.toml` at scale 0.1 on one 8-core VM, whose speed drifted by 1.3 times. Before these changes one pair
+of runs took 34.4 ms per reconnect with the archive and 23.7 ms without.
+
+The guess was per-byte work. In a profile of the changed build, SHA-256 and copies on the writer's threads are 0.25% of the
+servers' samples, and nothing is compressed again. A server at this scale uses 0.04 cores, so its cost follows its wake-ups:
+Raft entries and HTTP requests. The changes were measured only together, so each has a count in place of a gain.
+
+| Cause | Size | Change |
+|---|---|---|
+| Each shard replicated its progress every 0.9 s | By calculation up to 4,800 of about 11,000 entries | Every 10 s, or when the node is idle or its store fails |
+| A returning store's time was refreshed in its `Hello` round, which otherwise needs no quorum | One entry for each reconnect | The refresh joins the round that ends the backlog, and covers every connected store |
+| The mock answered `HEAD` and `DeleteObjects` with 501, which the client retries | Each retry of the settings also loaded the root certificates | The mock has both, and the settings' store is opened once |
+| Each flush locked every household of every led shard | Nothing with 400 households, but up to 40 scans a second | A set of the changed households |
+| Each round with a system write listed the budgets | One listing for each gate decision | Only after a ledger write. It landed after the runs below |
+
+What remains is about 0.6 ms for each of 3,400 requests, and a second round for each grant. Grants cause two thirds of the
+segments. The store's latency bounds their rate, so that part does not grow with the load.
+
+### The run that did not drain
+
+It was no stall. With 10 minutes, each of 2,000 idle sessions rewrote its activation every 75 s, so one node still applied 7
+entries a second in the drain and never had a complete checkpoint. An idle session is now refreshed only after half the idle
+time. A store whose last session was idle for that long is deactivated after five eighths of the idle time at the earliest.
+
+| Option | Result |
+|---|---|
+| Deactivate after 1.5 times the idle time | Rejected on paper. Every store would be awaited for 10.5 days |
+| Mark a store as connected, and never refresh it | Rejected on paper. Each disconnection then costs a write |
+
+### The wait of an inactive store
+
+Recording the stream's length made a segment two writes of 100 ms, and a waiter could first wait for two more. The length
+now overlaps the next segment, and the audit's reads run beside both, so the bound is three writes.
+
+| Option | Result |
+|---|---|
+| Accept the upload meanwhile | No gain. A device sends its backlog behind `Hello` without waiting, so the transfer already overlaps |
+| Send the archived prefix meanwhile | The model allows it. Not built: it needs a second download horizon, and the slowest reconnects are on fast links, whose download is a small part of the wait |
+| Several segments in flight | Rejected on paper. A later segment without its predecessor looks like a loss, and passes a fence |
+| Activate a household's other stores with the first | Rejected on paper. A restore would await the unused watch again |
+
+### Results
+
+In this order. Another job shared the VM for the last minute of the run marked 1, for all of 2, and for the setup of 3.
+
+| Archive | Idle time | Reconnect p50 and p99, ms | Gate p99 before and in the storm, ms | Server CPU per reconnect, ms |
+|---|---|---|---|---|
+| 100 ms | 7 days | -7, 71 | 17.7, 11.8 | 30.0 |
+| None | | -6, 67 | 13.9, 17.0 | 26.9 |
+| 100 ms | 10 minutes | 199, 329 | 9.1, 14.6 | 27.2 |
+| Down | 7 days | -8, 64 | 8.1, 8.7 | 23.5 |
+| 100 ms | 7 days | -7, 68 | 14.9, 10.2 | 26.6 |
+| None (1) | | -8, 55 | 8.4, 12.7 | 22.1 |
+| Down (2) | 10 minutes | 65,623, 79,752 | 23.4, 11.7 | 30.2 |
+| 100 ms (3) | 7 days | -10, 61 | 7.4, 6.5 | 20.4 |
+| None | | -8, 63 | 8.0, 11.6 | 20.4 |
+| 100 ms | 10 minutes | 200, 329 | 8.8, 8.3 | 28.3 |
+
+Every run passed and drained. With 10 minutes the p50 was 99 ms and the p99 291 ms before the length was recorded for each
+segment, so that protection costs such a reconnect one more write.
+
 ## Left open
 
 - A shard's replay reads whole segments, other shards' parts included, and a backup lists one stream for each process

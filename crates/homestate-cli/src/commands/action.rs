@@ -10,6 +10,7 @@ use homestate_api::{
 };
 use homestate_core::contract::Executor;
 
+use super::pages::{Page, print_pages};
 use crate::{
     exec::ExecArgs,
     input::{parse_seconds, read_json},
@@ -73,7 +74,7 @@ pub enum ActionCommand {
     },
 }
 
-pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs) -> Result<Output> {
+pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_json: bool) -> Result<Output> {
     // An action may arrive through a pipe from another command on this store, so it is read first.
     let open_target = || Target::open(directory);
     let status = match command {
@@ -102,9 +103,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs) -> R
             open_target()?.call(RefundAction { request_id, refund_id, amount }).await?
         }
         ActionCommand::List => {
-            let list = list_all_actions(&open_target()?).await?;
-            let text: String = list.actions.iter().map(format_status).collect();
-            return Ok(Output::new(&list, if text.is_empty() { "No actions." } else { &text }));
+            return print_pages(directory, |page| ListActions { limit: None, page }, is_json, "No actions.").await;
         }
     };
     let mut output = Output::new(&status, format_status(&status));
@@ -122,14 +121,21 @@ async fn lacks_executor(target: &Target, action: &Action) -> Result<bool> {
         && target.call(ShowPolicy {}).await?.take_kind(&action.kind).is_none_or(|kind| kind.executor.is_none()))
 }
 
-async fn list_all_actions(target: &Target) -> Result<ActionList> {
-    let mut list = target.call(ListActions { limit: None, page: None }).await?;
-    while list.next_page.is_some() {
-        let next = target.call(ListActions { limit: None, page: list.next_page }).await?;
-        list.actions.extend(next.actions);
-        list.next_page = next.next_page;
+impl Page for ActionList {
+    type Entry = ActionStatus;
+    const ENTRIES_FIELD: &str = "actions";
+
+    fn take_entries(&mut self) -> Vec<ActionStatus> {
+        std::mem::take(&mut self.actions)
     }
-    Ok(list)
+
+    fn take_next_page(&mut self) -> Option<String> {
+        self.next_page.take()
+    }
+
+    fn format_entry(entry: &ActionStatus) -> String {
+        format_status(entry)
+    }
 }
 
 fn format_status(status: &ActionStatus) -> String {

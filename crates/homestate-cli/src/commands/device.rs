@@ -77,7 +77,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         }
         DeviceCommand::Verify(directory) => store::run_verify(&Target::open(&directory)?).await,
         DeviceCommand::Compact(directory) => store::run_compact(&Target::open(&directory)?).await,
-        DeviceCommand::Action(group) => action::run_command(group.arguments.command, &group.directory).await,
+        DeviceCommand::Action(group) => action::run_command(group.arguments.command, &group.directory, is_json).await,
         DeviceCommand::Budget(group) => {
             budget::run_command(group.arguments.command, &Target::open(&group.directory)?).await
         }

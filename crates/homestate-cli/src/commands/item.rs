@@ -1,23 +1,17 @@
 //! `put`, `delete`, `get`, `list` and `conflicts`.
 
-use std::{
-    fmt::Write as _,
-    io::{self, Write},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{fmt::Write as _, path::PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Operation, Put, encode_value};
+use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Put, encode_value};
 
+use super::pages::{Page, print_pages};
 use crate::{
     input,
     output::{Output, escape_controls},
     target::{DirectoryArgs, Target},
 };
-
-const SLOW_OUTPUT_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum ItemCommand {
@@ -100,69 +94,21 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
     }
 }
 
-/// Prints several pages as one, with one in memory at a time.
-async fn print_pages<O: Operation<Response = ItemPage>>(
-    directory: &DirectoryArgs,
-    build_request: impl Fn(Option<String>) -> O,
-    is_json: bool,
-    empty_text: &str,
-) -> Result<Output> {
-    let read_page = async |target: &mut Option<Target>, cursor| {
-        let opened = target.take().map_or_else(|| Target::open(directory), Ok)?;
-        anyhow::Ok(target.insert(opened).call(build_request(cursor)).await?)
-    };
-    let (mut target, mut separator) = (None, "{\"items\":[");
-    let mut page = read_page(&mut target, None).await?;
-    if page.next_page.is_none() {
-        return Ok(format_page(&page, empty_text));
-    }
-    let result = loop {
-        let mut bytes = Vec::new();
-        for item in page.items {
-            if is_json {
-                bytes.extend(std::mem::replace(&mut separator, ",").as_bytes());
-                serde_json::to_writer(&mut bytes, &item)?;
-            } else {
-                bytes.extend(format_item(&item).as_bytes());
-            }
-        }
-        write_output(bytes, &mut target).await?;
-        let Some(cursor) = page.next_page else { break Ok(page.token) };
-        match read_page(&mut target, Some(cursor)).await {
-            Ok(next) => page = next,
-            Err(error) => break Err(format!("{error:#}")),
-        }
-    };
-    drop(target);
-    match &result {
-        Ok(token) if is_json => writeln!(io::stdout(), "],\"token\":{}}}", serde_json::json!(token))?,
-        Err(error) if is_json => writeln!(io::stdout(), "],\"error\":{}}}", serde_json::json!(error))?,
-        _ => {}
-    }
-    let mut summary = Output::default();
-    if let Err(error) = result {
-        eprintln!("error: {error}");
-        summary.exit_code = 1;
-    }
-    Ok(summary)
-}
+impl Page for ItemPage {
+    type Entry = Item;
+    const ENTRIES_FIELD: &str = "items";
 
-/// Closes `target` if the output's reader is slow, because that may be waiting to run a command on the store.
-async fn write_output(bytes: Vec<u8>, target: &mut Option<Target>) -> Result<()> {
-    let mut write = tokio::task::spawn_blocking(move || io::stdout().write_all(&bytes));
-    let result = match tokio::time::timeout(SLOW_OUTPUT_TIMEOUT, &mut write).await {
-        Ok(result) => result,
-        Err(_) => {
-            *target = None;
-            write.await
-        }
-    };
-    Ok(result??)
-}
+    fn take_entries(&mut self) -> Vec<Item> {
+        std::mem::take(&mut self.items)
+    }
 
-fn format_page(page: &ItemPage, empty_text: &str) -> Output {
-    let text: String = page.items.iter().map(format_item).collect();
-    Output::new(page, if text.is_empty() { empty_text } else { &text })
+    fn take_next_page(&mut self) -> Option<String> {
+        self.next_page.take()
+    }
+
+    fn format_entry(entry: &Item) -> String {
+        format_item(entry)
+    }
 }
 
 fn format_item(item: &Item) -> String {

@@ -7,6 +7,7 @@ mod device;
 mod household;
 mod household_export;
 mod item;
+mod pages;
 mod server;
 mod store;
 mod transfer;

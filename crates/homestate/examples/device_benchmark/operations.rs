@@ -79,6 +79,17 @@ fn measure_live_writes(store: &Store, generator: &mut LogGenerator, timings: &mu
     Ok(())
 }
 
+/// Reads uniformly random items, so that the item cache rarely helps, once their records have been split.
+fn measure_frequent_reads(store: &Store, generator: &mut LogGenerator, timings: &mut Timings) -> Result {
+    for round in 0..60 {
+        let keys: Vec<String> = (0..1000).map(|_| format_key(generator.draw_key_index(0.0))).collect();
+        let read_all = || keys.iter().try_for_each(|key| store.get(key).map(drop));
+        if round < 5 { read_all() } else { timings.measure("planning: 1,000 gets", read_all) }?;
+        run_maintenance(store);
+    }
+    Ok(())
+}
+
 /// Each round starts from a new store of `item_count` items.
 pub fn measure_operations(directory: &Path, item_count: usize) -> Result {
     let mut timings = Timings::default();
@@ -90,6 +101,7 @@ pub fn measure_operations(directory: &Path, item_count: usize) -> Result {
         store.set_sync_to_disk(true)?;
         measure_reconnect(&store, &mut generator, &mut timings)?;
         measure_live_writes(&store, &mut generator, &mut timings)?;
+        measure_frequent_reads(&store, &mut generator, &mut timings)?;
         assert_eq!(store.get_status()?.conflict_count, 0);
     }
     for (name, mut times) in timings.0 {

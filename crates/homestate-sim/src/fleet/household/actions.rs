@@ -117,12 +117,12 @@ impl Household {
     pub(super) async fn start_action(self: Arc<Self>, mut rng: Rng, scheduled_s: f64) -> Result<()> {
         let Some((class_index, device)) = self.draw_action(&mut rng) else { return Ok(()) };
         let retry_count = self.get_workload().action_classes[class_index].retry_limit;
-        self.queue_attempt(device, class_index, retry_count, rng, Some(scheduled_s)).await
+        self.spawn_attempt(device, class_index, retry_count, rng, Some(scheduled_s)).await
     }
 
-    /// Each device plans one action at a time, outside the pool of the stores. In a real fleet, one application's
-    /// backlog of plans takes no thread from another device.
-    async fn queue_attempt(
+    /// Plans outside the pool of the stores, because in a real fleet one device's application takes no thread from
+    /// another device.
+    async fn spawn_attempt(
         self: Arc<Self>,
         device: Arc<FleetDevice>,
         class_index: usize,
@@ -130,8 +130,7 @@ impl Household {
         rng: Rng,
         scheduled_s: Option<f64>,
     ) -> Result<()> {
-        let (planner, runtime) = (device.clone(), tokio::runtime::Handle::current());
-        let (_turn, planning_runtime) = (planner.planning_lock.lock().await, self.context.planning_runtime.clone());
+        let (runtime, planning_runtime) = (tokio::runtime::Handle::current(), self.context.planning_runtime.clone());
         let plan = move || {
             let _context = runtime.enter();
             self.start_attempt(device, class_index, retry_count, rng, scheduled_s);
@@ -347,7 +346,8 @@ impl Household {
         {
             let PlannedAction { device, class_index, remaining_retry_count, rng, .. } = planned;
             let scheduled_s = Some(decided_s).filter(|time_s| time_s.is_finite());
-            self.queue_attempt(device, class_index, remaining_retry_count - 1, rng, scheduled_s).await?;
+            let _turn = device.retry_lock.lock().await;
+            self.spawn_attempt(device.clone(), class_index, remaining_retry_count - 1, rng, scheduled_s).await?;
         }
         Ok(())
     }

@@ -41,8 +41,8 @@ pub struct FleetDevice {
     pub clock: Arc<DeviceClock>,
     pub directory: PathBuf,
     pub live_keys: Mutex<LiveKeys>,
-    /// Held while its application plans an action.
-    pub planning_lock: tokio::sync::Mutex<()>,
+    /// Held while its application plans a refused action again. Hundreds may be refused at once.
+    pub retry_lock: tokio::sync::Mutex<()>,
     /// By budget index, the amount of each action that spent from the share.
     pub escrow_spends: Mutex<Vec<BTreeMap<ActionId, u64>>>,
     /// Set when its replacement begins.
@@ -92,7 +92,7 @@ impl Household {
             peer_link,
             clock,
             directory,
-            planning_lock: Default::default(),
+            retry_lock: Default::default(),
             live_keys: Mutex::default(),
             escrow_spends: Mutex::new(vec![BTreeMap::new(); budget_count]),
             is_retiring: AtomicBool::new(false),

@@ -10,6 +10,8 @@ use crate::{Error, Result};
 pub const FORMAT_VERSION: u32 = 2;
 /// The WAL is checkpointed after this many pages, and truncated if it has twice as many.
 pub(super) const CHECKPOINT_PAGE_COUNT: u32 = 96;
+/// A commit checkpoints a WAL of this many pages without waiting for maintenance.
+pub(super) const MAX_WAL_PAGE_COUNT: u32 = 4096;
 /// How long a checkpoint waits for the read connection.
 const CHECKPOINT_BUSY_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long a transaction waits for it. A reader briefly takes SQLite's write lock when it races
@@ -104,11 +106,12 @@ pub(super) fn get_blob<'a>(row: &'a rusqlite::Row<'_>, column_index: usize) -> R
 /// file is reused, because a write that does not extend a file syncs faster; a long one is
 /// truncated, together with the database's free pages.
 pub(super) fn reset_wal(connection: &Connection, page_count: u32) -> Result<bool> {
-    if page_count < 2 * CHECKPOINT_PAGE_COUNT {
-        run_checkpoint(connection, "PRAGMA wal_checkpoint(RESTART)")
-    } else {
-        release_disk_space(connection)
-    }
+    if page_count < 2 * CHECKPOINT_PAGE_COUNT { restart_wal(connection) } else { release_disk_space(connection) }
+}
+
+/// Returns whether no reader prevented it.
+pub(super) fn restart_wal(connection: &Connection) -> Result<bool> {
+    run_checkpoint(connection, "PRAGMA wal_checkpoint(RESTART)")
 }
 
 fn run_checkpoint(connection: &Connection, statement: &str) -> Result<bool> {

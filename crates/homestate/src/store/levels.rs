@@ -2,7 +2,7 @@
 //!
 //! A batch of random keys touches nearly every block of a level, and each touched page is written
 //! to the WAL and again at the checkpoint. So a batch goes to the small recent level, unless that
-//! would outgrow a share of the base. Then one pass merges both into the base, and fills its blocks.
+//! would outgrow a share of the base, or cost more than a merge. Then one pass merges both into the base, and fills its blocks.
 
 use std::ops::ControlFlow;
 
@@ -75,6 +75,17 @@ pub(super) fn scan_entries(
     }
 }
 
+/// The first two arguments are numbers of blocks.
+fn should_merge(base_count: usize, recent_count: usize, edit_count: usize) -> bool {
+    let added_count = edit_count / ENTRIES_PER_BLOCK;
+    // Each batch of this size rewrites most of the recent level. Merging is cheapest overall once those rewrites have
+    // added up to more than a merge costs.
+    let rewritten_count = (edit_count >= recent_count / 2).then(|| recent_count.pow(2) / (2 * added_count.max(1)));
+    base_count < MIN_BASE_BLOCK_COUNT
+        || recent_count + added_count > base_count / RECENT_SHARE_DIVISOR
+        || rewritten_count > Some(2 * base_count)
+}
+
 /// Changes the values of increasing keys. The last changes are stored by [`Self::finish`].
 pub(super) struct MapEditor<'a> {
     connection: &'a Connection,
@@ -91,8 +102,7 @@ impl<'a> MapEditor<'a> {
         let sql = "SELECT (SELECT count(*) FROM base_blocks), (SELECT count(*) FROM recent_blocks)";
         let (base_count, recent_count): (usize, usize) =
             connection.prepare_cached(sql)?.query_row([], |row| row.try_into())?;
-        let is_merging = base_count < MIN_BASE_BLOCK_COUNT
-            || recent_count + edit_count / ENTRIES_PER_BLOCK > base_count / RECENT_SHARE_DIVISOR;
+        let is_merging = should_merge(base_count, recent_count, edit_count);
         let (edited_table, other_level) = match (is_merging, recent_count) {
             (false, _) => (&RECENT_TABLE, BlockReader::new(connection, &BASE_TABLE)),
             (true, 0) => (&BASE_TABLE, BlockReader::new(connection, &RECENT_TABLE)),

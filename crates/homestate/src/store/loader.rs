@@ -88,7 +88,7 @@ impl StoreTransaction<'_> {
                     versions.push(self.load_pending_version(entry.version)?);
                     continue;
                 };
-                match self.read_ahead.as_ref().map_or(Ok(None), |buffer| buffer.find_version(position))? {
+                match self.read_ahead.as_ref().and_then(|buffer| buffer.find_version(position)) {
                     Some(live) => versions.push(live),
                     None => log_reads.push((position, items.len())),
                 }

@@ -42,6 +42,7 @@ mod reading;
 mod records;
 mod replica;
 mod rewind;
+mod spill;
 mod state;
 mod status;
 mod transaction;
@@ -274,6 +275,9 @@ impl Store {
     ) -> Result<T> {
         let mut writer = self.writer.lock();
         let (result, has_changed) = writer.write(self, write)?;
+        if has_changed && let Err(error) = writer.restart_overlong_wal() {
+            tracing::warn!(%error, "the checkpoint failed and will be retried");
+        }
         self.is_maintenance_due.fetch_or(writer.is_maintenance_due(self.clock.get_wall_time_ms()), Ordering::Relaxed);
         MutexGuard::unlock_fair(writer);
         if has_changed {

@@ -1,28 +1,37 @@
 //! The writes that the next pages of a listing need.
 //!
 //! Items that were written in another order than their keys' are spread over the log, so each would cost the
-//! decompression of a record. One pass over the log serves many pages instead. A page still takes its rows from the
+//! decompression of a record. One pass over the log copies them to a [`Spill`] instead. A page still takes its rows from the
 //! index, and the write at a position never changes, so writes between the pages invalidate nothing here.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, path::Path};
 
-use bytes::Bytes;
-use homestate_core::{Cursor, DeviceId, Position, Version, batch::Operation, item::LiveVersion, view::ItemView};
+use homestate_core::{
+    Cursor, DeviceId, Position, Version,
+    batch::{Operation, WriteHeader},
+    item::LiveVersion,
+    view::ItemView,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
     StoreTransaction,
     index::{self, IndexRow, KeyRange, RowFilter},
     records,
+    spill::{self, Spill},
 };
 use crate::Result;
 
-const CAPACITY_BYTES: usize = 32 << 20;
-/// The usual size of a write's header in `bytes`, its position and its offset.
-const WRITE_OVERHEAD_BYTES: usize = 56;
+/// More goes to a file, if the disk has room.
+const MEMORY_CAPACITY_BYTES: usize = if cfg!(test) { 64 << 10 } else { 8 << 20 };
+const FILE_CAPACITY_BYTES: usize = 1 << 30;
+/// Bounds the positions and the offsets to 18 MB.
+const MAX_WRITE_COUNT: usize = 1_500_000;
+/// The usual size of a write's header and checksum.
+const WRITE_OVERHEAD_BYTES: usize = 40;
 /// A listing reads ahead once its consecutive pages have needed this many other writes.
 const MISSES_BEFORE_REFILL: usize = 1500;
-/// The memory of a listing that was abandoned is released by the first write after this time.
+/// The buffer of a listing that was abandoned is released by the first write after this time.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 
 /// The value follows it.
@@ -32,8 +41,7 @@ struct BufferedHeader {
     device: DeviceId,
     read_position: Position,
     timestamp_ms: i64,
-    /// `None` for a delete.
-    value_bytes: Option<usize>,
+    is_put: bool,
 }
 
 #[derive(Default)]
@@ -44,19 +52,18 @@ pub(super) struct ReadAhead {
     used_at_ms: u64,
     /// The log to which `positions` belong.
     head: Cursor,
-    /// Sorted. `offsets` has the start of each write in `bytes`.
+    /// Sorted. `writes` has an entry for each.
     positions: Vec<Position>,
-    offsets: Vec<u32>,
-    bytes: Vec<u8>,
+    writes: Spill,
 }
 
 impl ReadAhead {
-    pub fn find_version(&self, position: Position) -> Result<Option<LiveVersion>> {
-        let Ok(index) = self.positions.binary_search(&position) else { return Ok(None) };
-        let (BufferedHeader { version, device, read_position, timestamp_ms, value_bytes }, rest) =
-            postcard::take_from_bytes(&self.bytes[self.offsets[index] as usize..])?;
-        let (value, position) = (value_bytes.map(|length| Bytes::copy_from_slice(&rest[..length])), Some(position));
-        Ok(Some(LiveVersion { version, device, value, position, read_position, timestamp_ms }))
+    pub fn find_version(&self, position: Position) -> Option<LiveVersion> {
+        let entry = self.writes.read_entry(self.positions.binary_search(&position).ok()?)?;
+        let (BufferedHeader { version, device, read_position, timestamp_ms, is_put }, value) =
+            postcard::take_from_bytes(&entry).ok()?;
+        let (value, position) = (is_put.then(|| entry.slice_ref(value)), Some(position));
+        Some(LiveVersion { version, device, value, position, read_position, timestamp_ms })
     }
 
     pub fn release_if_idle(&mut self, now_ms: u64) {
@@ -91,7 +98,7 @@ impl StoreTransaction<'_> {
         buffer.miss_count = miss_count + if is_continued { buffer.miss_count } else { 0 };
         if is_continued && !page.is_last && buffer.miss_count >= MISSES_BEFORE_REFILL {
             drop(buffer);
-            buffer = self.read_following_writes(page)?;
+            buffer = self.read_following_writes(page, self.store.get_directory())?;
             // The listing is known to be long, so its next miss reads ahead at once.
             buffer.miss_count = MISSES_BEFORE_REFILL - 1;
         }
@@ -101,36 +108,53 @@ impl StoreTransaction<'_> {
         Ok(())
     }
 
-    fn read_following_writes(&self, page: &PageRows<'_>) -> Result<ReadAhead> {
-        let (mut buffer, mut byte_count) = (ReadAhead { head: self.state.head, ..ReadAhead::default() }, 0);
+    /// A large buffer is a file in `directory`. If that fails, a small one is in memory.
+    fn read_following_writes(&self, page: &PageRows<'_>, directory: Option<&Path>) -> Result<ReadAhead> {
+        let capacity_bytes = directory.map_or(0, spill::get_file_capacity);
+        let (positions, byte_count) =
+            self.list_following_positions(page, capacity_bytes.clamp(MEMORY_CAPACITY_BYTES, FILE_CAPACITY_BYTES))?;
+        let mut writes = match directory.filter(|_| byte_count > MEMORY_CAPACITY_BYTES) {
+            Some(directory) => Spill::in_directory(directory),
+            None => Ok(Spill::in_memory(byte_count)),
+        };
+        let mut entry = Vec::new();
+        records::read_writes(self.connection, &positions, drop, |_, header, value| {
+            let &WriteHeader { version, device, read_position, timestamp_ms, operation, .. } = header;
+            let header =
+                BufferedHeader { version, device, read_position, timestamp_ms, is_put: operation == Operation::Put };
+            entry.clear();
+            entry = postcard::to_extend(&header, std::mem::take(&mut entry)).expect("a vector takes any header");
+            entry.extend_from_slice(value);
+            if let Ok(Err(error)) = writes.as_mut().map(|writes| writes.append_entry(&entry)) {
+                writes = Err(error);
+            }
+        })?;
+        match writes.and_then(|mut writes| writes.flush().map(|()| writes)) {
+            Ok(writes) => Ok(ReadAhead { head: self.state.head, positions, writes, ..ReadAhead::default() }),
+            Err(error) => {
+                tracing::debug!(%error, "a listing cannot read ahead into a file");
+                self.read_following_writes(page, None)
+            }
+        }
+    }
+
+    /// Returns the sorted positions of the writes that fit `capacity_bytes`, and their size.
+    fn list_following_positions(&self, page: &PageRows<'_>, capacity_bytes: usize) -> Result<(Vec<Position>, usize)> {
+        let (mut positions, mut byte_count) = (Vec::new(), 0);
         let range = KeyRange::for_prefix(page.prefix, page.after_key);
         index::scan_rows(self.connection, &range, page.filter, |_, row, _| {
             for entry in row.iter_visible(self.state.head.position).filter(|_| !row.is_absent(&self.state)) {
                 let Some(position) = entry.get_position() else { continue };
-                byte_count += WRITE_OVERHEAD_BYTES + entry.value_bytes.unwrap_or(0) as usize;
-                if byte_count > CAPACITY_BYTES {
+                let write_bytes = WRITE_OVERHEAD_BYTES + entry.value_bytes.unwrap_or(0) as usize;
+                if byte_count + write_bytes > capacity_bytes || positions.len() == MAX_WRITE_COUNT {
                     return ControlFlow::Break(());
                 }
-                buffer.positions.push(position);
+                byte_count += write_bytes;
+                positions.push(position);
             }
             ControlFlow::Continue(())
         })?;
-        buffer.positions.sort_unstable();
-        let ReadAhead { positions, offsets, bytes, .. } = &mut buffer;
-        offsets.reserve_exact(positions.len());
-        bytes.reserve_exact(byte_count.min(CAPACITY_BYTES));
-        records::read_writes(self.connection, positions, drop, |_, header, value| {
-            let header = BufferedHeader {
-                version: header.version,
-                device: header.device,
-                read_position: header.read_position,
-                timestamp_ms: header.timestamp_ms,
-                value_bytes: (header.operation == Operation::Put).then_some(value.len()),
-            };
-            offsets.push(bytes.len() as u32);
-            *bytes = postcard::to_extend(&header, std::mem::take(bytes)).expect("a vector takes any header");
-            bytes.extend_from_slice(value);
-        })?;
-        Ok(buffer)
+        positions.sort_unstable();
+        Ok((positions, byte_count))
     }
 }

@@ -1,4 +1,4 @@
-//! The splitting of hot records, the read-ahead and the choice of a connection.
+//! The splitting of hot records, the read-ahead, the choice of a connection and the size of the WAL.
 
 use std::{ops::Range, sync::Arc};
 
@@ -96,13 +96,13 @@ fn pages_that_were_read_ahead_show_later_writes() {
             expected_index += 1;
         }
         // That is the position of the last key.
-        was_read_ahead |= store.read_ahead.lock().find_version(667).unwrap().is_some();
+        was_read_ahead |= store.read_ahead.lock().find_version(667).is_some();
         let Some(after_key) = page.next_after_key else { break };
         request.after_key = Some(after_key);
         store.put(&format!("item/{expected_index:04}"), "edited").unwrap();
     }
     assert!(was_read_ahead && expected_index == ITEM_COUNT);
-    assert!(store.read_ahead.lock().find_version(667).unwrap().is_none(), "the last page releases the memory");
+    assert!(store.read_ahead.lock().find_version(667).is_none(), "the last page releases the buffer");
 }
 
 #[test]
@@ -115,4 +115,19 @@ fn a_long_listing_blocks_neither_a_write_nor_a_get() {
         transaction.get("item/new")
     });
     assert!(list.unwrap().item.is_absent(), "the listing is one snapshot");
+}
+
+#[test]
+fn commits_without_maintenance_keep_the_wal_bounded() {
+    let (store, directory) = create_store();
+    let get_wal_bytes = || directory.path().join(super::files::WAL_FILE).metadata().unwrap().len();
+    let write = crate::Write::put("large", vec![1; 1 << 20]);
+    for _ in 0..40 {
+        store
+            .write_without_maintenance(|transaction| transaction.save_transaction(std::slice::from_ref(&write)))
+            .unwrap();
+        assert!(get_wal_bytes() < 20 << 20);
+    }
+    while store.run_maintenance_step() {}
+    assert!(get_wal_bytes() < 1 << 20);
 }

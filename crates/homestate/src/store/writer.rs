@@ -23,7 +23,7 @@ pub(super) struct Writer {
     /// Set by SQLite at each commit.
     wal_page_count: Arc<AtomicU32>,
     is_compaction_due: bool,
-    /// The WAL may hold values that a compaction has erased.
+    /// The WAL may hold values that a compaction has erased, or its file is large.
     pub is_release_due: bool,
 }
 
@@ -126,6 +126,17 @@ impl Writer {
             || self.wal_page_count.load(Ordering::Relaxed) >= database::CHECKPOINT_PAGE_COUNT
             || self.is_release_due
             || self.state.as_ref().is_some_and(|state| state.is_erasure_due(now_ms))
+    }
+
+    /// Bounds the WAL while maintenance is postponed, as it is during a long upload. The file keeps its size until then.
+    pub fn restart_overlong_wal(&mut self) -> Result<()> {
+        if self.wal_page_count.load(Ordering::Relaxed) >= database::MAX_WAL_PAGE_COUNT
+            && database::restart_wal(self.get_idle_connection()?)?
+        {
+            self.is_release_due = true;
+            self.wal_page_count.store(0, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Checkpoints the WAL if it is long, and empties it if that is due.

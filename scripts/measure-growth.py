@@ -7,135 +7,37 @@ that fails makes the exit code 1. It needs Linux, GNU time and prlimit.
 """
 
 import argparse
-import contextlib
 import http.client
-import json
-import os
-import random
 import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+
+from local_household import (
+    BUDGET_ARGUMENTS,
+    Household,
+    HttpClient,
+    create_parser,
+    generate_name,
+    list_nodes,
+    read_peak_mb,
+    run_cluster,
+)
 
 # Seconds and peak megabytes, or None after a failure.
 Measurement = tuple[float, float] | None
 
 TIMEOUT = "--timeout=1200"
-POLICY = {"kinds": {"timer": {"consistency": "local"}, "*": {}}}
 CLIENT_COUNT = 4
-PAGING_TIMEOUT_S = 200
-BUDGET_ARGUMENTS = "budget set weekly --limit=1000000 --currency=EUR --period=week --escrow=60000"
 
 
-@contextlib.contextmanager
-def run_in_background(command: list[str], ready_path: Path) -> Iterator[subprocess.Popen[bytes]]:
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-        try:
-            while not (ready_path.exists() and ready_path.stat().st_size > 0):
-                if process.poll() is not None:
-                    raise RuntimeError(f"{command!r} exited with status {process.returncode}")
-                time.sleep(0.05)
-            yield process
-        finally:
-            process.terminate()
-
-
-def read_peak_mb(pid: int) -> float:
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1000
-
-
-def list_nodes() -> list[dict[str, Any]]:
-    return json.loads(Path("cluster/cluster.json").read_text())["nodes"]
-
-
-def generate_name() -> str:
-    return f"{random.getrandbits(64):016x}"
-
-
-def iterate_until_timeout() -> Iterator[None]:
-    deadline = time.monotonic() + PAGING_TIMEOUT_S
-    while time.monotonic() < deadline:
-        yield
-    raise TimeoutError(f"the last page did not arrive within {PAGING_TIMEOUT_S} s")
-
-
-class HttpClient:
-    def __init__(self, address: str, base_path: str, token: str) -> None:
-        self.connection = http.client.HTTPConnection(address)
-        self.base_path, self.headers = base_path, {"authorization": f"Bearer {token}"}
-
-    def post(self, operation: str, **parameters: Any) -> bytes:
-        self.connection.request("POST", f"{self.base_path}/{operation}", json.dumps(parameters).encode(), self.headers)
-        response = self.connection.getresponse()
-        body = response.read()
-        if response.status != 200:
-            raise RuntimeError(f"{operation} returned status {response.status}: {body[:300]!r}")
-        return body
-
-    # Neither method decodes the items, because that would measure Python.
-    def read_pages(self, operation: str, **parameters: Any) -> None:
-        page = None
-        for _ in iterate_until_timeout():
-            _, separator, rest = self.post(operation, page=page, **parameters).rpartition(b',"next_page":')
-            if not separator:
-                return
-            page = json.loads(rest[:-1])
-
-    def read_changes(self, cursor: str) -> None:
-        page = {"cursor": cursor}
-        for _ in iterate_until_timeout():
-            page = json.loads(b'{"cursor":' + self.post("changes", after=page["cursor"]).rpartition(b',"cursor":')[2])
-            if not page["has_more"]:
-                return
-
-
-class Household:
-    """A household with three devices, of which the laptop writes the data."""
-
+class MeasuredHousehold(Household):
     def __init__(self, options: argparse.Namespace) -> None:
-        self.options = options
-        self.limited_program = ["prlimit", f"--data={options.memory_limit_mb * 10**6}", options.program]
+        super().__init__(options)
         self.results: dict[str, Measurement] = {}
-        self.id = self.call("household", "create", "--cluster=cluster", "--name=growth")["household"]
-        self.call("household", "quota", "--cluster=cluster", f"--household={self.id}", "--set=4000000000")
-        self.laptop, self.phone, self.tablet = map(self.join_device, ["laptop", "phone", "tablet"])
-        self.call("policy", "set", self.write_lines([POLICY]), self.laptop)
-        self.call(*BUDGET_ARGUMENTS.split(), self.laptop)
-        self.initial_cursor = json.loads(self.connect_to_cloud().post("changes"))["cursor"]
-
-    def call(self, *arguments: str) -> Any:
-        return json.loads(subprocess.check_output([self.options.program, *arguments, "--json"]))
-
-    def join_device(self, name: str) -> str:
-        """Returns the device's option `--dir`."""
-        options = ["--cluster=cluster", f"--household={self.id}", "--member=gisela", "--role=owner"]
-        device = f"--dir={self.id}-{name}"
-        self.call("join", device, f"--name={name}", self.call("household", "invite", *options)["invite"])
-        return device
-
-    def write_lines(self, documents: Iterable[Any]) -> str:
-        with open(path := f"{self.id}-{generate_name()}.jsonl", "w") as file:
-            file.writelines(json.dumps(document) + "\n" for document in documents)
-        return path
-
-    def build_line(self, key: str) -> dict[str, Any]:
-        return {"key": key, "value": random.randbytes(self.options.value_bytes // 2).hex()}
-
-    def connect_to_cloud(self) -> HttpClient:
-        address = list_nodes()[0]["http_address"]
-        return HttpClient(address, f"/v1/households/{self.id}", Path("cluster/service.token").read_text().strip())
-
-    @contextlib.contextmanager
-    def run_daemon(self, device: str, is_online: bool = False) -> Iterator[tuple[int, Callable[[], HttpClient]]]:
-        path = Path(device.removeprefix("--dir="), "daemon.json")
-        command = [*self.limited_program, "serve", device, *([] if is_online else ["--offline"])]
-        with run_in_background(command, path) as daemon:
-            endpoint = json.loads(path.read_text())
-            yield daemon.pid, lambda: HttpClient(endpoint["http_address"], "/v1", endpoint["token"])
 
     def measure_call(self, name: str, pids: list[int], call: Callable[[], Any]) -> None:
         """The memory is the largest of the processes `pids` and of the megabytes that `call` may return."""
@@ -181,7 +83,10 @@ class Household:
             self.call("put", f"item/{generate_name()}", "value", self.laptop)
 
     def add_actions(self, count: int) -> None:
-        with self.run_daemon(self.laptop, is_online=True) as (pid, connect), ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        with (
+            self.run_daemon(self.laptop, is_online=True) as (pid, connect),
+            ThreadPoolExecutor(CLIENT_COUNT) as executor,
+        ):
 
             def submit_actions(client: HttpClient) -> None:
                 for _ in range(count // CLIENT_COUNT):
@@ -240,13 +145,13 @@ class Household:
 
 
 # The usual size of each dimension, and the method that adds the data.
-DIMENSIONS: dict[str, tuple[int, Callable[[Household, int], None]]] = {
-    "items": (110_000, Household.add_items),
-    "overwrites": (20_000, Household.add_overwrites),
-    "concurrent-versions": (200, Household.add_concurrent_versions),
-    "devices": (6, Household.add_devices),
-    "opens": (400, Household.add_opens),
-    "actions": (9_000, Household.add_actions),
+DIMENSIONS: dict[str, tuple[int, Callable[[MeasuredHousehold, int], None]]] = {
+    "items": (110_000, MeasuredHousehold.add_items),
+    "overwrites": (20_000, MeasuredHousehold.add_overwrites),
+    "concurrent-versions": (200, MeasuredHousehold.add_concurrent_versions),
+    "devices": (6, MeasuredHousehold.add_devices),
+    "opens": (400, MeasuredHousehold.add_opens),
+    "actions": (9_000, MeasuredHousehold.add_actions),
 }
 
 
@@ -255,7 +160,7 @@ def measure_dimension(dimension: str, options: argparse.Namespace) -> bool:
     usual_count, add_data = DIMENSIONS[dimension]
     counts, columns = [round(usual_count * factor) for factor in options.factors], []
     for count in counts:
-        household = Household(options)
+        household = MeasuredHousehold(options)
         add_data(household, count)
         household.measure_operations()
         columns.append(household.results)
@@ -270,20 +175,12 @@ def measure_dimension(dimension: str, options: argparse.Namespace) -> bool:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", type=os.path.abspath, help="the homestate binary")
+    parser = create_parser(__doc__)
     parser.add_argument("--dimensions", nargs="+", choices=DIMENSIONS, default=list(DIMENSIONS))
     parser.add_argument("--factors", type=float, nargs="+", default=[1, 10], help="multiples of the usual size")
-    parser.add_argument("--value-bytes", type=int, default=400)
-    parser.add_argument("--memory-limit-mb", type=int, default=256, help="RLIMIT_DATA, which counts thread stacks")
     options = parser.parse_args()
-    random.seed(1)
-    with tempfile.TemporaryDirectory() as directory:
-        os.chdir(directory)
-        os.environ["XDG_STATE_HOME"] = f"{directory}/state"
-        command = [options.program, "cluster", "up", "--dir=cluster"]
-        with run_in_background(command, Path("cluster/cluster.json")):
-            successes = [measure_dimension(dimension, options) for dimension in options.dimensions]
+    with run_cluster(options.program):
+        successes = [measure_dimension(dimension, options) for dimension in options.dimensions]
     sys.exit(0 if all(successes) else 1)
 
 

@@ -9,8 +9,6 @@ use homestate_sim::fleet::random::derive_rng;
 use crate::Environment;
 use crate::report::{Measurements, compute_percentile};
 
-/// The items of each client's household.
-pub const ITEM_COUNT: usize = 2_000;
 /// The debit of each action, in minor units.
 pub const AMOUNT: u64 = 100;
 pub const BUDGET_LIMIT: u64 = 1_000_000_000_000;
@@ -35,7 +33,7 @@ async fn run_clients<C: Client>(
 ) -> Result<(Vec<f64>, f64)> {
     let draw_read_sets = |index| {
         let rng = &mut derive_rng(environment.work.workload.seed, "gate", index as u64);
-        (0..READ_SET_COUNT).map(|_| environment.work.draw_read_ranks(rng, ITEM_COUNT)).collect::<Vec<_>>()
+        (0..READ_SET_COUNT).map(|_| environment.work.draw_read_ranks(rng, environment.arguments.gate_item_count)).collect::<Vec<_>>()
     };
     let read_sets: Vec<_> = (0..clients.len()).map(draw_read_sets).collect();
     let start = Instant::now();

@@ -64,6 +64,9 @@ struct Arguments {
     client_count: usize,
     #[arg(long, default_value_t = 10.0)]
     gate_duration_s: f64,
+    /// The items of each gate client's household.
+    #[arg(long, default_value_t = 2_000)]
+    gate_item_count: usize,
     /// homestate's gate clients have no store, and wait this long before each action. For profiles and scaling tests.
     #[arg(long, value_name = "DELAY_MS")]
     thin_clients: Option<u64>,
@@ -149,6 +152,7 @@ fn main() -> Result<()> {
         ("--scale", arguments.scale),
         ("--crdt-household-count", arguments.crdt_household_count as f64),
         ("--client-count", arguments.client_count as f64),
+        ("--gate-item-count", arguments.gate_item_count as f64),
         ("--gate-duration-s", arguments.gate_duration_s),
     ] {
         ensure!(value.is_finite() && value > 0.0, "{name} is {value}, expected a number above 0");

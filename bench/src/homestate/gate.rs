@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 
 use super::find_program;
 use super::thin_client::ThinClient;
-use crate::gate::{self, AMOUNT, BUDGET_LIMIT, ITEM_COUNT, Servers};
+use crate::gate::{self, AMOUNT, BUDGET_LIMIT, Servers};
 use crate::report::Measurements;
 use crate::{Environment, SERVER_COUNT};
 
@@ -99,7 +99,7 @@ impl GateClient {
         let device = Device::join(directory.join(index.to_string()), "client", &invite, options).await?;
         let work = &environment.work;
         let writes: Vec<_> = work
-            .generate_preload(index, ITEM_COUNT)
+            .generate_preload(index, environment.arguments.gate_item_count)
             .into_iter()
             .map(|put| Write::put(work.format_key(put.key_index), put.value))
             .collect();
@@ -152,7 +152,7 @@ async fn measure_thin_clients(
     clients.iter().for_each(|client| client.device.stop_background_sync());
     let action = build_action("template", Vec::new());
     let connections = clients.iter().map(|client| ThinClient::connect(&client.device, &client.keys, &action, delay));
-    let mut thin_clients = try_join_all(connections).await?;
+    let mut thin_clients = try_join_all(connections).await.context("cannot connect the thin clients")?;
     let measurements = gate::measure_commits(environment, cluster, &mut thin_clients).await?;
     for (client, thin_client) in clients.iter_mut().zip(thin_clients) {
         client.commit_count = thin_client.commit_count;

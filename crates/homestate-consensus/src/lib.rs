@@ -18,7 +18,7 @@ mod state_machine;
 mod status;
 
 pub use cluster_map::{ClusterChange, ClusterMap, NodeInfo, NodeRecord, NodeState};
-pub use driver::{Clock, Config, Consensus, FaultInjection, SystemClock, set_time_slice};
+pub use driver::{Clock, Config, Consensus, FaultInjection, PendingReply, SystemClock, set_time_slice};
 pub use error::{Error, Result};
 pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
 pub use map_records::SettingsDigest;

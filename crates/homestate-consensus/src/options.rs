@@ -24,8 +24,8 @@ pub struct Options {
     pub leader_return_interval_ms: u64,
     /// The uncommitted bulk bytes that may precede an interactive entry. One larger entry is admitted alone.
     pub max_bulk_bytes: usize,
-    /// How long a node that applies thousands of entries a second collects its inputs, so that they share WAL syncs
-    /// and packets. A commit then takes up to three such delays longer. 0 turns it off.
+    /// How long a node that applies thousands of entries a second collects proposals, so that they share WAL syncs
+    /// and packets. It works best if it is equal on all nodes. 0 turns it off.
     pub max_batch_delay_us: u64,
     /// The proposal bytes of one shard that may be queued or uncommitted.
     pub max_queued_bytes: usize,
@@ -71,7 +71,7 @@ impl Default for Options {
             leader_return_delay_ms: 1_000,
             leader_return_interval_ms: 1_000,
             max_bulk_bytes: 256 << 10,
-            max_batch_delay_us: 2_000,
+            max_batch_delay_us: 3_500,
             max_queued_bytes: 256 << 20,
             max_message_bytes: 256 << 10,
             checkpoint_bytes: 256 << 20,

@@ -20,7 +20,14 @@ mod schedule;
 mod tests;
 mod threads;
 
-use std::{future::poll_fn, io, num::NonZeroUsize, sync::Arc, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    num::NonZeroUsize,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::{Duration, Instant},
+};
 
 pub use async_task::Task;
 use async_task::{Builder, ScheduleInfo, WithInfo};
@@ -74,10 +81,16 @@ impl Executor {
         self.0.reactor.enter()
     }
 
-    /// Polls the sockets only once per `cycle`, and sleeps when out of tasks, so that inputs share wakeups, packets
-    /// and disk syncs. Zero handles each input at once.
-    pub fn set_cycle(&self, cycle: Duration) {
-        self.0.set_cycle(cycle);
+    /// Lets a collector wait for `delay` behind the other tasks, and a busy thread poll the sockets that seldom.
+    pub fn set_batch_delay(&self, delay: Duration) {
+        self.0.set_batch_delay(delay);
+    }
+
+    /// Until the given time, a thread that is out of tasks sleeps for up to 2 ms between polls of the sockets, so that
+    /// inputs share wakeups. The last poll is at that time, and the waker is woken after the tasks that it finds.
+    /// If another thread is already waiting for the sockets, that may be late. `None` ends the pause.
+    pub fn set_pause(&self, pause: Option<(Instant, Waker)>) {
+        self.0.set_pause(pause);
     }
 }
 

@@ -12,6 +12,8 @@ const BULK_DELAY: Duration = Duration::from_millis(2);
 /// Another thread joins once none has run out of tasks for this long. The time that a task has been queued would not do,
 /// because admission control keeps the queue short under any load.
 const MAX_BUSY_PERIOD: Duration = Duration::from_millis(2);
+/// During a pause, an idle thread still polls the sockets this often.
+const MAX_SLEEP: Duration = Duration::from_millis(2);
 /// The threads are stalled if none has taken a task or polled the sockets for this long.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(2);
 
@@ -48,7 +50,10 @@ pub(crate) enum Membership {
 pub(crate) struct Schedule<T> {
     /// Indexed by [`Queue`]. Each task is queued at most once, with the time of that.
     queues: [VecDeque<(T, Instant)>; 4],
-    pub cycle: Duration,
+    /// Replaces [`POLL_INTERVAL`] if it is longer.
+    pub batch_delay: Duration,
+    /// Until then an idle thread sleeps, and no socket wakes it.
+    pub pause_end_time: Option<Instant>,
     max_active_count: usize,
     /// The threads that run a task or have the reactor, and are neither stalled nor detached.
     active_count: usize,
@@ -68,7 +73,8 @@ impl<T> Schedule<T> {
     pub fn new(max_active_count: usize, now: Instant) -> Self {
         Self {
             queues: Default::default(),
-            cycle: Duration::ZERO,
+            batch_delay: Duration::ZERO,
+            pause_end_time: None,
             max_active_count,
             active_count: 0,
             stalled_count: 0,
@@ -101,7 +107,7 @@ impl<T> Schedule<T> {
         let live_time = self.get_queue_time(Queue::Live);
         let collector_time = self.get_queue_time(Queue::Collector);
         let is_bulk_due = |time| live_time.is_none_or(|live_time| live_time > time + BULK_DELAY);
-        if collector_time.is_some_and(|time| now >= time + POLL_INTERVAL.max(self.cycle)) {
+        if collector_time.is_some_and(|time| now >= time + POLL_INTERVAL.max(self.batch_delay)) {
             Some(Queue::Collector)
         } else if self.get_queue_time(Queue::Critical).is_some() {
             Some(Queue::Critical)
@@ -121,14 +127,18 @@ impl<T> Schedule<T> {
         self.busy_start_time = queue.map(|_| self.busy_start_time.unwrap_or(now));
         let is_poll_due = match queue {
             None => true,
-            Some(Queue::Bulk) if self.cycle.is_zero() => !self.is_poll_current,
-            Some(_) => !self.is_poll_current && now >= self.poll_time + POLL_INTERVAL.max(self.cycle),
+            Some(Queue::Bulk) => !self.is_poll_current,
+            Some(_) => !self.is_poll_current && now >= self.poll_time + POLL_INTERVAL.max(self.batch_delay),
         };
         if is_poll_due && !std::mem::replace(&mut self.is_reactor_taken, true) {
-            let delay = (self.poll_time + self.cycle).saturating_duration_since(now);
-            return match queue.is_none() && (delay.is_zero() || self.is_poll_current) {
-                true => Action::WaitInReactor,
-                false => Action::PollReactor { delay },
+            return match (queue, self.pause_end_time) {
+                (Some(_), _) => Action::PollReactor { delay: Duration::ZERO },
+                (None, None) => Action::WaitInReactor,
+                (None, Some(end_time)) => {
+                    let remaining = end_time.saturating_duration_since(now);
+                    let sleep_count = remaining.as_nanos().div_ceil(MAX_SLEEP.as_nanos()).max(1);
+                    Action::PollReactor { delay: remaining / sleep_count as u32 }
+                }
             };
         }
         let Some((task, _)) = queue.and_then(|queue| self.queues[queue as usize].pop_front()) else {
@@ -140,9 +150,11 @@ impl<T> Schedule<T> {
         Action::Run { task, needs_thread: is_behind && self.active_count < self.max_active_count }
     }
 
-    pub fn release_reactor(&mut self, now: Instant) {
+    /// Returns whether the pause has ended.
+    pub fn release_reactor(&mut self, now: Instant) -> bool {
         assert!(std::mem::take(&mut self.is_reactor_taken), "the reactor was released twice");
         (self.poll_time, self.progress_time, self.is_poll_current) = (now, now, true);
+        self.pause_end_time.take_if(|end_time| *end_time <= now).is_some()
     }
 
     /// Makes a new, parked or detached thread active, unless there are enough.
@@ -248,12 +260,17 @@ mod tests {
     }
 
     #[test]
-    fn cycle_delays_the_poll_until_a_poll_finds_nothing() {
-        let now = Instant::now();
-        let (mut schedule, _) = build_schedule(1, &[Live], now);
-        schedule.cycle = Duration::from_millis(2);
-        let expected = [run(Live), PollReactor { delay: schedule.cycle }, WaitInReactor];
-        assert_actions(&mut schedule, now, &expected);
+    fn pause_is_slept_in_equal_parts_and_ends_with_a_poll() {
+        let start = Instant::now();
+        let (mut schedule, _) = build_schedule(1, &[Live], start);
+        let delay = MAX_SLEEP * 3 / 4;
+        schedule.pause_end_time = Some(start + 2 * delay);
+        assert_actions(&mut schedule, start, &[run(Live)]);
+        for (now, has_ended) in [(start, false), (start + delay, true)] {
+            assert_eq!(schedule.select_action(now), PollReactor { delay });
+            assert_eq!(schedule.release_reactor(now + delay), has_ended);
+        }
+        assert_actions(&mut schedule, start + 2 * delay, &[WaitInReactor]);
     }
 
     #[test]

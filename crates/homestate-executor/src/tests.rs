@@ -21,10 +21,16 @@ async fn join_task<T>(task: Task<T>) -> T {
 }
 
 #[tokio::test]
-async fn sockets_make_progress_with_any_thread_count_and_cycle() {
-    for (max_thread_count, cycle_us) in [(1, 0), (4, 0), (1, 300), (4, 300)] {
+async fn sockets_make_progress_with_any_thread_count_and_pauses() {
+    for (max_thread_count, pause_us) in [(1, 0), (4, 0), (1, 300), (4, 300)] {
         let executor = start_executor(max_thread_count);
-        executor.set_cycle(Duration::from_micros(cycle_us));
+        let pause = Duration::from_micros(pause_us);
+        executor.set_batch_delay(pause);
+        let handle = executor.clone();
+        let _pauses = executor.spawn_collector(poll_fn(move |context| {
+            handle.set_pause((pause_us > 0).then(|| (Instant::now() + pause, context.waker().clone())));
+            Poll::<()>::Pending
+        }));
         let exchange_bytes = async |mut stream: UnixStream| {
             for byte in 0..100 {
                 stream.write_u8(byte).await.unwrap();

@@ -35,8 +35,12 @@ struct State {
     schedule: Schedule<Runnable>,
     /// Present while a thread waits in the reactor.
     reactor_waker: Option<Waker>,
+    /// Woken at the end of the schedule's pause.
+    pause_waker: Option<Waker>,
     /// When the alarm was last enabled, unless it has been disabled since.
     alarm_start_time: Option<Instant>,
+    /// Of the last wait in the reactor.
+    is_wait_long: bool,
     thread_count: usize,
     /// A thread was woken or started, and has not joined yet.
     is_thread_starting: bool,
@@ -59,7 +63,9 @@ impl Shared {
             state: Mutex::new(State {
                 schedule,
                 reactor_waker: None,
+                pause_waker: None,
                 alarm_start_time: Some(Instant::now()),
+                is_wait_long: true,
                 thread_count: 0,
                 is_thread_starting: false,
             }),
@@ -82,8 +88,25 @@ impl Shared {
         thread::Builder::new().name(name.to_owned()).spawn(run_thread).map(drop)
     }
 
-    pub fn set_cycle(&self, cycle: Duration) {
-        self.state.lock().schedule.cycle = cycle;
+    pub fn set_batch_delay(&self, delay: Duration) {
+        self.state.lock().schedule.batch_delay = delay;
+    }
+
+    pub fn set_pause(&self, pause: Option<(Instant, Waker)>) {
+        let (end_time, waker) = pause.unzip();
+        let mut state = self.state.lock();
+        state.schedule.pause_end_time = end_time;
+        let previous_waker = std::mem::replace(&mut state.pause_waker, waker);
+        // Dropping the last waker of a task schedules it, which takes the lock.
+        drop((state, previous_waker));
+    }
+
+    fn release_reactor(state: &mut MutexGuard<'_, State>) {
+        if state.schedule.release_reactor(Instant::now())
+            && let Some(waker) = state.pause_waker.take()
+        {
+            MutexGuard::unlocked(state, || waker.wake());
+        }
     }
 
     pub fn push_task(&self, queue: Queue, task: Runnable) {
@@ -150,17 +173,25 @@ impl Shared {
                         // Tokio polls its sockets and timers before it resumes a future that has yielded.
                         self.reactor.block_on(tokio::task::yield_now());
                     });
-                    state.schedule.release_reactor(Instant::now());
+                    Self::release_reactor(state);
                 }
                 Action::WaitInReactor => {
-                    if state.alarm_start_time.take().is_some() {
-                        self.alarm.set_enabled(false);
+                    // Setting the alarm is a system call, so it stays enabled if the wait is likely to be short.
+                    if state.is_wait_long {
+                        self.disable_alarm(state);
                     }
                     MutexGuard::unlocked(state, || self.reactor.block_on(self.wait_for_task()));
-                    state.schedule.release_reactor(Instant::now());
+                    state.is_wait_long = now.elapsed() > STALL_TIMEOUT;
+                    Self::release_reactor(state);
                 }
                 Action::Park => return,
             }
+        }
+    }
+
+    fn disable_alarm(&self, state: &mut State) {
+        if state.alarm_start_time.take().is_some() {
+            self.alarm.set_enabled(false);
         }
     }
 
@@ -188,6 +219,8 @@ impl Shared {
             let mut state = self.state.lock();
             if state.schedule.detect_stall(Instant::now()) {
                 self.add_thread(&mut state);
+            } else if state.reactor_waker.is_some() {
+                self.disable_alarm(&mut state);
             }
         }
     }

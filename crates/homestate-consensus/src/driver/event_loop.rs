@@ -1,21 +1,25 @@
 //! The task that feeds events to the node in batches, and carries out its outputs.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::BTreeSet,
+    future::poll_fn,
+    pin::{Pin, pin},
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant, SystemTime},
 };
 
 use homestate_executor::{Executor, run_blocking};
 use homestate_fs::Location;
+use rustc_hash::FxHashMap;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::MissedTickBehavior,
+    time::{MissedTickBehavior, Sleep},
 };
 
 use super::{
     Config,
-    batching::BatchTimer,
+    batching::BatchCycle,
     shared::Shared,
     transport::Transport,
     wal::{DEFAULT_SEGMENT_BYTES, Wal},
@@ -29,6 +33,8 @@ use crate::{
 /// Received packets that wait for the node. When it is full, the sockets are not read.
 const PACKET_QUEUE_LENGTH: usize = 64;
 const MAX_BATCH_EVENT_COUNT: usize = 1_024;
+/// The households may delay this task by this fraction of a cycle.
+const COLLECTOR_DELAY_DIVISOR: u32 = 4;
 
 pub(super) enum Event {
     Request(Request, oneshot::Sender<Result<Reply>>),
@@ -45,10 +51,12 @@ struct EventLoop {
     state_machine: Arc<dyn StateMachine>,
     executor: Executor,
     transport: Transport,
-    batch_timer: BatchTimer,
+    cycle: BatchCycle,
+    /// The proposals and barriers that wait for the next cycle.
+    collected: Vec<(Request, oneshot::Sender<Result<Reply>>)>,
     /// Before `workers`, so that a worker which is retrying sees the channel close.
     events: mpsc::UnboundedReceiver<Event>,
-    replies: HashMap<RequestId, oneshot::Sender<Result<Reply>>>,
+    replies: FxHashMap<RequestId, oneshot::Sender<Result<Reply>>>,
     next_request_id: RequestId,
     workers: Workers,
 }
@@ -77,7 +85,7 @@ pub(super) fn start(
     let shared = Arc::new(Shared::new(&config, stored.map.clone().unwrap_or(initial_map.clone())));
     let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone())?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
-    let batch_timer = BatchTimer::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
+    let cycle = BatchCycle::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
         node: config.node,
         seed: rand::random(),
@@ -99,9 +107,10 @@ pub(super) fn start(
         state_machine,
         executor: config.executor.clone(),
         transport,
-        batch_timer,
+        cycle,
+        collected: Vec::new(),
         events,
-        replies: HashMap::new(),
+        replies: FxHashMap::default(),
         next_request_id: 0,
     };
     let guard = StopGuard(shared.clone());
@@ -113,45 +122,84 @@ pub(super) fn start(
         let (mut event_loop, listening) = (event_loop, listening);
         event_loop.run(packets, tick_interval).await;
         listening.cancel().await;
-        event_loop.executor.set_cycle(Duration::ZERO);
+        event_loop.executor.set_batch_delay(Duration::ZERO);
+        event_loop.executor.set_pause(None);
         run_blocking(|| drop(event_loop));
     };
     config.executor.spawn_collector(run).detach();
     Ok((shared, sender))
 }
 
+fn read_wall_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Resolves at the cycle's next deadline. With nothing in flight, the executor pauses until then.
+async fn wait_in_cycle(
+    cycle: &BatchCycle,
+    executor: &Executor,
+    mut timer: Pin<&mut Sleep>,
+    now: Instant,
+    has_requests: bool,
+    has_write: bool,
+) {
+    let Some(end_time) = cycle.get_end_time() else { return std::future::pending().await };
+    let peer_deadline = cycle.get_peer_deadline(now);
+    let deadline = peer_deadline.filter(|_| has_write).unwrap_or(end_time);
+    let may_pause = !has_requests && peer_deadline.is_none() && !has_write;
+    // Tokio's timers round up to milliseconds, so this one serves only if there is no pause.
+    if timer.deadline() != deadline.into() {
+        timer.as_mut().reset(deadline.into());
+    }
+    poll_fn(|context| {
+        let is_due = Instant::now() >= deadline || timer.as_mut().poll(context).is_ready();
+        executor.set_pause((may_pause && !is_due).then(|| (end_time, context.waker().clone())));
+        if is_due { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
 impl EventLoop {
     async fn run(&mut self, mut packets: mpsc::Receiver<Event>, tick_interval: Duration) {
         // Ticks are aligned to the system clock, so that heartbeats from all peers arrive together and share wakeups.
-        let phase_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % tick_interval.as_nanos();
+        let phase_ns = read_wall_time().as_nanos() % tick_interval.as_nanos();
         let first_tick = Instant::now() + tick_interval - Duration::from_nanos(phase_ns as u64);
         let mut ticks = tokio::time::interval_at(first_tick.into(), tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut timer = pin!(tokio::time::sleep_until(first_tick.into()));
+        let mut now = Instant::now();
         loop {
             self.handle_outputs();
-            let first = tokio::select! {
+            let mut is_tick = false;
+            let mut next = tokio::select! {
                 biased;
-                _ = ticks.tick() => None,
+                _ = ticks.tick() => { is_tick = true; None }
                 event = self.events.recv() => Some(event.unwrap_or(Event::Stop)),
                 event = packets.recv() => Some(event.unwrap_or(Event::Stop)),
+                () = wait_in_cycle(&self.cycle, &self.executor, timer.as_mut(), now, !self.replies.is_empty(), self.node.has_pending_write()) => None,
             };
+            now = Instant::now();
             let time = self.shared.get_time();
             self.node.set_time(time);
-            let is_tick = first.is_none();
-            let mut next = first;
             for _ in 0..MAX_BATCH_EVENT_COUNT {
                 let event = next.take().or_else(|| packets.try_recv().or_else(|_| self.events.try_recv()).ok());
                 match event {
                     Some(Event::Stop) => return,
-                    Some(event) => self.handle_event(event),
+                    Some(event) => self.handle_event(event, now),
                     None => break,
                 }
             }
             if is_tick {
-                self.executor.set_cycle(self.batch_timer.compute_cycle(Instant::now()));
+                self.executor.set_batch_delay(self.cycle.update_length(now) / COLLECTOR_DELAY_DIVISOR);
                 self.node.tick(&*self.state_machine);
                 self.transport.close_idle_connections(time.monotonic_ms);
             }
+            if self.cycle.advance(now, read_wall_time) {
+                let mut collected = std::mem::take(&mut self.collected);
+                collected.drain(..).for_each(|(request, reply)| self.submit_request(request, reply));
+                self.collected = collected;
+            }
+            self.node.set_write_deferred(self.cycle.is_write_deferred(now));
             if !self.events.is_empty() {
                 // The socket tasks share this thread, and must run between batches.
                 self.handle_outputs();
@@ -160,14 +208,24 @@ impl EventLoop {
         }
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn submit_request(&mut self, request: Request, reply: oneshot::Sender<Result<Reply>>) {
+        self.next_request_id += 1;
+        self.replies.insert(self.next_request_id, reply);
+        self.node.submit_request(self.next_request_id, request);
+    }
+
+    fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Request(request, reply) => {
-                self.next_request_id += 1;
-                self.replies.insert(self.next_request_id, reply);
-                self.node.submit_request(self.next_request_id, request);
+            Event::Request(request @ (Request::Propose { .. } | Request::ReadBarrier { .. }), reply) => {
+                self.collected.push((request, reply));
             }
-            Event::Packet(from, packet) => self.node.receive_packet(from, packet),
+            Event::Request(request, reply) => self.submit_request(request, reply),
+            Event::Packet(from, packet) => {
+                if packet.get_payload_bytes() > 0 {
+                    self.cycle.record_append(from, now);
+                }
+                self.node.receive_packet(from, packet);
+            }
             Event::Disconnected(from) => self.node.handle_disconnect(from),
             Event::WriteCompleted => self.node.complete_write(),
             Event::TaskCompleted(result) => self.node.complete_task(result),
@@ -189,7 +247,7 @@ impl EventLoop {
                 Output::Write(operations) => drop(self.workers.writes.send(operations)),
                 Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
                 Output::Apply { shard, entries } => {
-                    self.batch_timer.count_entries(entries.len());
+                    self.cycle.count_entries(entries.len());
                     if let Err(error) = self.state_machine.apply(shard, &entries) {
                         tracing::error!(shard, %error, "cannot apply committed entries");
                         failed_shards.insert(shard);

@@ -1,6 +1,11 @@
 //! The public handle. Requests go to the event loop; leaders, the map and the clocks are read without it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -35,6 +40,17 @@ impl Drop for EventSender {
     }
 }
 
+/// Resolves to the node's reply to a submitted request.
+pub struct PendingReply(oneshot::Receiver<Result<Reply>>);
+
+impl Future for PendingReply {
+    type Output = Result<Reply>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map(|result| result.unwrap_or(Err(Error::Stopped)))
+    }
+}
+
 /// A cloneable handle to this node's Raft groups.
 #[derive(Clone)]
 pub struct Consensus {
@@ -50,10 +66,21 @@ impl Consensus {
     }
 
     /// The channel is unbounded because the node bounds the requests that it accepts, and answers the rest at once.
-    async fn submit_request(&self, request: Request) -> Result<Reply> {
+    fn submit_request(&self, request: Request) -> PendingReply {
         let (sender, receiver) = oneshot::channel();
-        self.events.0.send(Event::Request(request, sender)).map_err(|_| Error::Stopped)?;
-        receiver.await.map_err(|_| Error::Stopped)?
+        // A failure drops `sender`.
+        let _ = self.events.0.send(Event::Request(request, sender));
+        PendingReply(receiver)
+    }
+
+    /// As [`Self::propose`], but the entry is submitted by this call.
+    pub fn start_proposal(&self, shard: ShardId, term: u64, data: Bytes, priority: Priority) -> PendingReply {
+        self.submit_request(Request::Propose { shard, term, data, priority })
+    }
+
+    /// As [`Self::read_barrier`], but the barrier is submitted by this call.
+    pub fn start_read_barrier(&self, shard: ShardId, term: u64) -> PendingReply {
+        self.submit_request(Request::ReadBarrier { shard, term })
     }
 
     /// Appends `data` if this node leads `shard` in `term`. Resolves to the entry's index once it is committed and
@@ -65,7 +92,7 @@ impl Consensus {
     /// Resolves once a quorum has confirmed, after this call, that this node leads `shard` in `term`, and every
     /// entry committed before the call is applied. Concurrent barriers share one round trip.
     pub async fn read_barrier(&self, shard: ShardId, term: u64) -> Result<()> {
-        self.submit_request(Request::ReadBarrier { shard, term }).await.map(drop)
+        self.start_read_barrier(shard, term).await.map(drop)
     }
 
     /// The data shards that this node leads, with their terms. A shard appears only after all entries of earlier

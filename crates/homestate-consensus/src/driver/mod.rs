@@ -17,5 +17,5 @@ pub(crate) mod wal;
 mod workers;
 
 pub use config::{Clock, Config, FaultInjection, SystemClock};
-pub use handle::Consensus;
+pub use handle::{Consensus, PendingReply};
 pub use scheduling::set_time_slice;

@@ -176,17 +176,18 @@ impl Replica {
     pub fn submit_requests(&mut self, context: &mut Context) {
         // No entry follows a voter change until that is applied. So every replica that holds an entry which was
         // committed by the new voters knows that they are the voters, and recovery can rely on its log.
-        let is_changing_membership = self.leadership.is_some() && self.has_pending_membership();
+        let is_changing_membership = self.has_pending_membership();
         let Some(leadership) = &mut self.leadership else { return };
         let requests = &mut leadership.requests;
         if !requests.admitted.is_empty() && !is_changing_membership && leadership.transfer.is_none() {
             let LogPosition { term, index: first_index } = self.raft.get_next_position();
             requests.admitted.sort_by_key(|proposal| proposal.is_bulk);
-            self.raft.append_entries(requests.admitted.drain(..).zip(first_index..).map(|(proposal, index)| {
+            let entries = requests.admitted.drain(..).zip(first_index..).map(|(proposal, index)| {
                 let Proposal { request_id, data, is_bulk } = proposal;
                 requests.appended.push_back(Appended { request_id, index, length: data.len(), is_bulk });
                 LogEntry { position: LogPosition { term, index }, is_membership: false, data }
-            }));
+            });
+            self.raft.append_entries(entries.collect());
         }
         if requests.barriers.back().is_some_and(|barrier| barrier.round > requests.sent_round) {
             requests.sent_round += 1;

@@ -24,6 +24,8 @@ pub(super) struct WalQueue {
     operations: Vec<WalOperation>,
     pub queued_bytes: usize,
     pub durable_sequence: u64,
+    /// No write starts.
+    pub is_deferred: bool,
     outstanding_since_ms: Option<u64>,
     latencies_ms: VecDeque<u64>,
 }
@@ -38,8 +40,12 @@ impl WalQueue {
         self.durable_sequence + 1 + u64::from(self.outstanding_since_ms.is_some())
     }
 
+    pub fn has_pending_write(&self) -> bool {
+        !self.operations.is_empty() || self.outstanding_since_ms.is_some()
+    }
+
     fn start_write(&mut self, clock: &mut ClusterClock, now_ms: u64) -> Option<Vec<WalOperation>> {
-        if self.outstanding_since_ms.is_some() {
+        if self.is_deferred || self.outstanding_since_ms.is_some() {
             return None;
         }
         // First, so that no entry is durable without it.

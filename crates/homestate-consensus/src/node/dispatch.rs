@@ -135,7 +135,7 @@ impl Node {
             }
             Request::Resign => {
                 self.context.is_resigning = true;
-                self.active_shards.extend(self.replicas.keys());
+                self.active_shards.extend(self.replicas.keys().copied());
                 self.resignations.push((request_id, self.context.get_now_ms() + RESIGN_TIMEOUT_MS));
             }
         }

@@ -56,10 +56,10 @@ impl Node {
         }
         if (&map.nodes, map.shard_count) != (&context.map.nodes, context.map.shard_count) {
             context.placement.clear();
-            self.active_shards.extend(self.replicas.keys());
+            self.active_shards.extend(self.replicas.keys().copied());
         }
         if map.has_different_settings(context.node) {
-            self.active_shards.extend(self.replicas.keys());
+            self.active_shards.extend(self.replicas.keys().copied());
         }
         context.wal.push_operation(WalOperation::SetMap(map.clone()));
         context.outputs.push(Output::MapChanged(map.clone()));

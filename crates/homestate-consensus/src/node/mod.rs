@@ -27,6 +27,7 @@ mod replica;
 mod report;
 mod round_trip;
 mod routing;
+mod shard_set;
 mod snapshot;
 mod task;
 mod truncation;
@@ -50,7 +51,7 @@ pub use self::{
     },
     task::{Task, TaskResult, TaskRunner},
 };
-use self::{context::Context, peers::Peers, replica::Replica};
+use self::{context::Context, peers::Peers, replica::Replica, shard_set::ShardSet};
 use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, Result, ShardId, StateMachine};
 
 /// Leader lists, truncation and automatic map changes run once in this many ticks.
@@ -78,11 +79,11 @@ pub struct Node {
     /// The shards below this have been checked for orphans.
     scanned_shard_count: u32,
     /// Replicas that have had an input since the last flush.
-    dirty_shards: BTreeSet<ShardId>,
+    dirty_shards: ShardSet,
     /// Replicas that need ticks.
-    active_shards: BTreeSet<ShardId>,
+    active_shards: ShardSet,
     /// Replicas that wait for a WAL write.
-    writing_shards: BTreeSet<ShardId>,
+    writing_shards: ShardSet,
     snapshots: snapshot::Snapshots,
     repairs: repair::Repairs,
     metadata: metadata::Metadata,
@@ -141,9 +142,9 @@ impl Node {
             orphans: BTreeSet::new(),
             pending_removals: BTreeMap::new(),
             scanned_shard_count: 0,
-            dirty_shards: BTreeSet::new(),
-            active_shards: BTreeSet::new(),
-            writing_shards: BTreeSet::new(),
+            dirty_shards: ShardSet::default(),
+            active_shards: ShardSet::default(),
+            writing_shards: ShardSet::default(),
             snapshots: Default::default(),
             repairs: Default::default(),
             metadata: Default::default(),
@@ -190,7 +191,8 @@ impl Node {
         self.update_disk_allowances(state_machine);
         self.update_clock();
         self.context.peers.update_network_health();
-        for shard in std::mem::take(&mut self.active_shards) {
+        let mut active_shards = std::mem::take(&mut self.active_shards);
+        while let Some(shard) = active_shards.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&shard) {
                 self.active_shards.extend(replica.tick(&mut self.context).then_some(shard));
                 self.dirty_shards.insert(shard);
@@ -232,7 +234,7 @@ impl Node {
         let has_bad_network =
             peers.round_trip_ms > Some(self.context.options.slow_round_trip_ms) || peers.lost_peer_bits != 0;
         if is_slow || has_bad_network || health.is_disk_full {
-            self.active_shards.extend(self.replicas.keys());
+            self.active_shards.extend(self.replicas.keys().copied());
         }
         self.context.health = health;
     }
@@ -268,10 +270,20 @@ impl Node {
         }
     }
 
+    /// While it is set, [`Self::flush`] starts no [`Output::Write`], so that more operations share one.
+    pub fn set_write_deferred(&mut self, is_deferred: bool) {
+        self.context.wal.is_deferred = is_deferred;
+    }
+
+    /// Reports whether a write is outstanding or deferred.
+    pub fn has_pending_write(&self) -> bool {
+        self.context.wal.has_pending_write()
+    }
+
     /// The outstanding [`Output::Write`] is durable.
     pub fn complete_write(&mut self) {
         self.context.wal.complete_write(self.context.get_now_ms());
-        for shard in std::mem::take(&mut self.writing_shards) {
+        while let Some(shard) = self.writing_shards.pop_first() {
             self.update_replica(shard, |replica, context| replica.complete_write(context));
         }
         self.context.release_deferred_messages();

@@ -110,7 +110,7 @@ impl Replica {
         tracing::debug!(shard = self.shard, ?change, "changing the membership");
         let position = self.raft.get_next_position();
         let data = encode_payload(&self.membership.apply_change(change, position));
-        self.raft.append_entries([LogEntry { position, is_membership: true, data }].into_iter());
+        self.raft.append_entries(vec![LogEntry { position, is_membership: true, data }]);
     }
 
     /// The voter that should lead instead of this replica, and whether this node is unfit to lead.

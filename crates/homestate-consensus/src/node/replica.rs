@@ -3,7 +3,7 @@
 //! The instance is never ticked. The node's failure detector replaces Raft's heartbeats and timers, so a replica
 //! with no work in progress costs nothing.
 
-use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use super::{
     Lane, LogEntry, LogPosition, Membership, Message, Output, RaftMessage, RaftMessageKind, ReplicaRecord,
@@ -44,8 +44,6 @@ pub(super) struct Replica {
     vote_write_sequence: u64,
     /// The write that holds the commit of the newest membership.
     pub membership_write_sequence: u64,
-    /// Write sequence numbers, with the `Ready` number that each completes.
-    unpersisted: VecDeque<(u64, u64)>,
     /// Applied entries of the metadata group, for the node to adopt.
     pub applied_map: Option<bytes::Bytes>,
 }
@@ -92,7 +90,6 @@ impl Replica {
             last_write_sequence: 0,
             vote_write_sequence: 0,
             membership_write_sequence: 0,
-            unpersisted: VecDeque::new(),
             applied_map: None,
         })
     }
@@ -135,7 +132,7 @@ impl Replica {
     }
 
     pub fn has_unpersisted_state(&self) -> bool {
-        !self.unpersisted.is_empty() || self.raft.has_new_entries()
+        self.raft.has_unpersisted_state()
     }
 
     pub fn get_state(&self) -> ReplicaState {
@@ -158,7 +155,7 @@ impl Replica {
         }
     }
 
-    pub fn receive_raft_message(&mut self, message: RaftMessage, context: &mut Context) {
+    pub fn receive_raft_message(&mut self, mut message: RaftMessage, context: &mut Context) {
         if !self.is_participating() {
             return self.recovery.add_contact(message.from.get_node());
         }
@@ -171,7 +168,13 @@ impl Replica {
                 if is_full && payload_bytes > 0 || context.health.is_backlogged && payload_bytes > SMALL_APPEND_BYTES {
                     return;
                 }
-                self.step_raft(message, context);
+                match self.raft.receive_steady_append(&mut message) {
+                    true => self.synchronize_role(context),
+                    false => self.step_raft(message, context),
+                }
+            }
+            RaftMessageKind::AppendReply if self.raft.receive_steady_reply(&message) => {
+                self.update_follower_window(from)
             }
             RaftMessageKind::AppendReply => {
                 let is_acknowledgement = message.rejection.is_none() && message.term == self.get_term();
@@ -223,10 +226,7 @@ impl Replica {
     }
 
     pub fn complete_write(&mut self, context: &Context) {
-        while let Some((_, number)) = self.unpersisted.pop_front_if(|(write, _)| *write <= context.wal.durable_sequence)
-        {
-            self.raft.complete_ready(number);
-        }
+        self.raft.complete_writes(context.wal.durable_sequence);
     }
 
     /// Turns what `raft` has ready into WAL operations, messages and applied entries.
@@ -248,24 +248,24 @@ impl Replica {
             if ready.commits_membership {
                 self.membership_write_sequence = self.last_write_sequence;
             }
-            for message in ready.early_messages {
-                self.send_raft_message(message, self.vote_write_sequence, context);
-            }
-            for message in ready.late_messages {
-                self.send_raft_message(message, self.last_write_sequence, context);
-            }
-            self.unpersisted.pop_back_if(|(write, _)| *write == self.last_write_sequence);
-            self.unpersisted.push_back((self.last_write_sequence, ready.number));
+            let write_sequence =
+                if ready.are_messages_early { self.vote_write_sequence } else { self.last_write_sequence };
+            let mut messages = std::mem::take(&mut self.raft.messages);
+            messages.drain(..).for_each(|message| self.send_raft_message(message, write_sequence, context));
+            self.raft.messages = messages;
+            self.raft.record_write(self.last_write_sequence);
             self.complete_write(context);
-            self.apply_entries(ready.committed_entries, context);
+            self.apply_entries(ready.committed_indexes, context);
             if self.membership.has_retired(self.id) {
                 return;
             }
             self.complete_requests(context);
         }
         self.complete_requests(context);
-        let needed_index = self.get_lowest_live_index();
-        self.raft.get_log_mut().evict_payloads(self.applied_index.min(needed_index));
+        if self.raft.get_log().get_first_cached_index() <= self.applied_index {
+            let needed_index = self.get_lowest_live_index();
+            self.raft.get_log_mut().evict_payloads(self.applied_index.min(needed_index));
+        }
         self.publish_followed_leader(context);
     }
 
@@ -295,9 +295,10 @@ impl Replica {
         }
     }
 
-    fn apply_entries(&mut self, committed_entries: Vec<LogEntry>, context: &mut Context) {
-        let mut entries = Vec::with_capacity(committed_entries.len());
-        for LogEntry { position: LogPosition { index, .. }, is_membership, mut data } in committed_entries {
+    fn apply_entries(&mut self, indexes: RangeInclusive<u64>, context: &mut Context) {
+        let mut entries = Vec::with_capacity(indexes.clone().count());
+        for index in indexes {
+            let (is_membership, mut data) = self.raft.get_log().get_unapplied_entry(index);
             self.applied_index = index;
             if is_membership {
                 let membership = postcard::from_bytes(&std::mem::take(&mut data)).expect("validated on receipt");
@@ -332,11 +333,11 @@ impl Replica {
 
     /// A follower names its leader once an entry of the leader's term is committed.
     fn publish_followed_leader(&self, context: &mut Context) {
-        if let Some(node) = self.get_followed_node().filter(|_| self.raft.has_committed_in_term()) {
-            let leader = Leader { node, term: self.get_term() };
-            if context.leaders.get(&self.shard).is_none_or(|known| known.term < leader.term) {
-                context.set_leader(self.shard, Some(leader));
-            }
+        if let Some(node) = self.get_followed_node()
+            && context.leaders.get(&self.shard).is_none_or(|known| known.term < self.get_term())
+            && self.raft.has_committed_in_term()
+        {
+            context.set_leader(self.shard, Some(Leader { node, term: self.get_term() }));
         }
     }
 

@@ -106,7 +106,7 @@ impl Node {
         for (_, transfer_id) in transfers {
             self.advance_outgoing(transfer_id);
         }
-        let shards: Vec<_> = self.active_shards.iter().copied().collect();
+        let shards: Vec<_> = self.active_shards.iter().collect();
         for shard in shards {
             self.start_outgoing(shard);
         }

@@ -20,6 +20,8 @@ pub(super) enum Event {
     Disconnect(NodeId),
     Tick,
     WriteCompleted,
+    /// Only causes a flush.
+    WriteDue,
     Task(Task),
 }
 
@@ -41,6 +43,8 @@ pub(super) struct Process {
 pub struct Machine {
     pub disk: Disk,
     pub sync_delay_ms: u64,
+    /// If it is not 0, writes are deferred until a multiple of it, as in the driver's cycles.
+    pub write_period_ms: u64,
     pub clock_offset_ms: u64,
     /// Added to the wall clock too.
     pub clock_error_ms: i64,
@@ -218,6 +222,7 @@ impl World {
                     number => process.wal.reclaim_space(number < 20),
                 };
             }
+            Event::WriteDue => {}
             Event::Task(task) => {
                 if let Some(result) = process.runner.run_task(task, &*process.state_machine) {
                     process.node.complete_task(result);
@@ -233,9 +238,16 @@ impl World {
 
     pub(super) fn flush_node(&mut self, node: NodeId) {
         self.crash_if_stopped(node);
-        let Some(process) = &mut self.get_machine(node).process else { return };
+        let now_ms = self.now_ms;
+        let Machine { process: Some(process), write_period_ms, .. } = self.get_machine(node) else { return };
         let boot_number = Some(process.boot_number);
-        for output in process.node.flush() {
+        let write_delay_ms = now_ms.next_multiple_of((*write_period_ms).max(1)) - now_ms;
+        process.node.set_write_deferred(write_delay_ms > 0);
+        let outputs = process.node.flush();
+        if write_delay_ms > 0 && process.node.has_pending_write() {
+            self.schedule(write_delay_ms, node, boot_number, Event::WriteDue);
+        }
+        for output in outputs {
             let machine = self.machines.get_mut(&node).unwrap();
             let process = machine.process.as_mut().unwrap();
             match output {

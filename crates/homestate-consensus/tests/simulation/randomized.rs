@@ -25,6 +25,7 @@ fn submit_load(world: &mut World) {
 
 fn run_seed(seed: u64) -> World {
     let mut world = generate_world(seed);
+    world.machines.values_mut().for_each(|machine| machine.write_period_ms = seed % 3 * 2);
     let mut backups = BTreeMap::new();
     for _ in 0..4 {
         let victim = *world.list_nodes().choose(&mut world.random).unwrap();

@@ -12,6 +12,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Fuse, FusedFuture},
 };
+use homestate_consensus::PendingReply;
 use homestate_core::{EpochId, HouseholdId, Position};
 use tokio::{
     sync::{mpsc, watch},
@@ -42,7 +43,8 @@ pub(super) struct Driver {
     /// The origin of the host's monotonic time.
     start_time: Instant,
     /// With the time of the proposal.
-    round: Option<(BoxFuture<'static, homestate_consensus::Result<()>>, Instant)>,
+    round: Option<(PendingReply, Instant)>,
+    round_result: Option<homestate_consensus::Result<()>>,
     permit_request: Option<BoxFuture<'static, Option<Permit>>>,
     permit: Option<Permit>,
     /// With the position for whose archiving it waits.
@@ -68,6 +70,7 @@ impl Driver {
             head_sender: None,
             start_time: Instant::now(),
             round: None,
+            round_result: None,
             permit_request: None,
             permit: None,
             archive_wait: None,
@@ -99,7 +102,8 @@ impl Driver {
                 self.handle_command(*command.map_err(HostError::from)?, now_ms);
             }
             self.poll_permit(context);
-            let (round_result, permit) = (self.poll_round(context, now), self.permit.take());
+            self.poll_round(context, now);
+            let (round_result, permit) = (self.round_result.take(), self.permit.take());
             let io = NodeIo { node: &self.node, household: self.household, waker: context.waker() };
             let previous_head = self.host.get_head();
             let step = self.host.run_step(&io, Input { now_ms, round_result, has_permit: permit.is_some() })?;
@@ -116,6 +120,7 @@ impl Driver {
             }
             if let Some(proposal) = step.proposal {
                 self.submit_proposal(proposal);
+                self.poll_round(context, now);
             }
             let mut wake_ms = step.wake_ms;
             if let Some(request) = step.permit_request {
@@ -126,7 +131,7 @@ impl Driver {
                 }
             }
             let has_more = self.poll_archive(context, step.awaited_archive_position) || step.has_more;
-            if !has_more && self.permit.is_none() && !self.poll_timer(context, wake_ms) {
+            if !has_more && self.permit.is_none() && self.round_result.is_none() && !self.poll_timer(context, wake_ms) {
                 return Poll::Pending;
             }
         }
@@ -154,26 +159,22 @@ impl Driver {
         }
     }
 
-    /// A step that returns a proposal also asks for another step, which polls it.
     fn submit_proposal(&mut self, proposal: Proposal) {
-        let (consensus, shard, term) = (self.node.consensus.clone(), self.household.shard, self.term);
-        let commit = match proposal {
-            Proposal::ReadBarrier => async move { consensus.read_barrier(shard, term).await }.boxed(),
-            Proposal::Entry { data, priority } => {
-                async move { consensus.propose(shard, term, data, priority).await.map(drop) }.boxed()
-            }
+        let (consensus, shard) = (&self.node.consensus, self.household.shard);
+        let reply = match proposal {
+            Proposal::ReadBarrier => consensus.start_read_barrier(shard, self.term),
+            Proposal::Entry { data, priority } => consensus.start_proposal(shard, self.term, data, priority),
         };
-        self.round = Some((commit, Instant::now()));
+        self.round = Some((reply, Instant::now()));
     }
 
-    fn poll_round(&mut self, context: &mut Context<'_>, now: Instant) -> Option<homestate_consensus::Result<()>> {
-        let (commit, proposed_at) = self.round.as_mut()?;
-        let Poll::Ready(result) = commit.poll_unpin(context) else { return None };
+    fn poll_round(&mut self, context: &mut Context<'_>, now: Instant) {
+        let Some((reply, proposed_at)) = &mut self.round else { return };
+        let Poll::Ready(result) = reply.poll_unpin(context) else { return };
         if result.is_ok() {
             self.node.metrics.round_seconds.observe((now - *proposed_at).as_secs_f64());
         }
-        self.round = None;
-        Some(result)
+        (self.round, self.round_result) = (None, Some(result.map(drop)));
     }
 
     fn poll_permit(&mut self, context: &mut Context<'_>) {

@@ -75,12 +75,23 @@ impl Log {
         self.truncated.index + self.summaries.len() as u64
     }
 
+    pub fn get_last_position(&self) -> LogPosition {
+        let term = self.summaries.back().map_or(self.truncated.term, |summary| summary.term);
+        LogPosition { term, index: self.get_last_index() }
+    }
+
+    /// Returns whether an entry that is not applied is a membership, and its payload.
+    pub fn get_unapplied_entry(&self, index: u64) -> (bool, Bytes) {
+        let summary = &self.summaries[(index - self.truncated.index - 1) as usize];
+        (summary.is_membership, self.payloads[(index - self.get_first_cached_index()) as usize].clone())
+    }
+
     /// `None` if `index` is outside the log.
     pub fn find_term(&self, index: u64) -> Option<u64> {
         raft::Storage::term(self, index).ok()
     }
 
-    fn get_first_cached_index(&self) -> u64 {
+    pub fn get_first_cached_index(&self) -> u64 {
         self.get_last_index() + 1 - self.payloads.len() as u64
     }
 

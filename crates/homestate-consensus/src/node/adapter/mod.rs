@@ -2,14 +2,20 @@
 //!
 //! The instance is never ticked, and gets no proposal message: entries are appended directly. Several methods write
 //! fields that `raft` exposes but does not document, so an upgrade of it starts here.
+//!
+//! The library's `Ready` is not used. After each call, its new entries move to the [`Log`] and its messages to the
+//! group's own queue, so it never holds either. That lets `steady` replicate without it between two changes of state.
 
 mod convert;
 mod log;
 mod progress;
+mod steady;
+
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use raft::{
     RaftState, RawNode, StateRole,
-    eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, EntryType, HardState},
+    eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, HardState},
 };
 
 pub(super) use self::{
@@ -32,23 +38,28 @@ pub(super) enum Role {
 
 /// The work that the instance has accumulated. Its new entries are already in the [`Log`].
 pub(super) struct Ready {
-    /// For [`RaftGroup::complete_ready`].
-    pub number: u64,
     pub entries: Vec<LogEntry>,
     /// There are new entries, or the term or the vote has changed.
     pub must_write: bool,
     /// The commit index has passed a membership entry since the last write.
     pub commits_membership: bool,
-    /// A leader's messages, which wait only for its term and vote to be durable.
-    pub early_messages: Vec<RaftMessage>,
-    /// They wait for every write so far.
-    pub late_messages: Vec<RaftMessage>,
-    pub committed_entries: Vec<LogEntry>,
+    /// The messages are a leader's, and wait only for its term and vote to be durable. Others wait for every write.
+    pub are_messages_early: bool,
+    /// Committed, durable here, and not applied.
+    pub committed_indexes: RangeInclusive<u64>,
 }
 
 pub(super) struct RaftGroup {
     shard: ShardId,
     raw: RawNode<Log>,
+    /// The end of the log that no [`Ready`] has included.
+    new_entries: Vec<LogEntry>,
+    /// The caller sends and removes them with each [`Ready`].
+    pub messages: Vec<RaftMessage>,
+    /// At the last [`Ready`].
+    ready_commit_index: u64,
+    /// Write sequence numbers, each with the index through which it makes the current log durable.
+    unpersisted: VecDeque<(u64, u64)>,
 }
 
 impl RaftGroup {
@@ -79,7 +90,34 @@ impl RaftGroup {
         Self {
             shard,
             raw: RawNode::new(&config, log, &logger).expect("the configuration and the membership are valid"),
+            new_entries: Vec::new(),
+            messages: Vec::new(),
+            ready_commit_index: record.commit_index,
+            unpersisted: VecDeque::new(),
         }
+    }
+
+    /// Calls the library, and takes the entries and messages that it has produced.
+    fn call_library(&mut self, call: impl FnOnce(&mut RawNode<Log>)) {
+        call(&mut self.raw);
+        let unstable = &mut self.raw.raft.raft_log.unstable;
+        if !unstable.entries.is_empty() {
+            let (first_index, entries) = (unstable.offset, std::mem::take(&mut unstable.entries));
+            unstable.entries_size = 0;
+            self.new_entries.retain(|entry| entry.position.index < first_index);
+            self.unpersisted.iter_mut().for_each(|(_, index)| *index = (first_index - 1).min(*index));
+            self.store_entries(entries.into_iter().map(convert::read_entry).collect());
+        }
+        let messages = std::mem::take(&mut self.raw.raft.msgs).into_iter();
+        self.messages.extend(messages.filter_map(|message| convert::read_message(self.shard, message)));
+    }
+
+    /// Replaces the log from the first index of `entries` on.
+    fn store_entries(&mut self, mut entries: Vec<LogEntry>) {
+        let log = &mut self.raw.raft.raft_log;
+        log.store.append_entries(&entries);
+        log.unstable.offset = log.store.get_last_index() + 1;
+        if self.new_entries.is_empty() { self.new_entries = entries } else { self.new_entries.append(&mut entries) }
     }
 
     pub fn get_log(&self) -> &Log {
@@ -113,11 +151,11 @@ impl RaftGroup {
     }
 
     pub fn get_last_index(&self) -> u64 {
-        self.raw.raft.raft_log.last_index()
+        self.get_log().get_last_index()
     }
 
     pub fn get_last_position(&self) -> LogPosition {
-        LogPosition { term: self.raw.raft.raft_log.last_term(), index: self.get_last_index() }
+        self.get_log().get_last_position()
     }
 
     pub fn get_commit_index(&self) -> u64 {
@@ -132,9 +170,8 @@ impl RaftGroup {
         self.raw.raft.promotable()
     }
 
-    /// Whether an entry has been appended since the last [`Ready`].
-    pub fn has_new_entries(&self) -> bool {
-        !self.raw.raft.raft_log.unstable_entries().is_empty()
+    pub fn has_unpersisted_state(&self) -> bool {
+        !self.unpersisted.is_empty() || !self.new_entries.is_empty()
     }
 
     pub fn has_committed_in_term(&self) -> bool {
@@ -152,19 +189,16 @@ impl RaftGroup {
 
     /// The membership entries that are not truncated, in order.
     pub fn iter_memberships(&self) -> impl Iterator<Item = Membership> {
-        let log = &self.raw.raft.raft_log;
-        let stable = log.store.memberships.iter().filter(|entry| entry.position.index < log.unstable.offset).cloned();
-        let unstable = log.unstable_entries().iter().filter(|entry| entry.entry_type != EntryType::EntryNormal);
-        stable.chain(unstable.filter_map(|entry| postcard::from_bytes(&entry.data).ok()))
+        self.get_log().memberships.iter().cloned()
     }
 
     pub fn receive_message(&mut self, message: RaftMessage) {
         // The only error is a reply from a replica that is no longer a member.
-        let _ = self.raw.step(convert::build_message(message));
+        self.call_library(|raw| _ = raw.step(convert::build_message(message)));
     }
 
     pub fn start_campaign(&mut self) {
-        self.raw.campaign().expect("campaigning does not fail");
+        self.call_library(|raw| raw.campaign().expect("campaigning does not fail"));
     }
 
     pub fn become_follower(&mut self, term: u64) {
@@ -195,20 +229,9 @@ impl RaftGroup {
         LogPosition { term: self.get_term(), index: self.get_last_index() + 1 }
     }
 
-    /// On a leader: appends consecutive entries from [`Self::get_next_position`], and sends them.
-    pub fn append_entries(&mut self, entries: impl Iterator<Item = LogEntry>) {
-        let mut entries: Vec<_> = entries.map(convert::build_entry).collect();
-        let raft = &mut self.raw.raft;
-        assert!(raft.append_entry(&mut entries), "max_uncommitted_size is unlimited");
-        if let Some(membership) = entries.iter().rfind(|entry| entry.entry_type != EntryType::EntryNormal) {
-            raft.pending_conf_index = membership.index;
-        }
-        raft.bcast_append();
-    }
-
     /// Appends to a follower's log, outside the protocol.
     pub fn force_entry(&mut self, entry: LogEntry) {
-        self.raw.raft.raft_log.append(&[convert::build_entry(entry)]);
+        self.store_entries(vec![entry]);
     }
 
     /// Additions go first, so that a voter always remains.
@@ -222,43 +245,50 @@ impl RaftGroup {
         for (change_type, replica) in changes {
             let change = ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() };
             let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raw.apply_conf_change(&change).expect("each change affects one member and leaves a voter");
+            self.call_library(|raw| {
+                raw.apply_conf_change(&change).expect("each change affects one member and leaves a voter");
+            });
         }
     }
 
     pub fn transfer_leadership(&mut self, target: ReplicaId) {
-        self.raw.transfer_leader(target.0);
+        self.call_library(|raw| raw.transfer_leader(target.0));
     }
 
     pub fn abort_transfer(&mut self) {
         self.raw.raft.abort_leader_transfer();
     }
 
-    pub fn has_ready(&self) -> bool {
-        self.raw.has_ready()
+    fn has_unwritten_vote(&self) -> bool {
+        let stored = &self.get_log().stored_state.hard_state;
+        (stored.term, stored.vote) != (self.get_term(), self.get_vote())
     }
 
+    fn get_committed_indexes(&self) -> RangeInclusive<u64> {
+        let log = &self.raw.raft.raft_log;
+        log.applied + 1..=log.committed.min(log.persisted)
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.messages.is_empty()
+            || !self.new_entries.is_empty()
+            || self.ready_commit_index != self.get_commit_index()
+            || !self.get_committed_indexes().is_empty()
+            || self.has_unwritten_vote()
+    }
+
+    /// Call [`Self::record_write`] and [`Self::record_applied_index`] before the next one.
     pub fn take_ready(&mut self) -> Ready {
-        let (mut ready, shard) = (self.raw.ready(), self.shard);
-        let entries: Vec<_> = ready.take_entries().into_iter().map(convert::read_entry).collect();
-        let commit_index = self.get_commit_index();
-        let log = self.raw.mut_store();
-        log.append_entries(&entries);
-        let unstored = log.stored_state.hard_state.commit + 1..=commit_index;
-        let read_messages = |messages: Vec<_>| {
-            messages.into_iter().filter_map(|message| convert::read_message(shard, message)).collect()
-        };
-        let result = Ready {
-            number: ready.number(),
-            entries,
-            must_write: ready.must_sync(),
+        self.ready_commit_index = self.get_commit_index();
+        let log = self.get_log();
+        let unstored = log.stored_state.hard_state.commit + 1..=self.ready_commit_index;
+        Ready {
+            must_write: !self.new_entries.is_empty() || self.has_unwritten_vote(),
             commits_membership: log.memberships.iter().any(|membership| unstored.contains(&membership.position.index)),
-            early_messages: read_messages(ready.take_messages()),
-            late_messages: read_messages(ready.take_persisted_messages()),
-            committed_entries: ready.take_committed_entries().into_iter().map(convert::read_entry).collect(),
-        };
-        self.raw.advance_append_async(ready);
-        result
+            are_messages_early: self.get_role() == Role::Leader,
+            committed_indexes: self.get_committed_indexes(),
+            entries: std::mem::take(&mut self.new_entries),
+        }
     }
 
     /// Notes that the current term, vote and commit index are being written, and returns whether the term or the vote
@@ -270,9 +300,20 @@ impl RaftGroup {
         (previous.term, previous.vote) != (term, vote)
     }
 
-    /// Everything through the [`Ready`] with `number` is durable.
-    pub fn complete_ready(&mut self, number: u64) {
-        self.raw.on_persist_ready(number);
+    /// The write `sequence` completes the last [`Ready`].
+    pub fn record_write(&mut self, sequence: u64) {
+        self.unpersisted.pop_back_if(|(other, _)| *other == sequence);
+        self.unpersisted.push_back((sequence, self.get_last_index()));
+    }
+
+    /// Every write through `durable_sequence` is durable.
+    pub fn complete_writes(&mut self, durable_sequence: u64) {
+        while let Some((_, index)) = self.unpersisted.pop_front_if(|(sequence, _)| *sequence <= durable_sequence) {
+            if index > self.raw.raft.raft_log.persisted {
+                let term = self.get_log().find_term(index).expect("only durable entries are truncated");
+                self.call_library(|raw| raw.raft.on_persist_entries(index, term));
+            }
+        }
     }
 
     pub fn record_applied_index(&mut self, index: u64) {

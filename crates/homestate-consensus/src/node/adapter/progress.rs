@@ -79,7 +79,7 @@ impl RaftGroup {
     pub fn send_probe(&mut self, id: ReplicaId) {
         if let Some(progress) = self.raw.raft.mut_prs().get_mut(id.0) {
             progress.resume();
-            self.raw.raft.send_append(id.0);
+            self.call_library(|raw| raw.raft.send_append(id.0));
         }
     }
 }

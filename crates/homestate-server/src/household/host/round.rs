@@ -30,7 +30,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         }
         let round = io.with_log(|log| self.authority.prepare_round(log, shard_time_ms))?;
         self.sessions.iter_mut().for_each(|session| session.release_inbox(&self.authority));
-        step.has_more = true;
+        step.has_more |= round.is_none();
         let (proposal, charge) = match round {
             None => return self.queue_replies(io, false),
             Some(Round::Barrier) => (Proposal::ReadBarrier, None),
@@ -42,6 +42,8 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 (Proposal::Entry { data, priority }, charge)
             }
         };
+        // The next upload is read during a bulk round. Other input is read at the round's end at the latest.
+        step.has_more |= charge.is_some();
         (step.proposal, self.round) = (Some(proposal), RoundState::InFlight { _charge: charge });
         Ok(())
     }

@@ -26,6 +26,14 @@ const WRITE_DELAY_DIVISOR: u32 = 3;
 /// Entries that arrive in this last fraction of a cycle belong to the next one.
 const EARLY_DIVISOR: u32 = 4;
 
+/// How long the event loop may wait for an input.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Wait {
+    pub deadline: Instant,
+    /// Nothing is in flight, so no input is urgent.
+    pub may_pause: bool,
+}
+
 pub(super) struct BatchCycle {
     max_length: Duration,
     /// Zero if there are no cycles.
@@ -77,17 +85,24 @@ impl BatchCycle {
         is_due
     }
 
-    pub fn get_end_time(&self) -> Option<Instant> {
+    fn get_end_time(&self) -> Option<Instant> {
         (!self.length.is_zero()).then_some(self.end_time)
     }
 
     /// Returns the time until which the node waits for its peers' entries in this cycle, if it still does.
-    pub fn get_peer_deadline(&self, now: Instant) -> Option<Instant> {
+    fn get_peer_deadline(&self, now: Instant) -> Option<Instant> {
         let start_time = self.get_end_time()?.checked_sub(self.length)?;
         let first_time = start_time.checked_sub(self.length / EARLY_DIVISOR)?;
         let is_awaited = |time: &Instant| *time < first_time && *time + self.length >= first_time;
         Some(start_time + self.length / WRITE_DELAY_DIVISOR)
             .filter(|deadline| now < *deadline && self.append_times.values().any(is_awaited))
+    }
+
+    /// Returns `None` if there are no cycles.
+    pub fn get_wait(&self, now: Instant, has_requests: bool, has_write: bool) -> Option<Wait> {
+        let (end_time, peer_deadline) = (self.get_end_time()?, self.get_peer_deadline(now));
+        let deadline = peer_deadline.filter(|_| has_write).unwrap_or(end_time);
+        Some(Wait { deadline, may_pause: !has_requests && !has_write && peer_deadline.is_none() })
     }
 
     pub fn is_write_deferred(&self, now: Instant) -> bool {
@@ -138,6 +153,9 @@ mod tests {
             assert_eq!(cycle.advance(now, || now - start), is_due, "at {time_ms} ms");
             peers.iter().for_each(|peer| cycle.record_append(*peer, now));
             assert_eq!(cycle.is_write_deferred(now), is_deferred, "at {time_ms} ms");
+            // A deferred write must be released by a deadline.
+            let wait = cycle.get_wait(now, false, true).unwrap();
+            assert!(wait.deadline > now && wait.deadline <= cycle.end_time && !wait.may_pause, "at {time_ms} ms");
         }
     }
 }

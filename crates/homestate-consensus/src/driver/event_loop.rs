@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     Config,
-    batching::BatchCycle,
+    batching::{BatchCycle, Wait},
     shared::Shared,
     transport::Transport,
     wal::{DEFAULT_SEGMENT_BYTES, Wal},
@@ -134,26 +134,16 @@ fn read_wall_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// Resolves at the cycle's next deadline. With nothing in flight, the executor pauses until then.
-async fn wait_in_cycle(
-    cycle: &BatchCycle,
-    executor: &Executor,
-    mut timer: Pin<&mut Sleep>,
-    now: Instant,
-    has_requests: bool,
-    has_write: bool,
-) {
-    let Some(end_time) = cycle.get_end_time() else { return std::future::pending().await };
-    let peer_deadline = cycle.get_peer_deadline(now);
-    let deadline = peer_deadline.filter(|_| has_write).unwrap_or(end_time);
-    let may_pause = !has_requests && peer_deadline.is_none() && !has_write;
+/// Resolves at the end of `wait`, or never if there is none.
+async fn wait_in_cycle(wait: Option<Wait>, executor: &Executor, mut timer: Pin<&mut Sleep>) {
+    let Some(Wait { deadline, may_pause }) = wait else { return std::future::pending().await };
     // Tokio's timers round up to milliseconds, so this one serves only if there is no pause.
     if timer.deadline() != deadline.into() {
         timer.as_mut().reset(deadline.into());
     }
     poll_fn(|context| {
         let is_due = Instant::now() >= deadline || timer.as_mut().poll(context).is_ready();
-        executor.set_pause((may_pause && !is_due).then(|| (end_time, context.waker().clone())));
+        executor.set_pause((may_pause && !is_due).then(|| (deadline, context.waker().clone())));
         if is_due { Poll::Ready(()) } else { Poll::Pending }
     })
     .await;
@@ -170,13 +160,14 @@ impl EventLoop {
         let mut now = Instant::now();
         loop {
             self.handle_outputs();
+            let wait = self.cycle.get_wait(now, !self.replies.is_empty(), self.node.has_pending_write());
             let mut is_tick = false;
             let mut next = tokio::select! {
                 biased;
                 _ = ticks.tick() => { is_tick = true; None }
                 event = self.events.recv() => Some(event.unwrap_or(Event::Stop)),
                 event = packets.recv() => Some(event.unwrap_or(Event::Stop)),
-                () = wait_in_cycle(&self.cycle, &self.executor, timer.as_mut(), now, !self.replies.is_empty(), self.node.has_pending_write()) => None,
+                () = wait_in_cycle(wait, &self.executor, timer.as_mut()) => None,
             };
             now = Instant::now();
             let time = self.shared.get_time();

@@ -3,7 +3,7 @@
 //! Several sessions may feed one replica, so any part may repeat what another has delivered.
 
 use crate::{
-    Cursor, Error, Result, Version,
+    Cursor, Error, Position, Result, Version,
     log::Replica,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp, decode_positions},
 };
@@ -18,11 +18,14 @@ pub(super) struct LogReceiver {
     offered_staged: Option<StagedCatchUp>,
     /// A required head that is known to be in the sender's log.
     verified_head: Option<Cursor>,
+    /// The end of the log that the replica is known to share with this sender. Its head may come from another sender,
+    /// on the other side of a cloud restore.
+    pub shared_position: Position,
 }
 
 impl LogReceiver {
     pub fn new(offered_staged: Option<StagedCatchUp>) -> Self {
-        Self { offered_staged, verified_head: offered_staged.map(|staged| staged.required_head) }
+        Self { offered_staged, verified_head: offered_staged.map(|staged| staged.required_head), shared_position: 0 }
     }
 
     pub fn receive_chunk(&mut self, replica: &mut (impl Replica + ?Sized), chunk: &LogChunk) -> Result<()> {
@@ -34,11 +37,11 @@ impl LogReceiver {
         }
         let head = replica.get_head()?;
         if chunk.through.position <= head.position {
-            return check_repetition(replica, chunk.through);
+            return check_repetition(replica, chunk.through).map(|()| self.record_shared(chunk.through));
         }
         let Some(sender_head) = chunk.required_head else {
             check_continuation(chunk, head)?;
-            return replica.apply_chunk(chunk);
+            return replica.apply_chunk(chunk).map(|()| self.record_shared(chunk.through));
         };
         let staged = replica.get_staged()?.unwrap_or(StagedCatchUp { through: head, required_head: sender_head });
         if chunk.through.position <= staged.through.position {
@@ -55,9 +58,10 @@ impl LogReceiver {
         replica.stage_chunk(chunk, StagedCatchUp { through: chunk.through, required_head })
     }
 
-    pub fn receive_catch_up_end(&self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
+    pub fn receive_catch_up_end(&mut self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
         if end.head.position <= replica.get_head()?.position {
             check_repetition(replica, end.head)?;
+            self.record_shared(end.head);
             return end.writes.as_ref().map_or(Ok(()), |batch| replica.apply_unpositioned(batch));
         }
         let is_complete = |StagedCatchUp { through, required_head }| {
@@ -68,7 +72,11 @@ impl LogReceiver {
         if !replica.get_staged()?.is_some_and(is_complete) || !has_required_writes(replica, end)? {
             return Err(build_takeover_error(end.head));
         }
-        replica.finish_catch_up(end, &decode_positions(&end.live_positions)?)
+        replica.finish_catch_up(end, &decode_positions(&end.live_positions)?).map(|()| self.record_shared(end.head))
+    }
+
+    pub fn record_shared(&mut self, cursor: Cursor) {
+        self.shared_position = self.shared_position.max(cursor.position);
     }
 
     /// Reports whether one of the two cursors is known to be a prefix of the other.

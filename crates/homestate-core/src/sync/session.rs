@@ -246,7 +246,9 @@ impl Session {
 
     pub fn poll_event(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Event>> {
         if self.events.is_empty() && !self.deferred_events.is_empty() {
-            let head = replica.get_head()?.position;
+            // A peer need not send the part of the log that it received from this replica.
+            let limit = if self.kind == SessionKind::Cloud { self.log_receiver.shared_position } else { Position::MAX };
+            let head = replica.get_head()?.position.min(limit);
             let reached = self.deferred_events.extract_if(.., |(position, _)| *position <= head);
             self.events.extend(reached.map(|(_, event)| event));
         }
@@ -480,6 +482,7 @@ impl Session {
             restore_id: restore::get_restore_id(replica)?,
         };
         self.log_receiver = LogReceiver::new(hello.staged);
+        self.log_receiver.record_shared(hello.knowledge.cursor);
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
             uploader: Uploader::new(self.kind, &hello),

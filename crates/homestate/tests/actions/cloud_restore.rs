@@ -170,6 +170,23 @@ fn action_that_expired_before_the_hold_is_refused_although_the_clock_went_backwa
 }
 
 #[test]
+fn cloud_sync_does_not_complete_with_a_lost_log_that_a_peer_delivers_after_hello() {
+    let mut world = World::create();
+    let backup = world.log.clone();
+    (0..20).for_each(|index| world.put_from_cloud(&format!("lost/{index}"), "value"));
+    world.sync(PHONE);
+    world.restore_snapshot(backup);
+    world.open_link(LAPTOP);
+    world.devices[LAPTOP].link.as_mut().unwrap().exchange.request_sync();
+    world.step_device(LAPTOP, Vec::new());
+    let mut replies = world.take_cloud_messages(LAPTOP);
+    replies.retain(|message| !matches!(message, homestate::core::wire::Message::Log(_)));
+    world.sync_peers(LAPTOP, PHONE);
+    world.step_device(LAPTOP, replies);
+    assert!(!world.devices[LAPTOP].link.as_ref().unwrap().is_sync_complete);
+}
+
+#[test]
 fn peer_sync_fails_if_the_logs_diverge_after_hello() {
     let mut world = World::create();
     let backup = world.log.clone();

@@ -68,6 +68,8 @@ pub struct Commit {
     pub is_awaiting_archive: bool,
     /// A cancellation arrived after the commit.
     pub is_cancel_requested: bool,
+    /// The action committed twice, because a restore hold ended without the first commit.
+    pub is_repeated: bool,
 }
 
 /// The money side of a committed action.
@@ -139,9 +141,13 @@ impl Decision {
             }
             (Self::Committed(commit), Transition::Skip(cause)) => {
                 commit.merge_result(Outcome::NotRun.into());
+                commit.discard_ambiguous_outcome();
                 commit.stop_cause = cause.or(commit.stop_cause.take());
             }
-            (Self::Committed(commit), Transition::Finish(result)) => commit.merge_result(result),
+            (Self::Committed(commit), Transition::Finish(result)) => {
+                commit.merge_result(result);
+                commit.discard_ambiguous_outcome();
+            }
             (Self::Committed(commit), Transition::Report(result, report_hash)) => {
                 commit.validate_report(&result)?;
                 commit.merge_result(result);
@@ -244,11 +250,20 @@ impl Commit {
         self.is_contested |= other.is_contested;
         self.is_awaiting_archive |= other.is_awaiting_archive;
         self.is_cancel_requested |= other.is_cancel_requested;
+        self.is_repeated |= other.is_repeated;
+        self.discard_ambiguous_outcome();
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);
             (charge.credit_count, charge.credited) =
                 (charge.credit_count, charge.credited).max((other.credit_count, other.credited));
+        }
+    }
+
+    /// An executor's `failed` or `not_run` covers only one of two commits. The application's report covers the action.
+    fn discard_ambiguous_outcome(&mut self) {
+        if self.is_repeated && self.is_void() && self.report_hash.is_none() {
+            self.outcome = Some(Outcome::Unknown);
         }
     }
 

@@ -253,9 +253,10 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
             if keys.iter().any(|key| key.starts_with(restore::REPORTED_WRITES_PREFIX)) {
                 restore::apply_reported_writes(context)?;
             }
-            keys.iter()
-                .filter_map(|key| ActionId::parse_key(key))
-                .try_for_each(|id| outcome::credit_action(context, &id))
+            keys.iter().filter_map(|key| ActionId::parse_key(key)).try_for_each(|id| {
+                outbox::abandon_unlisted_effect(context, &id)?;
+                outcome::credit_action(context, &id)
+            })
         }
         Event::RestoreBegan => outbox::abandon_effects(context, None),
         Event::RestoreEnded => restore::finish_restore(context),

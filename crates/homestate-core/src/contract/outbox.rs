@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Cause, EffectResult, JsonText, Outcome, Spend, Submission, Transition, apply_transition,
+    ActionId, Cause, EffectResult, Executor, JsonText, Outcome, Spend, Submission, Transition, apply_transition,
     checks::recheck_commit,
     get_record,
     outcome::{credit_action, record_not_run, record_outcome},
@@ -228,6 +228,18 @@ pub(super) fn renew_attempt(context: &mut Context<'_>, id: &ActionId) -> Result<
 /// Ends an effect that may have been sent.
 fn abandon_effect(context: &mut Context<'_>, id: &ActionId) -> Result<EffectState> {
     finish_effect(context, id, Outcome::Unknown.into()).map(|()| EffectState::Ended(Some(Outcome::Unknown)))
+}
+
+/// Ends the pending effect of an uploaded commit whose outbox entry a restore has lost. Its submitter knew only the reply.
+pub(super) fn abandon_unlisted_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    let record = get_record(context.transaction, id)?;
+    let commit = record.as_ref().and_then(|record| record.get_commit());
+    if commit.is_some_and(|commit| commit.executor == Executor::Cloud && commit.is_pending())
+        && !get_outbox(context.transaction)?.contains_key(id)
+    {
+        abandon_effect(context, id)?;
+    }
+    Ok(())
 }
 
 pub(super) fn finish_effect(context: &mut Context<'_>, id: &ActionId, result: EffectResult) -> Result<()> {

@@ -130,7 +130,10 @@ impl ActionRecord {
                 commit.is_cancel_requested |= hold.is_cancel_requested
             }
             (Decision::Held(_), decision @ Decision::Committed(_)) => return Self { decision, ..other }.merge(self),
-            (Decision::Committed(commit), Decision::Committed(other)) => commit.merge(*other),
+            (Decision::Committed(commit), Decision::Committed(other_commit)) => {
+                commit.is_repeated |= (self.position, self.decided_at_ms) != (other.position, other.decided_at_ms);
+                commit.merge(*other_commit)
+            }
             (Decision::Held(hold), Decision::Held(other)) => hold.is_cancel_requested |= other.is_cancel_requested,
             (Decision::Held(_), decision) | (_, decision @ Decision::Committed(_)) => {
                 return Self { decision, ..other };

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     DeviceId, Result,
     escrow::{self, HolderId},
-    membership::{DeviceRecord, list_devices},
+    membership::{DeviceRecord, list_devices, list_removed_devices},
     request::Context,
     restore, system,
     view::ItemView,
@@ -66,8 +66,13 @@ pub(super) struct SyncWaits {
 impl system::SystemValue for SyncWaits {}
 
 impl SyncWaits {
+    /// Omits removed devices. After a restore a store may upload a wait that is older than a removal.
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
-        Ok(system::read_value(view, SYNC_WAITS_KEY, Self::merge)?.unwrap_or_default())
+        let mut waits: Self = system::read_value(view, SYNC_WAITS_KEY, Self::merge)?.unwrap_or_default();
+        if waits.open.iter().any(|wait| !wait.devices.is_empty()) {
+            list_removed_devices(view)?.into_iter().for_each(|device| waits.remove_device(device, |_, _| true));
+        }
+        Ok(waits)
     }
 
     fn merge(mut self, other: Self) -> Self {

@@ -87,6 +87,7 @@ impl From<ActionRecordV1> for ActionRecord {
             DecisionV1::Committed(commit) => Decision::Committed(Box::new(Commit {
                 is_awaiting_archive: false,
                 rewrite_count: 0,
+                is_repeated: false,
                 is_cancel_requested: false,
                 class: commit.class,
                 executor: commit.executor,

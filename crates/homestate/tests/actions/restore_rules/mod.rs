@@ -4,6 +4,7 @@ mod activation;
 mod archive;
 mod effects;
 mod membership_changes;
+mod overrides;
 mod reports;
 
 use homestate::{

@@ -1,0 +1,62 @@
+//! What a store reports after the operator has ended the hold without it.
+
+use super::*;
+
+fn build_webhook() -> Action {
+    Action { executor: Executor::Cloud, ..build_payment("webhook") }
+}
+
+fn restore_and_override(world: &mut ArchivedWorld) {
+    world.restore();
+    world.sync(LAPTOP);
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+}
+
+#[test]
+fn webhook_whose_commit_only_a_reply_reports_becomes_unknown() {
+    let mut world = ArchivedWorld::create();
+    world.submit(PHONE, build_webhook());
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    let mut messages = world.take_cloud_messages(PHONE);
+    messages.retain(|message| matches!(message, Message::Welcome(_) | Message::Response { .. }));
+    world.step_device(PHONE, messages);
+    assert_committed(&world.get_status(PHONE, "webhook"));
+    restore_and_override(&mut world);
+    world.activate(PHONE);
+    world.sync_all();
+    assert_eq!(world.get_status(PHONE, "webhook").outcome, Some(Outcome::Unknown));
+}
+
+#[test]
+fn lost_commit_that_never_ran_does_not_void_a_second_commit_whose_webhook_was_sent() {
+    let (mut world, id) = (ArchivedWorld::create(), ActionId::new("webhook", DeviceId::CLOUD));
+    let start = contract::Request::StartAttempt { id, dispatcher: 1, retry_window_ms: None };
+    let submission = contract::Request::SubmitAction(Action { expires_in_s: Some(60), ..build_webhook() });
+    world.send_request(submission.clone()).unwrap();
+    world.advance_time(61_000);
+    world.send_request(start.clone()).unwrap();
+    world.sync(PHONE);
+    assert_eq!(world.get_status(PHONE, "webhook").outcome, Some(Outcome::NotRun));
+    restore_and_override(&mut world);
+    world.send_request(submission).unwrap();
+    world.advance_archive();
+    let response = world.send_request(start).unwrap();
+    assert!(matches!(response, Response::Contract(contract::Response::Effect(EffectState::Started(_)))));
+    world.activate(PHONE);
+    assert_eq!(world.get_status(PHONE, "webhook").outcome, Some(Outcome::Unknown));
+    assert_refused(&world.submit_and_sync(LAPTOP, build_payment("repeated")), Reason::Duplicate);
+}
+
+#[test]
+fn reported_action_does_not_wait_for_a_device_that_was_removed_meanwhile() {
+    let mut world = ArchivedWorld::new(World::create());
+    let action = Action { fresh_from: vec![get_device_id(WATCH)], ..build_payment("fresh") };
+    assert_held(&world.submit_and_sync(PHONE, action), Reason::FreshFrom);
+    world.restore();
+    world.start_call(build_removal(WATCH));
+    world.advance_archive();
+    [LAPTOP, PHONE, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_committed(&world.get_status(PHONE, "fresh"));
+}

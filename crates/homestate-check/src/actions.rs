@@ -26,8 +26,10 @@ pub fn check_actions(registers: &Registers, report: &mut Report) {
             }
             continue;
         };
-        let is_changed = |state: &ActionState| *state != ActionState::Held && state != decision;
-        if let Some((_, state)) = record.replies.iter().find(|(_, state)| is_changed(state)) {
+        // A late report of a waived commit replaces the refusal that the restored gate gave.
+        let may_change = |state| record.is_waived && state == &ActionState::Committed || may_repeat(household, record);
+        let is_changed = |state| state != &ActionState::Held && state != decision && !may_change(state);
+        if let Some((_, state)) = record.replies.iter().find(|&&(_, state)| is_changed(state)) {
             report.add_finding(Category::P3, format!("action {id} was decided as {decision:?}, then as {state:?}"));
         }
         if let ActionState::Refused(reason) = decision {
@@ -45,11 +47,16 @@ pub fn check_actions(registers: &Registers, report: &mut Report) {
     }
 }
 
+/// Returns true if both the gate and the submitter can have lost the decision.
+fn may_repeat(household: &Household, record: &ActionRecord) -> bool {
+    record.is_waived && household.may_have_forgotten(record)
+}
+
 fn check_effects(household: &Household, record: &ActionRecord, report: &mut Report) {
     let (id, effect_count) = (record.action.id, record.effect_times_ns.len());
     let transaction = &household.transactions[record.transaction];
     report.coverage.effect_count += effect_count as u64;
-    if effect_count > 1 {
+    if effect_count > 1 && !may_repeat(household, record) {
         report.add_finding(Category::P3, format!("action {id} took effect {effect_count} times"));
     }
     if effect_count > 0 && transaction.status == Status::Rejected {
@@ -76,7 +83,9 @@ fn check_idempotency_key(record: &ActionRecord, same_key: &[&ActionRecord], repo
 fn check_commit(registers: &Registers, record: &ActionRecord, report: &mut Report) {
     let (household, action) = (registers.household, record.action);
     let transaction = &household.transactions[record.transaction];
-    let needs_gate = action.consistency == Consistency::Gated || action.idempotency_key.is_some();
+    let needs_gate = action.consistency == Consistency::Gated
+        || action.idempotency_key.is_some()
+        || action.consistency == Consistency::Local && record.was_held() && !household.may_have_forgotten(record);
     if needs_gate && household.connectivity.find_cloud_link(action.device, record.submitted_ns) > transaction.end_ns {
         report.add_finding(Category::P5, format!("action {} committed without a link to the gate", action.id));
     }
@@ -153,6 +162,7 @@ fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &
     let [refusal, commit] = [record, other].map(|record| &household.transactions[record.transaction]);
     let [refused_ns, redecided_ns] = [record, other].map(|record| record.find_decision().map(|(time_ns, _)| time_ns));
     record.action.id != other.action.id
+        && other.has_lost_commit
         && household.lost_intervals_ns.iter().any(|&[backup_ns, restore_ns]| {
             refusal.start_ns.max(commit.start_ns) <= household.find_cluster_end(restore_ns)
                 && Some(backup_ns) <= refused_ns
@@ -164,10 +174,13 @@ fn may_follow_lost_commit(household: &Household, record: &ActionRecord, other: &
 
 /// Returns true if a commit that a restore lost can have written a key of `read` before `record` was decided.
 fn may_be_stale_by_lost_commit(household: &Household, record: &ActionRecord, read: usize) -> bool {
-    household.actions.iter().any(|other| {
-        may_follow_lost_commit(household, record, other)
-            && (household.writes.iter())
-                .any(|write| write.transaction == other.transaction && household.reads[read].keys.contains(&write.key))
+    let read = &household.reads[read];
+    let is_prefix = matches!(read.selector, Some(Selector::Prefix(_)));
+    household.actions.iter().filter(|other| may_follow_lost_commit(household, record, other)).any(|other| {
+        household.writes[household.transactions[other.transaction].writes.clone()].iter().any(|write| {
+            read.keys.contains(&write.key)
+                && (is_prefix || write.value.is_some() || read.find_item(write.key).is_some())
+        })
     })
 }
 

@@ -181,11 +181,7 @@ impl Derivation<'_> {
             Step::CloudBackup(interval) => drop(self.cloud_backups.insert(interval, self.get_clock(Replica::Cloud))),
             Step::CloudRestore(interval) => {
                 let lost = self.replicas.insert(Replica::Cloud, self.cloud_backups[&interval].clone());
-                let mut recovered = self.find_surviving(household.lost_intervals_ns[interval][1]);
-                if household.events.iter().any(|event| event.operation == Operation::InactiveStores) {
-                    recovered.intersect(&lost.unwrap_or_default());
-                }
-                self.recovered.merge(&recovered);
+                self.add_reports(household.lost_intervals_ns[interval][1], &lost.unwrap_or_default());
             }
             Step::StartSync(event) => {
                 if let Operation::Sync { device, peer, .. } = household.events[event].operation {
@@ -296,17 +292,45 @@ impl Derivation<'_> {
         }
     }
 
-    /// Returns what any replica that is never retired holds now, and what its clients saved before `time_ns`.
-    fn find_surviving(&self, time_ns: u64) -> Clock {
+    /// The restore at `restore_ns` recovers all that the awaited stores hold. Unless a report is waived, it also
+    /// recovers what only inactive stores keep of the cloud's `lost` clock, because an active store has uploaded that.
+    fn add_reports(&mut self, restore_ns: u64, lost: &Clock) {
+        let household = self.household;
+        let (mut missing_stores, mut has_waiver) = (Vec::new(), false);
+        for event in household.events.iter().filter(|event| (event.start_ns..=event.end_ns).contains(&restore_ns)) {
+            if let Operation::StoreInactive { device } | Operation::ReportWaived { device } = event.operation {
+                missing_stores.push(Replica::Device(device));
+                has_waiver |= matches!(event.operation, Operation::ReportWaived { .. });
+            }
+        }
+        // A backup has its clock before it replaces its store.
+        for index in 0.. {
+            let Some(&store) = missing_stores.get(index) else { break };
+            missing_stores.extend(household.events.iter().filter_map(|event| match event.operation {
+                Operation::DeviceBackup { device, restored_as } if Replica::Device(device) == store => {
+                    Some(Replica::Device(restored_as))
+                }
+                _ => None,
+            }));
+        }
+        self.recovered.merge(&self.find_surviving(restore_ns, &missing_stores));
+        if !has_waiver {
+            let mut confirmed = self.find_surviving(restore_ns, &[]);
+            confirmed.intersect(lost);
+            self.recovered.merge(&confirmed);
+        }
+    }
+
+    /// Returns what any replica that is neither `excluded` nor ever retired holds now, and what its clients saved before
+    /// `time_ns`.
+    fn find_surviving(&self, time_ns: u64, excluded: &[Replica]) -> Clock {
         let (household, mut surviving) = (self.household, Clock::default());
-        for (_, clock) in self.replicas.iter().filter(|(replica, _)| !household.is_retired(**replica)) {
+        let is_included = |replica| !household.is_retired(replica) && !excluded.contains(&replica);
+        for (_, clock) in self.replicas.iter().filter(|(replica, _)| is_included(**replica)) {
             surviving.merge(clock);
         }
         for (index, transaction) in household.transactions.iter().enumerate() {
-            if transaction.status == Status::Saved
-                && transaction.end_ns < time_ns
-                && !household.is_retired(transaction.client)
-            {
+            if transaction.status == Status::Saved && transaction.end_ns < time_ns && is_included(transaction.client) {
                 self.knowledge.add_transaction(&mut surviving, index);
             }
         }
@@ -329,7 +353,7 @@ impl Derivation<'_> {
     /// After the drain, every replica must hold what any remaining replica held, and every commit.
     fn resolve_final_states(&mut self) {
         let household = self.household;
-        let required = self.find_surviving(NEVER);
+        let required = self.find_surviving(NEVER, &[]);
         for read in (0..household.reads.len()).filter(|&read| household.reads[read].selector.is_none()) {
             self.knowledge.read_clocks[read] = required.clone();
             self.resolve_read(read);

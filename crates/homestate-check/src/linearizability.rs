@@ -79,7 +79,9 @@ pub fn check_gate_commits(registers: &Registers, report: &mut Report) {
     let household = registers.household;
     let commits: Vec<_> = (household.actions.iter())
         .map(|record| (record, &household.transactions[record.transaction]))
-        .filter(|(_, transaction)| transaction.author == GATE && transaction.status == Status::Saved)
+        .filter(|(record, transaction)| {
+            transaction.author == GATE && transaction.status == Status::Saved && !record.is_waived
+        })
         .collect();
     let mut committed = Clock::default();
     for dot in commits.iter().filter_map(|(record, _)| registers.knowledge.dots[record.transaction]) {
@@ -127,7 +129,8 @@ fn build_commit(registers: &Registers, record: &ActionRecord, committed: &Clock)
     let decided_ns = household.transactions[record.transaction].end_ns;
     let is_commit = |write: &usize| {
         let transaction = household.get_transaction(*write);
-        transaction.action.is_some() && transaction.status == Status::Saved
+        transaction.action.is_some_and(|action| !household.actions[action].is_waived)
+            && transaction.status == Status::Saved
     };
     let mut commit = Commit { dot, seen: Vec::new(), unseen: Vec::new(), earlier_reader_count: 0 };
     for &index in &record.reads {

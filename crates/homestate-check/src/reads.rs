@@ -30,8 +30,17 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
                 add_finding("neither shows nor supersedes the", write);
             } else if let Some(item) = item.filter(|_| !household.losses.is_key_affected(key, time_ns)) {
                 let superseded = registers.find_superseded(key, held);
-                if let Some(&write) = item.writes.iter().find(|&&write| superseded.contains(registers.get_dot(write))) {
+                let is_superseded = |write: &&usize| {
+                    superseded.contains(registers.get_dot(**write)) && !household.repetitions.is_waived(**write)
+                        || read.selector.is_none() && registers.is_superseded_attempt(**write, held)
+                };
+                let is_repeated = |write: &&usize| {
+                    household.repetitions.iter_other_attempts(**write).any(|other| item.writes.contains(&other))
+                };
+                if let Some(&write) = item.writes.iter().find(is_superseded) {
                     add_finding("shows the superseded", write);
+                } else if let Some(&write) = item.writes.iter().find(is_repeated) {
+                    add_finding("shows two versions of the", write);
                 }
             }
         }

@@ -150,9 +150,31 @@ impl<'a> Registers<'a> {
         time_ns: u64,
     ) -> Option<usize> {
         let omissible = self.find_omissible(key, item, replica, time_ns);
-        self.list_between(key, &omissible, held).find(|write| {
-            item.is_none_or(|item| !item.writes.contains(write))
-                && !self.household.losses.may_be_absent(*write, time_ns)
+        let is_shown = |write: usize| item.is_some_and(|item| item.writes.contains(&write));
+        self.list_between(key, &omissible, held).find(|&write| {
+            let mut repetitions = self.household.repetitions.iter_others(write);
+            !is_shown(write)
+                && !self.household.losses.may_be_absent(write, time_ns)
+                && !repetitions.any(|other| is_shown(other) || omissible.contains(self.get_dot(other)))
+        })
+    }
+
+    /// Returns true if a write in `held` superseded another attempt of the service's `write` before a restore made the
+    /// service repeat it. If a store reported an attempt as live, the repetition has replaced it, and stays flagged.
+    pub fn is_superseded_attempt(&self, write: usize, held: &Clock) -> bool {
+        let household = self.household;
+        let repetitions = &household.repetitions;
+        if repetitions.iter_other_attempts(write).chain([write]).any(|attempt| repetitions.was_reported(attempt)) {
+            return false;
+        }
+        repetitions.iter_other_attempts(write).any(|attempt| {
+            let mut restores_ns = household.lost_intervals_ns.iter().map(|[_, restore_ns]| *restore_ns);
+            let restore_ns = restores_ns.find(|&time_ns| time_ns > household.get_transaction(attempt).start_ns);
+            self.list_between(household.writes[write].key, &Clock::default(), held).any(|other| {
+                let is_superseding = |bounds: &Superseded| bounds.certain.contains(self.get_dot(attempt));
+                Some(household.get_transaction(other).end_ns) < restore_ns
+                    && self.superseded[other].as_ref().is_some_and(is_superseding)
+            })
         })
     }
 
@@ -217,7 +239,7 @@ impl<'a> Registers<'a> {
         let own = select_past(&|run| is_device(author) && get_author(run) == author);
 
         let is_state_known = !self.household.may_have_marker(key)
-            && !self.household.copied_keys.contains(&key)
+            && !self.household.repetitions.is_key_affected(key)
             && self.list_between(key, past, &reachable).all(|other| other == write);
         if is_state_known {
             let is_conflict = |superseded: &Clock| {
@@ -230,7 +252,12 @@ impl<'a> Registers<'a> {
             }
             if is_device(author) && is_conflict(&superseded.possible) {
                 // The gate may attribute an action's writes to the submitting device.
-                let may_be_own = |run: &Run| get_author(run) == author || !is_device(get_author(run));
+                let may_be_own = |run: &Run| match get_author(run) {
+                    Author::Replica(store @ Replica::Device(_)) => {
+                        self.household.is_same_device(store, transaction.client)
+                    }
+                    _ => true,
+                };
                 let mut possible = select_past(&may_be_own);
                 possible.merge(&self.merge_latest_bounds(key, past, may_be_own).possible);
                 return Superseded { certain: own, possible };

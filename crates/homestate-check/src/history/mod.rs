@@ -124,11 +124,19 @@ pub enum Operation {
     DeviceCopied { device: DeviceIndex, copy: DeviceIndex },
     /// `action` waits until `device` has synchronized. That is `None` if the device may have several stores.
     FreshFrom { action: ActionId, device: Option<DeviceIndex> },
-    /// A restore may not await every store, because some are new or idle. It still recovers what the cloud held.
-    InactiveStores,
+    /// The hold of each restore between the two times may not have awaited `device`, which was new or idle.
+    StoreInactive { device: DeviceIndex },
     /// The store was damaged at `start_ns`, and by `end_ns` its repair had reported a loss: of the unsent writes
     /// `lost`, or of local records.
     DeviceRepaired { device: DeviceIndex, lost: Vec<Version> },
+    /// The hold of each restore between the two times may have ended without a complete report of `device`: the
+    /// operator overrode the hold or removed the device, or the store had lost data.
+    ReportWaived { device: DeviceIndex },
+    /// The gate committed `action`, and a restore removed that commit from the cloud's log.
+    CommitLost { action: ActionId },
+    /// A restore removed the gate's decision on `action` from the cloud's log, and a hold ended without it after an
+    /// [`Operation::ReportWaived`].
+    DecisionWaived { action: ActionId },
 }
 
 /// A put or a delete.
@@ -152,6 +160,12 @@ pub enum WriteOutcome {
     Failed(String),
     /// A crash or power loss interrupted the call. The transaction may or may not exist.
     Indeterminate,
+    /// A restore made the cloud service repeat its transaction, and the cloud also stored it under these versions.
+    /// The transaction that the service was last told is recorded as `Saved`, with the same keys and values.
+    /// `was_reported` is true if a store uploaded these versions to a restored cloud.
+    Repeated {
+        was_reported: bool,
+    },
 }
 
 /// The keys that a read covers.

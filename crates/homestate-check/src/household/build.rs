@@ -5,6 +5,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::losses::Losses;
+use super::repetitions::Repetitions;
 use super::versions::VersionResolver;
 use super::{ActionRecord, Author, GATE, Household, ReadRecord, Status, Transaction, WriteRecord};
 use crate::connectivity::{Connectivity, NEVER};
@@ -45,7 +46,7 @@ impl<'a> Household<'a> {
                 removals: FxHashMap::default(),
                 lost_intervals_ns: Vec::new(),
                 old_cloud_intervals_ns: Vec::new(),
-                copied_keys: Default::default(),
+                repetitions: Repetitions::default(),
                 may_purge: false,
                 losses: Losses::default(),
                 retired_keys: Default::default(),
@@ -178,11 +179,12 @@ impl<'a> Builder<'a, '_> {
     }
 
     fn add_client_transactions(&mut self) {
+        let mut repeated_writes = Vec::new();
         for event in self.household.events {
             let Operation::Transaction { replica, writes, outcome } = &event.operation else { continue };
             let status = match outcome {
                 WriteOutcome::Saved => Status::Saved,
-                WriteOutcome::Indeterminate => Status::Indeterminate,
+                WriteOutcome::Indeterminate | WriteOutcome::Repeated { .. } => Status::Indeterminate,
                 WriteOutcome::Failed(error) => {
                     if let Replica::Device(device) = replica {
                         let message = format!("write on device {device} failed: {error}");
@@ -194,6 +196,9 @@ impl<'a> Builder<'a, '_> {
             // A request to the cloud may still be applied after its client has timed out.
             let is_open = status == Status::Indeterminate && *replica == Replica::Cloud;
             let writes = self.add_writes(writes, event.start_ns, &[]);
+            if let WriteOutcome::Repeated { was_reported } = *outcome {
+                repeated_writes.extend(writes.clone().map(|write| (write, was_reported)));
+            }
             self.household.transactions.push(Transaction {
                 client: *replica,
                 author: Author::Replica(*replica),
@@ -204,6 +209,7 @@ impl<'a> Builder<'a, '_> {
                 action: None,
             });
         }
+        self.household.repetitions = Repetitions::group_service_writes(&self.household, &repeated_writes);
     }
 
     fn add_actions(&mut self) {
@@ -228,6 +234,8 @@ impl<'a> Builder<'a, '_> {
                     refunded_amount: 0,
                     reads: action.reads.iter().filter_map(|&id| self.resolve_read(id, submitted_ns)).collect(),
                     fresh_from: Vec::new(),
+                    has_lost_commit: false,
+                    is_waived: false,
                     transaction: 0,
                 });
                 actions.len() - 1
@@ -253,11 +261,17 @@ impl<'a> Builder<'a, '_> {
             }
         }
         for event in events {
-            if let Operation::FreshFrom { action, device } = event.operation {
-                match indexes.get(&action) {
-                    Some(&index) => actions[index].fresh_from.push(device),
-                    None => self.report_invalid(format!("{:?} has no submission", event.operation)),
-                }
+            let (Operation::FreshFrom { action, .. }
+            | Operation::CommitLost { action }
+            | Operation::DecisionWaived { action }) = event.operation
+            else {
+                continue;
+            };
+            match (indexes.get(&action).map(|&index| &mut actions[index]), &event.operation) {
+                (Some(record), Operation::FreshFrom { device, .. }) => record.fresh_from.push(*device),
+                (Some(record), Operation::CommitLost { .. }) => record.has_lost_commit = true,
+                (Some(record), _) => record.is_waived = true,
+                (None, _) => self.report_invalid(format!("{:?} has no submission", event.operation)),
             }
         }
         for (index, record) in actions.iter_mut().enumerate() {
@@ -271,8 +285,8 @@ impl<'a> Builder<'a, '_> {
     fn add_action_transaction(&mut self, index: usize, record: &ActionRecord) {
         let (end_ns, status) = match record.find_decision() {
             Some((time_ns, ActionState::Committed)) => (time_ns, Status::Saved),
-            Some((time_ns, _)) => (time_ns, Status::Rejected),
-            None => (NEVER, Status::Indeterminate),
+            Some((time_ns, _)) if !record.is_waived => (time_ns, Status::Rejected),
+            _ => (NEVER, Status::Indeterminate),
         };
         let client = record.action.get_client();
         let sent_ns = self.household.connectivity.find_cloud_link(record.action.device, record.submitted_ns);
@@ -280,22 +294,50 @@ impl<'a> Builder<'a, '_> {
         let (author, start_ns) = match record.action.consistency {
             Consistency::Gated if !was_offline => (GATE, sent_ns),
             Consistency::Escrow if !was_offline => (Author::DeviceOrGate, record.submitted_ns),
-            // A restored or copied store sends even a local action to the gate.
-            Consistency::Local if !was_offline && matches!(record.replies.first(), Some((_, ActionState::Held))) => {
-                (Author::DeviceOrGate, record.submitted_ns)
+            // A restored or copied store holds even a local action. If damage then loses it, it is a new one.
+            Consistency::Local if !was_offline && record.was_held() => {
+                let is_repair = |event: &Event| {
+                    matches!(event.operation, Operation::DeviceRepaired { device, .. }
+                        if (record.submitted_ns..end_ns).contains(&event.start_ns)
+                            && self.household.is_same_device(Replica::Device(device), client))
+                };
+                match self.household.events.iter().any(is_repair) {
+                    true => (Author::DeviceOrGate, record.submitted_ns),
+                    false => (GATE, sent_ns),
+                }
             }
             _ => (Author::Replica(client), record.submitted_ns),
         };
         let writes = self.add_writes(&record.action.writes, record.submitted_ns, &record.reads);
         let action = Some(index);
         self.household.transactions.push(Transaction { client, author, status, start_ns, end_ns, writes, action });
+        if record.is_waived {
+            self.add_second_commits(record, start_ns);
+        }
+    }
+
+    /// Each restored gate may apply the writes of a waived commit again, and once more when it is reported.
+    fn add_second_commits(&mut self, record: &ActionRecord, start_ns: u64) {
+        let restores = self.household.events.iter().filter(|event| event.operation == Operation::CloudRestored);
+        let originals = self.household.transactions[record.transaction].writes.clone();
+        let copies: Vec<_> =
+            record.action.writes.iter().map(|write| Write { version: None, replaces: None, ..write.clone() }).collect();
+        for _ in 0..=restores.count() {
+            let writes = self.add_writes(&copies, record.submitted_ns, &[]);
+            for (original, copy) in originals.clone().zip(writes.clone()) {
+                self.household.repetitions.add_repetition(self.household.writes[original].key, original, copy);
+            }
+            let (client, status) = (Replica::Cloud, Status::Indeterminate);
+            let transaction =
+                Transaction { client, author: GATE, status, start_ns, end_ns: NEVER, writes, action: None };
+            self.household.transactions.push(transaction);
+        }
     }
 
     /// Adds retirements, removals and restores, and finds the keys that the authority may flag.
     fn add_faults(&mut self) {
         let household = &mut self.household;
-        let mut restores = Vec::new();
-        let (mut retention, mut copied_devices) = (DEFAULT_TOMBSTONE_RETENTION, Vec::new());
+        let mut retention = DEFAULT_TOMBSTONE_RETENTION;
         for event in household.events {
             match event.operation {
                 Operation::TombstoneRetention { count } => retention = count,
@@ -308,14 +350,8 @@ impl<'a> Builder<'a, '_> {
                 }
                 Operation::CloudRestored => household.lost_intervals_ns.push([event.start_ns, event.end_ns]),
                 Operation::OldCloudRunning => household.old_cloud_intervals_ns.push([event.start_ns, event.end_ns]),
-                Operation::DeviceCopied { device, copy } => copied_devices.extend([device, copy]),
-                Operation::DeviceBackup { device, restored_as } => restores.push((device, restored_as)),
                 _ => {}
             }
-        }
-        // A restored store has the same device id as every copy of the store that it replaces.
-        while let Some(index) = restores.iter().position(|(device, _)| copied_devices.contains(device)) {
-            copied_devices.extend([restores.swap_remove(index).1]);
         }
         household.lost_intervals_ns.sort_unstable();
         let delete_count = household.writes.iter().filter(|write| write.value.is_none()).count();
@@ -323,7 +359,6 @@ impl<'a> Builder<'a, '_> {
         for write in &household.writes {
             let Replica::Device(device) = household.transactions[write.transaction].client else { continue };
             household.retired_keys.extend(household.retirement_times_ns.get(&device).map(|_| write.key));
-            household.copied_keys.extend(copied_devices.contains(&device).then_some(write.key));
             if let Some(removal) = household.removals.get(&device) {
                 let removal_ns = household.removal_times_ns.entry(write.key).or_insert(NEVER);
                 *removal_ns = removal.start_ns.min(*removal_ns);

@@ -3,6 +3,7 @@
 
 mod build;
 mod losses;
+mod repetitions;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -99,6 +100,10 @@ pub struct ActionRecord<'a> {
     pub reads: Vec<usize>,
     /// The devices that must synchronize first. `None` is one that may have several stores.
     pub fresh_from: Vec<Option<DeviceIndex>>,
+    /// See [`Operation::CommitLost`].
+    pub has_lost_commit: bool,
+    /// The gate may have decided it twice, and others without knowing of it. See [`Operation::DecisionWaived`].
+    pub is_waived: bool,
     pub transaction: usize,
 }
 
@@ -108,9 +113,15 @@ impl<'a> ActionRecord<'a> {
         self.replies.iter().copied().find(|(_, state)| **state != ActionState::Held)
     }
 
-    /// Returns true if the action committed and cannot have been refunded for not running.
+    /// Returns true if the action was held at its submission, so that only the gate can have committed it.
+    pub fn was_held(&self) -> bool {
+        matches!(self.replies.first(), Some((_, ActionState::Held)))
+    }
+
+    /// Returns true if the action committed, and cannot have been refunded for not running or forgotten by the gate.
     pub fn is_certainly_charged(&self) -> bool {
         matches!(self.find_decision(), Some((_, ActionState::Committed)))
+            && !self.is_waived
             && (!self.action.has_executor || !self.effect_times_ns.is_empty())
     }
 }
@@ -134,8 +145,7 @@ pub struct Household<'a> {
     pub lost_intervals_ns: Vec<[u64; 2]>,
     /// The times during which a replaced cluster kept running.
     pub old_cloud_intervals_ns: Vec<[u64; 2]>,
-    /// Keys that were written by a store that was copied, or by its copy. They count as one device's.
-    pub copied_keys: FxHashSet<usize>,
+    pub repetitions: repetitions::Repetitions,
     /// There are more deletes than the household must keep tombstones for.
     pub may_purge: bool,
     pub losses: losses::Losses,
@@ -165,7 +175,7 @@ impl Household<'_> {
     }
 
     /// Returns true if the two stores are one, or restores and copies lead to both from one store.
-    fn is_same_device(&self, left: Replica, right: Replica) -> bool {
+    pub fn is_same_device(&self, left: Replica, right: Replica) -> bool {
         let find_parent = |store: &Replica| {
             self.events.iter().find_map(|event| match event.operation {
                 Operation::DeviceBackup { device, restored_as: child }
@@ -179,6 +189,15 @@ impl Household<'_> {
         };
         let find_root = |store| std::iter::successors(Some(store), find_parent).last();
         find_root(left) == find_root(right)
+    }
+
+    /// Returns true if the store of `record` may have lost it after its submission, by a restore or by damage.
+    pub fn may_have_forgotten(&self, record: &ActionRecord) -> bool {
+        self.events.iter().any(|event| {
+            matches!(event.operation, Operation::DeviceRetired { device } | Operation::DeviceRepaired { device, .. }
+                if record.submitted_ns < event.start_ns
+                    && self.is_same_device(Replica::Device(device), record.action.get_client()))
+        })
     }
 
     pub fn is_retired(&self, replica: Replica) -> bool {

@@ -8,4 +8,5 @@ mod model_store;
 mod repairs;
 mod restores;
 mod scenario;
+mod waivers;
 mod writes;

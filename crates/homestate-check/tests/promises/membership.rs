@@ -69,18 +69,17 @@ fn cloud_service_commits_nothing_that_a_confirmed_write_made_stale() {
 }
 
 #[test]
-fn restore_with_inactive_stores_recovers_confirmed_writes_unless_the_old_cluster_decides() {
-    let run = |is_confirmed: bool, is_old_cluster_running: bool| {
+fn restore_recovers_every_write_of_an_awaited_store_and_the_confirmed_ones_of_an_inactive_store() {
+    let run = |inactive: DeviceIndex, is_confirmed: bool, is_old_cluster_running: bool| {
         let mut scenario = Scenario::new();
-        scenario.record(Operation::InactiveStores);
         let backup_ns = scenario.advance_time();
         let read = scenario.list(LAPTOP, "rule/", &[]);
         scenario.put(PHONE, "rule/no-red-eye", None);
         if is_confirmed {
             scenario.sync(&[PHONE]);
         }
-        let restore_ns = scenario.advance_time();
-        scenario.writer.record(backup_ns, restore_ns, Operation::CloudRestored);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::StoreInactive { device: inactive });
         scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
         if is_old_cluster_running {
             let end_ns = scenario.advance_time();
@@ -88,9 +87,48 @@ fn restore_with_inactive_stores_recovers_confirmed_writes_unless_the_old_cluster
         }
         scenario.check()
     };
-    assert_eq!(run(false, false), []);
-    assert_eq!(run(true, false), [P3]);
-    assert_eq!(run(true, true), []);
+    assert_eq!(run(PHONE, false, false), []);
+    assert_eq!(run(WATCH, false, false), [P3]);
+    assert_eq!(run(PHONE, true, false), [P3]);
+    assert_eq!(run(PHONE, true, true), []);
+}
+
+#[test]
+fn held_local_action_is_checked_as_the_gate_s() {
+    let run = |first_state: ActionState, is_online: bool| {
+        let mut scenario = Scenario::new();
+        let read = scenario.get(LAPTOP, "rule", &[]);
+        scenario.put(PHONE, "rule", None);
+        scenario.sync(&[PHONE]);
+        scenario.set_online(LAPTOP, is_online);
+        let action = Action { consistency: Consistency::Local, reads: vec![read], ..Action::default() };
+        let action = scenario.run_action(action, first_state);
+        scenario.reply(action, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(Committed, true), []);
+    assert_eq!(run(Held, true), [P3]);
+    assert_eq!(run(Held, false), [P5]);
+}
+
+#[test]
+fn blind_write_in_a_conflict_supersedes_only_the_versions_of_its_device_s_stores() {
+    const RESTORED_COPY: DeviceIndex = 3;
+    let run = |is_other_device_superseded: bool| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::DeviceCopied { device: LAPTOP, copy: WATCH });
+        scenario.record(Operation::DeviceBackup { device: WATCH, restored_as: RESTORED_COPY });
+        scenario.record(Operation::DeviceRetired { device: WATCH });
+        [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, false));
+        let (original, other) = (scenario.put(LAPTOP, "a", None), scenario.put(PHONE, "a", None));
+        [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, true));
+        scenario.get(RESTORED_COPY, "a", &[&original, &other]);
+        let blind = scenario.put(RESTORED_COPY, "a", None);
+        scenario.get(RESTORED_COPY, "a", &[&other, &blind][usize::from(is_other_device_superseded)..]);
+        scenario.check()
+    };
+    assert_eq!(run(false), []);
+    assert_eq!(run(true), [P2]);
 }
 
 #[test]

@@ -9,11 +9,6 @@ use crate::scenario::*;
 const RESTORED_LAPTOP: DeviceIndex = 3;
 const BACKUP: Operation = Operation::DeviceBackup { device: LAPTOP, restored_as: RESTORED_LAPTOP };
 
-fn restore_cloud(scenario: &mut Scenario, backup_ns: u64) {
-    let restore_ns = scenario.advance_time();
-    scenario.writer.record(backup_ns, restore_ns, Operation::CloudRestored);
-}
-
 #[test]
 fn commit_of_a_restored_store_is_stale_if_its_backup_holds_the_overwrite() {
     let run = |is_overwrite_in_backup: bool| {
@@ -122,7 +117,7 @@ fn restored_cloud_keeps_its_backup_and_may_lack_later_writes() {
         let backup_ns = scenario.advance_time();
         scenario.put(PHONE, "b", None);
         scenario.sync(&[PHONE]);
-        restore_cloud(&mut scenario, backup_ns);
+        scenario.restore_cloud(backup_ns);
         scenario.sync(&[LAPTOP]);
         scenario.list(LAPTOP, "", &[&saved][..shown_count]);
         scenario.check()
@@ -138,7 +133,7 @@ fn restored_gate_commits_nothing_that_a_device_had_made_stale() {
         let backup_ns = scenario.advance_time();
         let read = scenario.list(LAPTOP, "rule/", &[]);
         scenario.put(PHONE, "rule/no-red-eye", None);
-        restore_cloud(&mut scenario, backup_ns);
+        scenario.restore_cloud(backup_ns);
         scenario.run_action(Action { reads: vec![read], ..Action::default() }, decision);
         scenario.check()
     };
@@ -151,7 +146,7 @@ fn prefix_read_after_a_sync_with_the_restored_cloud_is_not_stale() {
     let run = |has_synchronized: bool| {
         let mut scenario = Scenario::new();
         let backup_ns = scenario.advance_time();
-        restore_cloud(&mut scenario, backup_ns);
+        scenario.restore_cloud(backup_ns);
         if has_synchronized {
             scenario.sync(&[LAPTOP]);
         }
@@ -185,10 +180,11 @@ fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
         let build_keyed =
             |device| Action { device, idempotency_key: Some(1), expects_refusal: true, ..Action::default() };
         let lost = scenario.run_action(build_keyed(PHONE), Held);
+        scenario.record(Operation::CommitLost { action: lost });
         for index in 0..3 {
             if index == restore_index {
                 scenario.sync(&[LAPTOP][..usize::from(has_synchronized)]);
-                restore_cloud(&mut scenario, backup_ns);
+                scenario.restore_cloud(backup_ns);
             }
             match index {
                 0 => _ = scenario.run_action(build_keyed(LAPTOP), Refused(RefusalReason::Duplicate)),
@@ -206,20 +202,25 @@ fn commit_that_a_restore_lost_justifies_only_an_earlier_duplicate_refusal() {
 
 #[test]
 fn commit_that_a_restore_lost_justifies_a_stale_refusal_only_for_its_key() {
-    let run = |read_key: &str| {
+    let run = |read_key: &str, is_put: bool, was_committed: bool| {
         let mut scenario = Scenario::new();
         let backup_ns = scenario.advance_time();
         let read = scenario.get(LAPTOP, read_key, &[]);
-        let stored = scenario.create_version("rule", true);
+        let stored = scenario.create_version("rule", is_put);
         let write = Write { key: stored.key, value: stored.value, version: None, replaces: None };
         let action = Action { device: PHONE, writes: vec![write], expects_refusal: true, ..Action::default() };
         let lost = scenario.run_action(action, Held);
+        if was_committed {
+            scenario.record(Operation::CommitLost { action: lost });
+        }
         let action = Action { device: LAPTOP, reads: vec![read], ..Action::default() };
         scenario.run_action(action, Refused(RefusalReason::StaleRead));
-        restore_cloud(&mut scenario, backup_ns);
+        scenario.restore_cloud(backup_ns);
         scenario.reply(lost, Refused(RefusalReason::Other("expired".into())));
         scenario.check()
     };
-    assert_eq!(run("rule"), []);
-    assert_eq!(run("note"), [P6]);
+    assert_eq!(run("rule", true, true), []);
+    assert_eq!(run("note", true, true), [P6]);
+    assert_eq!(run("rule", false, true), [P6]);
+    assert_eq!(run("rule", true, false), [P6]);
 }

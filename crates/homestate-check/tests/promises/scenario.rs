@@ -91,6 +91,13 @@ impl Scenario {
         }
     }
 
+    /// Returns the time of the restore.
+    pub fn restore_cloud(&mut self, backup_ns: u64) -> u64 {
+        let restore_ns = self.advance_time();
+        self.writer.record(backup_ns, restore_ns, Operation::CloudRestored);
+        restore_ns
+    }
+
     pub fn set_online(&mut self, device: DeviceIndex, cloud: bool) {
         self.record(Operation::Connectivity { device, cloud, peers: false });
     }

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{Disk, Network, Setup, World, build_node_info};
-use crate::{ClusterChange, ClusterMap, NodeId, Options, node::Request};
+use crate::{ClusterChange, ClusterMap, NodeId, Options, StateMachine as _, node::Request};
 
 const MAX_NODE_ID: NodeId = 7;
+const GENERAL_FAULT_COUNT: u32 = 30;
 
 /// The seed also chooses the cluster size, and shrinks limits so that rare paths run.
 pub fn generate_world(seed: u64) -> World {
@@ -34,14 +35,14 @@ pub fn generate_world_with(seed: u64, setup: Setup) -> World {
     World::with_setup(seed, map, options, Setup { wal_segment_bytes: choose(&[1 << 10, 16 << 10]), ..setup })
 }
 
-/// Starts or ends one random fault, or changes the cluster. Only `victim` gets an old, empty or corrupt disk,
+/// Starts or ends a random fault, or changes the cluster. Only `victim` gets an old, empty or corrupt disk,
 /// so change it only after [`World::wait_until_settled`]. `backups` collects the copies of its disk.
 pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<NodeId, Vec<Disk>>) {
     let nodes = world.list_nodes();
     let [node, other] = [(); 2].map(|()| *nodes.choose(&mut world.random).unwrap());
     let shard = world.random.random_range(0..world.map.shard_count);
     let mut change = None;
-    match world.random.random_range(0..34) {
+    match world.random.random_range(0..GENERAL_FAULT_COUNT) {
         0 => world.kill_node(node),
         1 => world.cut_power(node),
         2 => world.restart_with_disk(node, &world.machines[&node].disk.clone()),
@@ -77,7 +78,12 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
             }
         }
         27 => {
-            _ = world.get_state_machine(node).map(|state_machine| state_machine.checkpoint());
+            if let Some(Err(error)) = world.get_state_machine(node).map(|state_machine| state_machine.checkpoint()) {
+                assert!(
+                    world.has_disk_fault(node),
+                    "a checkpoint failed on node {node}, whose disk has no fault: {error}"
+                );
+            }
             world.crash_if_stopped(node);
         }
         28 => {
@@ -89,15 +95,37 @@ pub fn inject_fault(world: &mut World, victim: NodeId, backups: &mut BTreeMap<No
             nodes.iter().for_each(|node| world.cut_power(*node));
             nodes.iter().for_each(|node| world.start_node(*node));
         }
-        30 if world.get_replica(victim, shard).is_some() => {
-            world.machines[&victim].disk.state_machine.mark_part_damaged(shard, node);
-        }
-        31 | 32 => world.machines[&node].disk.file_system.stop_after(world.random.random_range(0..30)),
-        33 => world.machines[&node].disk.file_system.fail_sync_after(world.random.random_range(0..10)),
         _ => {}
     }
     if let Some(change) = change {
         world.submit_request(node, Request::ChangeCluster(change));
+    }
+    inject_file_fault(world, victim);
+}
+
+/// These come on top of the general faults, so that they make none of those rarer.
+fn inject_file_fault(world: &mut World, victim: NodeId) {
+    let node = *world.list_nodes().choose(&mut world.random).unwrap();
+    let shard = world.random.random_range(0..world.map.shard_count);
+    match world.random.random_range(0..GENERAL_FAULT_COUNT) {
+        0 if world.get_replica(victim, shard).is_some() => {
+            world.machines[&victim].disk.state_machine.mark_part_damaged(shard, node);
+        }
+        1 | 2 => world.machines[&node].disk.file_system.stop_after(world.random.random_range(0..30)),
+        3 => world.machines[&node].disk.file_system.fail_sync_after(world.random.random_range(0..10)),
+        _ => {}
+    }
+}
+
+impl World {
+    /// Reports whether an injected fault, or damage that the node has found, explains an error of its storage.
+    pub fn has_disk_fault(&self, node: NodeId) -> bool {
+        let Disk { file_system, state_machine } = &self.machines[&node].disk;
+        file_system.has_stopped()
+            || file_system.has_failed_sync()
+            || file_system.are_descriptors_exhausted()
+            || state_machine.get_health().is_disk_full
+            || self.get_state_machine(node).is_some_and(|state| !state.get_health().damaged_parts.is_empty())
     }
 }
 

@@ -2,9 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homestate_consensus::ShardId;
-use homestate_core::log::LogSource;
+use homestate_core::{
+    DeviceId, HouseholdId, Position,
+    contract::{self, ActionId},
+    log::LogSource,
+    membership, restore,
+};
 use rand::Rng as _;
 
 use super::{cluster::Cluster, reference::Reference};
@@ -34,6 +39,35 @@ impl Archive {
     /// Starts the archive of a restored cluster. The previous cluster's upload fails.
     pub fn begin_generation(&mut self) {
         (self.is_from_earlier_cluster, self.upload) = (true, None);
+    }
+
+    /// Only an active store receives a `position` of the current cluster that is not archived.
+    pub fn check_download(&mut self, household: HouseholdId, device: DeviceId, position: Position) -> Result<()> {
+        let log = self.logs.get_log(household);
+        ensure!(
+            !self.is_from_earlier_cluster && position <= log.get_head()?.position
+                || restore::list_active_devices(log)?.contains(&device),
+            "device {device} received the unarchived position {position}, and the archive lacks its activation"
+        );
+        Ok(())
+    }
+
+    pub fn check_webhook(&mut self, household: HouseholdId, action: &ActionId) -> Result<()> {
+        let record = contract::get_record(self.logs.get_log(household), action)?;
+        let is_archived = record.is_some_and(|record| record.get_commit().is_some());
+        ensure!(is_archived, "the webhook of {action:?} was sent, and the archive lacks its commit");
+        Ok(())
+    }
+
+    /// Checks an enrollment or a removal whose request has succeeded.
+    pub fn check_membership(&mut self, household: HouseholdId, device: DeviceId, is_removal: bool) -> Result<()> {
+        let record = membership::get_device(self.logs.get_log(household), device)?;
+        let is_archived = record.is_some_and(|record| record.is_removed() || !is_removal);
+        ensure!(
+            is_archived,
+            "a change of device {device} succeeded, and the archive lacks it; is_removal is {is_removal}"
+        );
+        Ok(())
     }
 
     pub fn run_step(&mut self, cluster: &mut Cluster, now_ms: u64) -> Result<()> {

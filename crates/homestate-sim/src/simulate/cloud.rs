@@ -20,7 +20,9 @@ use super::{
     cluster::{Cluster, draw_epoch},
     host::{Caller, HostSettings},
     kinds::{Kind, Kinds},
+    lost_logs::LostLogs,
     reference::Reference,
+    restores::RestoreScope,
     socket::Socket,
     storage::{build_setup, draw_storage_options},
 };
@@ -44,6 +46,12 @@ pub struct Cloud {
     old_clusters: Vec<Cluster>,
     /// Present in the seeds that restore the cloud.
     pub archive: Option<Archive>,
+    /// By the generation of the replaced cluster.
+    pub lost_logs: BTreeMap<u64, LostLogs>,
+    /// The true wall time of the last restore. No gate evaluates a request at an earlier time.
+    pub restore_time_ms: i64,
+    /// The deletions that have not committed, each with the time of its next proposal.
+    pub pending_deletions: BTreeMap<HouseholdId, u64>,
     /// Of the clusters that have stopped.
     trace_hash: u64,
 }
@@ -71,6 +79,9 @@ impl Cloud {
             storage_options,
             cluster,
             old_clusters: Vec::new(),
+            lost_logs: BTreeMap::new(),
+            restore_time_ms: 0,
+            pending_deletions: BTreeMap::new(),
             trace_hash: 0,
             random,
         }
@@ -110,6 +121,7 @@ impl Cloud {
         self.now_ms += duration_ms;
         self.iter_clusters().for_each(|cluster| cluster.world.run_for(duration_ms));
         self.iter_clusters().try_for_each(Cluster::update_reference)?;
+        self.advance_deletions();
         if let Some(archive) = &mut self.archive {
             archive.run_step(&mut self.cluster, self.now_ms)?;
         }
@@ -153,8 +165,8 @@ impl Cloud {
         self.cluster.request_reevaluation();
     }
 
-    /// Replaces the cluster with a new one that starts from the archive. The previous one keeps running.
-    pub fn restore_cluster(&mut self) -> Result<()> {
+    /// Replaces the cluster with a new one that starts from `logs`. The previous one keeps running.
+    pub fn restore_cluster(&mut self, mut logs: Reference, scope: RestoreScope, source: RestoreSource) -> Result<()> {
         let (wall_ms, generation) = (self.get_wall_time_ms(), self.cluster.generation + 1);
         let (households, setup) =
             (self.list_households(), build_setup(&self.storage_options, wall_ms as u64 - RESTORE_LEAD_MS));
@@ -163,12 +175,12 @@ impl Cloud {
             std::iter::repeat_with(|| simulation::generate_world_with(self.random.random(), setup.clone()));
         let mut cluster =
             Cluster::new(worlds.find(has_shards).expect("the iterator is endless"), generation, &households);
-        let archive = self.archive.as_mut().context("the seed has no archive")?;
-        let mut logs = archive.logs.clone();
-        archive.begin_generation();
-        // A snapshot promises less than the archive's end, so the restore must also be safe as one.
-        let source = if self.random.random_bool(0.8) { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot };
-        for reference in logs.households.values_mut() {
+        self.archive.as_mut().context("the seed has no archive")?.begin_generation();
+        let lost_logs = LostLogs { kept: logs.clone(), replaced: logs.clone() };
+        self.lost_logs.insert(self.cluster.generation, lost_logs);
+        self.restore_time_ms = wall_ms;
+        self.pending_deletions.clear();
+        for (_, reference) in logs.households.iter_mut().filter(|(id, log)| scope.contains(**id) && !log.is_deleted) {
             let hold = begin_generation(
                 &mut reference.log,
                 Generation(generation),
@@ -192,6 +204,7 @@ impl Cloud {
     pub fn stop_old_clusters(&mut self) {
         for cluster in std::mem::take(&mut self.old_clusters) {
             self.trace_hash ^= cluster.world.trace.finish();
+            self.lost_logs.entry(cluster.generation).and_modify(|logs| logs.replaced = cluster.reference.clone());
             cluster.stop(&self.settings);
         }
     }

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use homestate_consensus::{NodeId, Priority, ShardId, node::Request as RaftRequest, simulation::World};
 use homestate_core::{
     EpochId, HouseholdId, Position, Principal, log::HouseholdLog, request::Request, restore::ArchiveProgress,
+    wire::CloseReason,
 };
 use homestate_server::state_machine::Entry;
 use rand::{Rng as _, seq::IndexedRandom};
@@ -67,9 +68,9 @@ impl Cluster {
     /// Commits the logs of `source` to a settled cluster that serves nothing yet.
     pub fn load_logs(&mut self, source: Reference) -> Result<()> {
         for (household, log) in source.households {
-            for append in log.appends {
-                let (shard, leader) = (household.shard, self.world.get_leader(household.shard));
-                let data = Entry::Append { household, append }.encode();
+            let appends = log.appends.into_iter().map(|append| Entry::Append { household, append });
+            for entry in appends.chain(log.is_deleted.then_some(Entry::DeleteHousehold { household })) {
+                let (shard, leader, data) = (household.shard, self.world.get_leader(household.shard), entry.encode());
                 self.world.call(
                     leader.node,
                     RaftRequest::Propose { shard, term: leader.term, data, priority: Priority::Bulk },
@@ -134,6 +135,9 @@ impl Cluster {
         operation: impl FnOnce(&mut HostDriver, &SimulatedIo<'_>, &mut World) -> T,
     ) -> Option<(NodeId, T)> {
         let node = *self.list_serving_nodes(household.shard).choose(&mut self.world.random)?;
+        if self.is_deleted(node, household) {
+            return None;
+        }
         let (term, epoch) = self.servers[&node].led_shards[&household.shard];
         self.started_host_count += u64::from(!self.servers[&node].hosts.contains_key(&household));
         self.with_host(settings, (node, household), |slot, io, world| {
@@ -154,7 +158,10 @@ impl Cluster {
         let generation = self.generation;
         let opened = self
             .with_any_host(settings, household, |host, io, world| host.open_session(io, world, generation, principal));
-        opened.map(|(_, socket)| socket)
+        let is_deleted =
+            || self.list_serving_nodes(household.shard).iter().any(|node| self.is_deleted(*node, household));
+        let refusal = || is_deleted().then(|| Socket::create_refused(generation, CloseReason::HouseholdDeleted));
+        opened.map(|(_, socket)| socket).or_else(refusal)
     }
 
     /// Returns `None` if no node serves the household.
@@ -195,10 +202,31 @@ impl Cluster {
         for node in self.world.list_nodes() {
             if !self.world.is_paused(node) {
                 self.update_led_shards(settings, node);
+                self.follow_deletions(settings, node)?;
                 self.run_hosts(settings, node)?;
             }
         }
         self.run_background_work()
+    }
+
+    fn is_deleted(&self, node: NodeId, household: HouseholdId) -> bool {
+        get_storage(&self.world, node).is_some_and(|storage| storage.is_deleted(household))
+    }
+
+    /// Stops the hosts of deleted households. A replica that has applied a deletion must show it, whatever its faults.
+    fn follow_deletions(&mut self, settings: &HostSettings, node: NodeId) -> Result<()> {
+        let deleted = self.reference.households.iter().filter(|(_, log)| log.is_deleted);
+        for household in deleted.map(|(household, _)| *household).collect::<Vec<_>>() {
+            let applied_index =
+                self.world.get_state_machine(node).map(|state| state.get_applied_index(household.shard));
+            let is_current = applied_index >= Some(self.reference.applied_counts[&household.shard] as u64);
+            let is_deleted = self.is_deleted(node, household);
+            ensure!(is_deleted || !is_current, "node {node} lacks the deletion of household {household}");
+            if is_deleted && self.servers.contains_key(&node) {
+                self.stop_hosts(settings, node, |id| *id == household);
+            }
+        }
+        Ok(())
     }
 
     fn update_led_shards(&mut self, settings: &HostSettings, node: NodeId) {

@@ -8,7 +8,7 @@ use homestate_check::history::Operation;
 use homestate_core::Error::NotFound;
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{choose, cloud::Cloud, household::Household};
+use super::{choose, cloud::Cloud, holds::DataLoss, household::Household};
 use crate::fleet::household::convert_version;
 
 /// Parts of the rows that have no other copy: unsent writes, actions and escrow counters.
@@ -29,12 +29,10 @@ fn damage_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
 
 impl Household {
     pub(super) fn damage_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
-        let is_removed = self.history.outcomes.removed_devices.contains(&self.devices[index].get_id());
-        if is_removed || self.may_hold_only_copy(cloud)? {
+        if !self.begin_data_loss(cloud, index, DataLoss::Damage)? {
             return Ok(());
         }
         self.history.count_event("device.damage");
-        self.device_restore_ms = Some(cloud.now_ms);
         self.close_connections(|connection| connection.involves_device(index));
         let (device, random) = (&mut self.devices[index], &mut self.random);
         device.damage_ns = Some(self.history.read_clock_ns());

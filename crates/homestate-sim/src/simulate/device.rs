@@ -8,6 +8,7 @@ use homestate::{
     action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard, UnavailableGuard},
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
+use homestate_core::{Position, restore, view::ItemView as _};
 use parking_lot::Mutex;
 
 use super::history::History;
@@ -68,7 +69,12 @@ pub struct SimulatedDevice {
     pub has_cloud_link: bool,
     pub has_peer_link: bool,
     pub last_peer_step_ms: u64,
-    pub last_cloud_step_ms: Option<u64>,
+    /// The generation and the position of the last download from a cluster.
+    pub last_download: (u64, Position),
+    /// The highest generation with which it has had a session.
+    pub session_generation: u64,
+    /// A cluster has told it that the household is deleted.
+    pub has_seen_deletion: bool,
     /// Grows whenever the store may have changed, so that its connections take a step.
     pub revision: u64,
     /// Recent reads, whose tokens later writes and actions name.
@@ -125,7 +131,9 @@ impl SimulatedDevice {
             has_cloud_link: true,
             has_peer_link: true,
             last_peer_step_ms: 0,
-            last_cloud_step_ms: None,
+            last_download: (0, 0),
+            session_generation: 0,
+            has_seen_deletion: false,
             revision: 0,
             reads: Vec::new(),
             submitted: Vec::new(),
@@ -150,12 +158,22 @@ impl SimulatedDevice {
         Ok(Self {
             has_synchronized: self.has_synchronized,
             has_copy: true,
+            has_seen_deletion: self.has_seen_deletion,
             ..Self::from_store(store, clock, guard, history_index)
         })
     }
 
     pub fn get_id(&self) -> DeviceId {
         self.store.get_principal().device
+    }
+
+    pub fn get_position(&self) -> Result<Position> {
+        Ok(self.store.read(|view| Ok(view.get_knowledge()?))?.cursor.position)
+    }
+
+    /// Returns the generation below which the store rejects a cluster.
+    pub fn get_generation(&self) -> Result<u64> {
+        Ok(self.store.read(|view| Ok(restore::get_restore_id(view)?))?.generation.0)
     }
 
     pub fn get_replica(&self) -> Replica {
@@ -207,7 +225,7 @@ impl SimulatedDevice {
         self.forgotten_actions.extend(submitted.chain(self.held.keys().copied()).filter(|id| !held.contains_key(id)));
         // Each action that the backup holds needs a decision again, which must equal any earlier one.
         (self.store, self.held, self.history_index) = (store, held, history_index);
-        self.has_synchronized = has_synchronized;
+        (self.has_synchronized, self.last_download) = (has_synchronized, (0, 0));
         (self.reads, self.submitted) = Default::default();
         self.restart(seed)
     }

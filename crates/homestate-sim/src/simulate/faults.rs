@@ -2,12 +2,12 @@
 
 use anyhow::Result;
 use homestate::DeviceId;
-use homestate_check::history::Operation;
-use homestate_core::{membership, restore};
+use homestate_core::membership;
 use rand::Rng as _;
 
 use super::{
     cloud::Cloud,
+    holds::DataLoss,
     household::Household,
     kinds::Kind,
     network::Connection,
@@ -15,12 +15,15 @@ use super::{
 };
 
 const MAX_STORE_COUNT: usize = 6;
+const FAULT_NUMBER_COUNT: u32 = 27;
+/// `fault_share` is the chance that one of this many fault numbers is drawn, so that a new one makes no other rarer.
+const NUMBERS_PER_SHARE: f64 = 20.0;
 
 impl Household {
     /// Runs the clients, and injects at most one fault.
     pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
         self.run_clients(cloud)?;
-        if self.random.random_bool(self.fault_share) {
+        if self.random.random_bool(self.fault_share * f64::from(FAULT_NUMBER_COUNT) / NUMBERS_PER_SHARE) {
             let index = self.random.random_range(0..self.devices.len());
             self.inject_fault(cloud, index)?;
         }
@@ -67,7 +70,7 @@ impl Household {
         let is_other_device =
             self.devices[index].get_id() != self.devices[other].get_id() && !self.devices[other].store.is_repairing();
         self.devices[index].revision += 1;
-        match self.random.random_range(0..27) {
+        match self.random.random_range(0..FAULT_NUMBER_COUNT) {
             0..4 => {
                 let (cloud, peers) = (self.random.random_bool(0.55), self.random.random_bool(0.6));
                 self.change_links(index, cloud, peers);
@@ -108,7 +111,11 @@ impl Household {
             17 | 18 if self.kinds.contains(Kind::DeviceRestore) => self.advance_device_restore(cloud, index)?,
             19 if self.kinds.contains(Kind::DeviceCopy) && self.has_room() => self.copy_store(index)?,
             20 if self.kinds.contains(Kind::Enrollment) && self.has_room() => self.request_enrollment(cloud),
-            21 if self.kinds.contains(Kind::Removal) && is_other_device => self.request_removal(cloud, index, other),
+            21 if self.kinds.contains(Kind::Removal) && is_other_device => {
+                let may_end_hold = self.kinds.contains(Kind::Override) || !self.kinds.contains(Kind::CloudRestore);
+                let is_by_operator = may_end_hold && self.random.random();
+                self.request_removal(cloud, index, other, is_by_operator)?;
+            }
             22 | 23 if self.kinds.contains(Kind::Refund) => self.request_refund(cloud, index)?,
             24..27 if self.kinds.contains(Kind::DeviceDamage) => self.damage_store(cloud, index)?,
             _ => {}
@@ -121,24 +128,13 @@ impl Household {
         if !self.devices[index].has_backup() {
             return self.devices[index].take_backup(self.random.random(), &mut self.history);
         }
-        if self.may_hold_only_copy(cloud)?
-            || self.history.outcomes.removed_devices.contains(&self.devices[index].get_id())
-        {
+        if !self.begin_data_loss(cloud, index, DataLoss::Backup)? {
             return Ok(());
         }
         self.history.count_event("device.restore");
-        self.device_restore_ms = Some(cloud.now_ms);
         self.close_connections(|connection| connection.involves_device(index));
         let history_index = self.take_history_index();
         self.devices[index].restore_backup(history_index, self.random.random(), &mut self.history)
-    }
-
-    /// Reports whether a store may hold the only copy of a decision, because a restored cloud has not received it yet.
-    pub(super) fn may_hold_only_copy(&mut self, cloud: &mut Cloud) -> Result<bool> {
-        let Some(archive) = cloud.archive.as_mut().filter(|_| cloud.cluster.generation > 0) else { return Ok(false) };
-        let is_held =
-            archive.is_from_earlier_cluster || restore::get_awaited_devices(archive.logs.get_log(self.id))?.is_some();
-        Ok(is_held || cloud.has_old_cluster())
     }
 
     /// An action that the original has never sent is its own to refuse, so it is copied with none held.
@@ -163,54 +159,12 @@ impl Household {
         self.history.outcomes.now_ms = cloud.get_wall_time_ms();
     }
 
-    /// A restore is outside the fault model if the cloud and a store would both have lost the same period.
-    pub fn can_survive_restore(&self, cloud: &Cloud) -> bool {
-        self.device_restore_ms.is_none_or(|time_ms| cloud.is_durable_through(time_ms))
-    }
-
-    /// Half of the time, hides what the archive will lack from most devices, and enrolls one that will see it.
-    pub fn handle_archive_outage(&mut self, cloud: &mut Cloud) {
-        if self.random.random() {
-            return;
-        }
-        for index in 0..self.devices.len() {
-            if self.random.random_bool(0.7) {
-                self.change_links(index, false, false);
-            }
-        }
-        if self.kinds.contains(Kind::Enrollment) && self.has_room() {
-            self.request_enrollment(cloud);
-        }
-    }
-
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.devices.len() + self.requests.len() < MAX_STORE_COUNT
     }
 
-    fn change_links(&mut self, index: usize, cloud: bool, peers: bool) {
+    pub(super) fn change_links(&mut self, index: usize, cloud: bool, peers: bool) {
         self.close_connections(|connection| connection.involves_device(index));
         self.devices[index].set_links(cloud, peers, &mut self.history);
-    }
-
-    /// The cloud has returned to its state at `archive_ms`.
-    pub fn handle_restore(&mut self, archive_ms: u64, is_old_cluster_running: bool) {
-        self.history.record_restore(archive_ms);
-        if is_old_cluster_running {
-            self.old_cluster_start_ns.get_or_insert(self.history.read_clock_ns());
-        }
-        // The devices that know least reach the restored cloud first.
-        if self.random.random() {
-            (0..self.devices.len())
-                .for_each(|index| self.change_links(index, !self.devices[index].has_cloud_link, false));
-        }
-    }
-
-    pub fn handle_old_clusters_stop(&mut self, cloud: &Cloud) {
-        self.close_connections(|connection| {
-            connection.get_socket().is_some_and(|socket| socket.generation < cloud.cluster.generation)
-        });
-        if let Some(start_ns) = self.old_cluster_start_ns.take() {
-            self.history.record_since(start_ns, Operation::OldCloudRunning);
-        }
     }
 }

@@ -61,12 +61,6 @@ impl History {
         self.writer.record(start_ns, end_ns, operation);
     }
 
-    /// The cloud has returned to its state before the household's step at `archive_ms`.
-    pub fn record_restore(&mut self, archive_ms: u64) {
-        self.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
-        self.outcomes.record_restore();
-    }
-
     /// Records an operation that took no simulated time.
     pub fn record(&mut self, operation: Operation) {
         let start_ns = self.read_clock_ns();
@@ -106,7 +100,7 @@ impl History {
         let mut events = self.writer.take_events();
         for event in &mut events {
             if let Operation::Submit(action) = &mut event.operation {
-                self.outcomes.add_write_versions(action);
+                self.outcomes.complete_submission(action);
             }
         }
         self.trace.write(&postcard::to_stdvec(&events)?);

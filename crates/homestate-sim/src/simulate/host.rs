@@ -18,6 +18,7 @@ use homestate_core::{
     record::Append,
     request::{Request, Response},
     restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
+    sync::resumption::PARTIAL_LIFETIME_MS,
     wire::{CloseReason, Message},
 };
 use homestate_server::{
@@ -183,6 +184,8 @@ pub struct HostDriver {
     term: u64,
     host: Host<Socket, Caller, Charge>,
     waker: Waker,
+    sockets: Vec<(DeviceId, Socket)>,
+    last_shard_time_ms: Option<i64>,
     round: Option<RequestId>,
     /// When the requested permit is granted.
     permit_ms: Option<u64>,
@@ -199,6 +202,8 @@ impl HostDriver {
             term,
             host,
             waker,
+            sockets: Vec::new(),
+            last_shard_time_ms: None,
             round: None,
             permit_ms: None,
             wake_ms: None,
@@ -214,6 +219,8 @@ impl HostDriver {
         principal: Principal,
     ) -> Socket {
         let socket = Socket::new(self.waker.clone(), generation, choose(&mut world.random, &[1, 4, 64]));
+        self.sockets.retain(|(device, other)| *device != principal.device || other.record_overlap(&socket));
+        self.sockets.push((principal.device, socket.clone()));
         self.host.open_session(io, world.now_ms, principal, socket.clone());
         self.waker.set(true);
         socket
@@ -251,6 +258,12 @@ impl HostDriver {
     /// Returns after a proposal, which may change the log.
     pub fn run_steps(&mut self, io: &SimulatedIo<'_>, world: &mut World) -> Result<HostState> {
         let (shard, term, now_ms) = (self.household.shard, self.term, world.now_ms);
+        // The scenario steps the clocks by whole lifetimes, give or take a leader's lag.
+        let times_ms = io.shard_time_ms.zip(self.last_shard_time_ms);
+        if times_ms.is_some_and(|(time_ms, last_ms)| time_ms - last_ms > PARTIAL_LIFETIME_MS / 2) {
+            self.sockets.iter().for_each(|(_, socket)| socket.record_upload_expiry());
+        }
+        self.last_shard_time_ms = io.shard_time_ms.or(self.last_shard_time_ms);
         for _ in 0..MAX_STEP_COUNT {
             if !self.is_due(world, io.archive_progress) {
                 break;

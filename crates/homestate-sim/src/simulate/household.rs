@@ -22,7 +22,8 @@ use super::{
     cloud::Cloud,
     device::SimulatedDevice,
     history::History,
-    kinds::{Kind, Kinds},
+    holds::Holds,
+    kinds::Kinds,
     network::{Connection, StepContext},
     outbox::Dispatchers,
     requests::PendingRequest,
@@ -55,8 +56,7 @@ pub struct Household {
     pub rollover_ns: Option<u64>,
     /// When a restore first left a cluster running that is still running.
     pub old_cluster_start_ns: Option<u64>,
-    /// When a store was last replaced by its backup, or damaged.
-    pub device_restore_ms: Option<u64>,
+    pub holds: Holds,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,
 }
@@ -82,7 +82,7 @@ impl Household {
             setup_end_ms: 0,
             rollover_ns: None,
             old_cluster_start_ns: None,
-            device_restore_ms: None,
+            holds: Holds::default(),
             synchronized_head: None,
             random,
         }
@@ -98,11 +98,8 @@ impl Household {
         self.history.advance_to(cloud.now_ms);
         self.devices.iter().for_each(|device| device.clock.advance(duration_ms));
         self.history.outcomes.now_ms = cloud.get_wall_time_ms();
-        for cluster in cloud.iter_clusters() {
-            let nodes = cluster.list_serving_nodes(self.id.shard).into_iter();
-            let times_ms = nodes.filter_map(|node| cluster.world.get_cluster_time_ms(node));
-            times_ms.for_each(|time_ms| self.history.outcomes.record_shard_time(time_ms as i64));
-        }
+        self.record_time_lags(cloud);
+        self.advance_hold(cloud)?;
         self.dispatchers.run_step(self.id, cloud, &mut self.random, &mut self.history)?;
         self.service.run_step(self.id, cloud, &mut self.workload, &mut self.random, &mut self.history)?;
         self.advance_requests(cloud)?;
@@ -124,6 +121,8 @@ impl Household {
             max_delay_ms,
             link_bytes_per_ms: self.link_bytes_per_ms,
             generation: cloud.cluster.generation,
+            household: self.id,
+            archive: cloud.archive.as_mut(),
             random,
             history,
         };
@@ -135,6 +134,17 @@ impl Household {
             }
         }
         (0..self.devices.len()).try_for_each(|index| self.check_repair(cloud, index))
+    }
+
+    fn record_time_lags(&mut self, cloud: &mut Cloud) {
+        let mut times_ms = Vec::new();
+        for cluster in cloud.iter_clusters() {
+            let nodes = cluster.list_serving_nodes(self.id.shard).into_iter();
+            times_ms.extend(nodes.filter_map(|node| Some(cluster.world.get_cluster_time_ms(node)? as i64)));
+        }
+        if let Some((&earliest_ms, &latest_ms)) = times_ms.iter().min().zip(times_ms.iter().max()) {
+            self.history.outcomes.record_shard_times(earliest_ms, latest_ms.max(cloud.restore_time_ms));
+        }
     }
 
     /// An effect succeeds, fails without happening, or is interrupted by a crash before or after it happens.
@@ -251,16 +261,13 @@ impl Household {
         if let Some(start_ns) = self.rollover_ns {
             self.history.record_since(start_ns, Operation::PeriodBoundary);
         }
-        let has_new_stores = self.kinds.contains(Kind::Enrollment) || self.kinds.contains(Kind::DeviceCopy);
-        if has_new_stores || self.rollover_ns.is_some() || cloud.settings.store_idle_timeout_ms < cloud.now_ms {
-            self.history.record(Operation::InactiveStores);
-        }
+        self.record_lost_records(cloud)?;
+        self.service.record_repetitions(self.id, cloud, &mut self.history)?;
         for device in &self.devices {
             self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);
         }
         self.check_servers(cloud)?;
-        self.service.check_repeated_writes(&self.devices[0].store)?;
-        let outcomes = self.check_outcomes(cloud.was_restored());
+        let outcomes = self.check_outcomes();
         let result = self.history.check()?;
         outcomes.map(|()| result)
     }
@@ -304,11 +311,11 @@ impl Household {
         Ok(())
     }
 
-    fn check_outcomes(&mut self, was_cloud_restored: bool) -> Result<()> {
+    fn check_outcomes(&mut self) -> Result<()> {
         let store = &self.devices[0].store;
         let statuses = store.list_actions()?;
         for status in &statuses {
-            self.history.outcomes.check_final_status(status, was_cloud_restored).with_context(|| {
+            self.history.outcomes.check_final_status(status).with_context(|| {
                 let id = ActionId::new(&status.request_id, status.device);
                 format!("{:?}", store.read(|view| Ok(contract::get_record(view, &id)?)))
             })?;
@@ -318,7 +325,7 @@ impl Household {
             }
         }
         // Each period has its own total, and a restored store has lost the records of some spends.
-        if self.rollover_ns.is_none() && self.device_restore_ms.is_none() {
+        if self.rollover_ns.is_none() && !self.has_lost_device_data() {
             let (spent, charged) =
                 (store.get_budget(BUDGET)?.spent, statuses.iter().filter_map(|status| status.charged).sum::<u64>());
             ensure!(spent == charged, "the ledger shows {spent} spent, but the actions were charged {charged}");

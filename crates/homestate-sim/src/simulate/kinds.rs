@@ -20,6 +20,16 @@ pub enum Kind {
     DeviceDamage,
     /// The cloud is restored from an archive that lags or is unavailable.
     CloudRestore,
+    /// The archive fails and the cloud is restored about every 3 s. It implies `cloud-restore`.
+    RestoreCycle,
+    /// Most restores are of one shard, from a replica that may be ahead of the archive.
+    ShardRestore,
+    /// The operator overrides restore holds, and removes devices that they await.
+    Override,
+    /// A device's restore and the cloud's may lose the same period.
+    CombinedLoss,
+    /// Households are deleted, and restored by name. It needs `cloud-restore`.
+    Deletion,
     /// After a cloud restore the previous cluster keeps serving devices.
     OldCluster,
     /// The cloud service reads, writes and submits actions.
@@ -57,6 +67,11 @@ impl Kinds {
             (DeviceCopy, 0.2),
             (DeviceDamage, 0.2),
             (CloudRestore, 0.3),
+            (RestoreCycle, 0.2),
+            (ShardRestore, 0.2),
+            (Override, 0.25),
+            (CombinedLoss, 0.3),
+            (Deletion, 0.15),
             (OldCluster, 0.5),
             (Service, 0.4),
             (FreshFrom, 0.3),
@@ -73,6 +88,6 @@ impl Kinds {
     }
 
     pub fn contains(&self, kind: Kind) -> bool {
-        self.0.contains(&kind)
+        self.0.contains(&kind) || kind == Kind::CloudRestore && self.0.contains(&Kind::RestoreCycle)
     }
 }

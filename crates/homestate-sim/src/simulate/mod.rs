@@ -11,10 +11,12 @@ mod damage;
 mod device;
 mod faults;
 mod history;
+mod holds;
 mod host;
 mod household;
 mod kinds;
 mod links;
+mod lost_logs;
 mod network;
 mod operator;
 mod outbox;
@@ -22,11 +24,13 @@ mod outcomes;
 mod procedures;
 mod reference;
 mod requests;
+mod restores;
 mod scenario;
 mod service;
 mod socket;
 mod storage;
 mod stream;
+mod time_lag;
 mod workload;
 
 use std::{

@@ -2,21 +2,20 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use homestate::{DeviceId, Exchange, exchange::Event};
 use homestate_check::history::{Operation, Replica, SyncDirection};
 use homestate_core::{
+    HouseholdId,
     request::{Request, Response},
     wire::CloseReason,
 };
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{device::SimulatedDevice, history::History, socket::Socket, stream::Stream};
+use super::{archive::Archive, device::SimulatedDevice, history::History, socket::Socket, stream::Stream};
 
 /// A device abandons a connection that owes it a reply for this long.
 const REPLY_TIMEOUT_MS: u64 = 3_000;
-/// A host has evaluated the input of a session this long after the device has left it.
-const MAX_SESSION_OVERLAP_MS: u64 = 30_000;
 
 pub struct StepContext<'a> {
     pub now_ms: u64,
@@ -24,6 +23,8 @@ pub struct StepContext<'a> {
     pub link_bytes_per_ms: Option<u64>,
     /// Of the current cluster.
     pub generation: u64,
+    pub household: HouseholdId,
+    pub archive: Option<&'a mut Archive>,
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
 }
@@ -57,14 +58,16 @@ struct Endpoint {
     /// The device's revision at the last step, or `None` if a step is due anyway.
     revision: Option<u64>,
     opened_ms: u64,
-    /// Whether the device had just left another session with the cloud. `None` until the first step.
-    follows_session: Option<bool>,
+    /// See [`Socket::may_have_lost_upload`].
+    may_have_lost_upload: bool,
     /// When the requested sync began.
     sync_start_ns: Option<u64>,
     /// The last time at which a message arrived or no reply was owed.
     progress_ms: u64,
     /// The other end is a cluster that a restore has replaced.
     is_old_cluster: bool,
+    /// Of the cluster at the other end.
+    generation: u64,
     /// By the exchange's request id.
     responses: BTreeMap<u64, homestate_core::Result<Response>>,
 }
@@ -79,10 +82,11 @@ impl Endpoint {
             incoming: Stream::default(),
             revision: None,
             opened_ms: now_ms,
-            follows_session: None,
+            may_have_lost_upload: false,
             sync_start_ns: None,
             progress_ms: now_ms,
             is_old_cluster: false,
+            generation: 0,
             responses: BTreeMap::new(),
         }
     }
@@ -107,11 +111,6 @@ impl Endpoint {
         outgoing: &mut Stream,
         context: &mut StepContext<'_>,
     ) -> Result<bool> {
-        if peer == Replica::Cloud {
-            let previous_ms = device.last_cloud_step_ms.replace(context.now_ms);
-            let is_recent = previous_ms.is_some_and(|time_ms| context.now_ms - time_ms < MAX_SESSION_OVERLAP_MS);
-            self.follows_session.get_or_insert(is_recent);
-        }
         let messages = self.incoming.receive_messages(context.now_ms)?;
         if !messages.is_empty() || !self.exchange.is_awaiting_reply() {
             self.progress_ms = context.now_ms;
@@ -126,7 +125,30 @@ impl Endpoint {
             device.last_peer_step_ms = context.now_ms;
         }
         let max_output_bytes = *[1, usize::MAX].choose(context.random).expect("not empty");
+        let is_download = peer == Replica::Cloud && !self.is_old_cluster && !device.store.is_repairing();
+        let archive = context.archive.as_mut().filter(|_| is_download && !messages.is_empty());
+        let previous_position = archive.as_ref().map(|_| device.get_position()).transpose()?;
+        let is_fenced =
+            self.is_old_cluster && !device.store.is_repairing() && device.get_generation()? > self.generation;
+        device.session_generation = device.session_generation.max(self.generation);
         let step = self.exchange.run_step(&device.store, messages, max_output_bytes);
+        let is_answer = |event: &Event| matches!(event, Event::Rewound { .. } | Event::Response { .. });
+        ensure!(
+            !is_fenced || !step.events.iter().any(is_answer),
+            "device {} accepted an answer of the replaced generation {}",
+            device.history_index,
+            self.generation
+        );
+        if let Some((archive, previous_position)) = archive.zip(previous_position)
+            && !device.store.is_repairing()
+            && let position = device.get_position()?
+            && position > previous_position
+        {
+            device.last_download = (context.generation, position);
+            if !context.history.outcomes.removed_devices.contains(&device.get_id()) {
+                archive.check_download(context.household, device.get_id(), position)?;
+            }
+        }
         self.revision = (!step.has_more).then_some(device.revision);
         step.messages.iter().try_for_each(|message| outgoing.send_message(message, context))?;
         for event in step.events {
@@ -159,12 +181,16 @@ impl Endpoint {
                 context.history.count_event("sync.old_cluster_rejected");
                 Ok(false)
             }
+            Some(homestate::Error::Closed(CloseReason::HouseholdDeleted)) => {
+                context.history.count_event("sync.deleted_household_refused");
+                device.has_seen_deletion = true;
+                Ok(false)
+            }
             // The sessions of a copy count against the same limit.
             Some(homestate::Error::Closed(CloseReason::Unavailable)) if device.has_copy => Ok(false),
             // A session that the device has left may still deliver the message that its next one resumes.
             Some(error @ homestate::Error::Closed(_))
-                if (device.has_copy || self.follows_session == Some(true))
-                    && error.to_string().contains("another session replaced") =>
+                if self.may_have_lost_upload && error.to_string().contains("another session replaced") =>
             {
                 context.history.count_event("sync.partial_upload_replaced");
                 Ok(false)
@@ -254,7 +280,9 @@ impl Connection {
         let local = &mut self.local;
         match &mut self.remote {
             Remote::Cloud { socket, incoming } => {
+                local.generation = socket.generation;
                 local.is_old_cluster = socket.generation < context.generation;
+                local.may_have_lost_upload = socket.may_have_lost_upload();
                 incoming
                     .receive_messages(context.now_ms)?
                     .into_iter()

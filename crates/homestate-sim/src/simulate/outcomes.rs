@@ -9,6 +9,7 @@ use homestate::{
 };
 use homestate_check::history::{self, ActionId, Version};
 
+use super::time_lag::TimeLag;
 use crate::fleet::household::{convert_version, parse_action_id};
 
 #[derive(Clone, Copy)]
@@ -23,16 +24,30 @@ struct TrackedAction {
     device: DeviceId,
     fresh_from: Vec<DeviceId>,
     refund: Option<Refund>,
-    has_executor: bool,
+    executor: Executor,
     expires_at_ms: i64,
-    /// How far a leader's time has been behind since the submission. The gate dates an action by that time.
-    max_time_lag_ms: i64,
+    /// Since the submission.
+    time_lag: TimeLag,
+    /// A restore lost an outcome that made the charge void.
+    has_lost_void_outcome: bool,
+    /// A restore lost a change of the charge.
+    has_lost_credit: bool,
+    /// A hold ended without a decision that the submitter may never report, so the final record may be of another.
+    has_forgotten_decision: bool,
+    /// Its device knew that the household was deleted, and so spent nothing.
+    is_refused_for_deletion: bool,
     /// Its device had a link to the cloud between the submission and the expiry.
     had_link: bool,
     is_cancelled: bool,
     has_effect: bool,
     /// From the last status that was seen.
     write_versions: Vec<Version>,
+}
+
+impl TrackedAction {
+    fn has_executor(&self) -> bool {
+        matches!(self.executor, Executor::Device | Executor::Cloud)
+    }
 }
 
 #[derive(Default)]
@@ -50,9 +65,13 @@ impl OutcomeChecker {
             device,
             fresh_from: action.fresh_from.clone(),
             refund: None,
-            has_executor: matches!(action.executor, Executor::Device | Executor::Cloud),
+            executor: action.executor,
             expires_at_ms: self.now_ms + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
-            max_time_lag_ms: 0,
+            time_lag: TimeLag::default(),
+            has_lost_void_outcome: false,
+            has_lost_credit: false,
+            has_forgotten_decision: false,
+            is_refused_for_deletion: false,
             had_link: has_link,
             is_cancelled: false,
             has_effect: false,
@@ -61,10 +80,9 @@ impl OutcomeChecker {
         self.actions.insert(parse_action_id(&action.request_id), tracked);
     }
 
-    pub fn record_shard_time(&mut self, time_ms: i64) {
-        self.actions
-            .values_mut()
-            .for_each(|action| action.max_time_lag_ms = action.max_time_lag_ms.max(self.now_ms - time_ms));
+    pub fn record_shard_times(&mut self, earliest_ms: i64, latest_ms: i64) {
+        let lags_ms = (self.now_ms - latest_ms, self.now_ms - earliest_ms);
+        self.actions.values_mut().for_each(|action| action.time_lag.record_lags(lags_ms.0, lags_ms.1));
     }
 
     pub fn record_cloud_link(&mut self, device: DeviceId) {
@@ -104,13 +122,19 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.refund = Some(Refund::Refused(amount)));
     }
 
-    /// A restore can lose the outcome that made a charge void.
-    pub fn record_restore(&mut self) {
-        for refund in self.actions.values_mut().filter_map(|action| action.refund.as_mut()) {
-            if let Refund::Refused(amount) = *refund {
-                *refund = Refund::Requested(amount);
-            }
+    pub fn record_losses(&mut self, id: ActionId, is_void_outcome_lost: bool, is_credit_lost: bool) {
+        if let Some(action) = self.actions.get_mut(&id) {
+            action.has_lost_void_outcome |= is_void_outcome_lost;
+            action.has_lost_credit |= is_credit_lost;
         }
+    }
+
+    pub fn record_forgotten_decision(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.has_forgotten_decision = true);
+    }
+
+    pub fn record_deletion_refusal(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.is_refused_for_deletion = true);
     }
 
     pub fn record_write_versions(&mut self, status: &ActionStatus) {
@@ -127,7 +151,9 @@ impl OutcomeChecker {
         let action = &self.actions[&parse_action_id(&status.request_id)];
         let is_valid = match (status.state, status.reason) {
             (ActionState::Committed, _) => action.had_link || status.decided_at_ms <= Some(action.expires_at_ms),
-            (_, Some(Reason::Expired)) => self.now_ms + action.max_time_lag_ms >= action.expires_at_ms,
+            (_, Some(Reason::Expired)) => {
+                self.now_ms + action.time_lag.get_allowed_earliness_ms() >= action.expires_at_ms
+            }
             (_, Some(Reason::Cancelled)) => action.is_cancelled || self.removed_devices.contains(&action.device),
             (_, Some(Reason::Policy)) => action.fresh_from.iter().any(|device| self.removed_devices.contains(device)),
             (_, reason) => {
@@ -145,41 +171,46 @@ impl OutcomeChecker {
 
     pub fn lacks_outcome(&self, status: &ActionStatus) -> bool {
         let action = self.actions.get(&parse_action_id(&status.request_id));
-        action.is_some_and(|action| action.has_executor)
+        action.is_some_and(TrackedAction::has_executor)
             && status.state != ActionState::Refused
             && status.outcome.is_none()
     }
 
     /// After the drain every effect has an outcome, and none contradicts what happened.
-    pub fn check_final_status(&mut self, status: &ActionStatus, was_cloud_restored: bool) -> Result<()> {
+    pub fn check_final_status(&mut self, status: &ActionStatus) -> Result<()> {
         self.record_write_versions(status);
         let action = self.actions.get(&parse_action_id(&status.request_id)).context("no device submitted it")?;
+        // A webhook is sent only for a commit that no restore loses.
+        let is_effect_known =
+            action.has_effect && !(action.has_forgotten_decision && action.executor == Executor::Device);
         let is_valid = match status.outcome {
             // Only the removed device itself could end an effect that it committed.
             None if self.removed_devices.contains(&action.device) && status.decided_at_ms.is_none() => true,
-            None => !action.has_effect && (!action.has_executor || status.state == ActionState::Refused),
+            None => !is_effect_known && (!action.has_executor() || status.state == ActionState::Refused),
             Some(Outcome::Unknown) => true,
             Some(Outcome::Succeeded) => action.has_effect,
-            Some(Outcome::Failed | Outcome::NotRun) => !action.has_effect,
+            Some(Outcome::Failed | Outcome::NotRun) => !is_effect_known,
         };
         ensure!(is_valid, "the final status is wrong for an action with has_effect {}: {status:?}", action.has_effect);
         let (Some(spend), Some(charged)) = (&status.spend, status.charged) else { return Ok(()) };
         let is_valid = match action.refund {
             _ if status.outcome.is_some_and(Outcome::is_void) => charged == 0,
             None => charged == spend.amount,
-            Some(Refund::Confirmed(amount)) if !was_cloud_restored => charged == spend.amount - amount,
-            // A restore loses a refund that had reached no device.
-            Some(Refund::Requested(amount) | Refund::Confirmed(amount)) => {
+            Some(Refund::Confirmed(amount)) if !action.has_lost_credit => charged == spend.amount - amount,
+            Some(Refund::Refused(_)) if !action.has_lost_void_outcome => false,
+            // An attempt whose answer was lost may have been applied.
+            Some(Refund::Requested(amount) | Refund::Confirmed(amount) | Refund::Refused(amount)) => {
                 [spend.amount, spend.amount - amount].contains(&charged)
             }
-            Some(Refund::Refused(_)) => false,
         };
         ensure!(is_valid, "the final charge contradicts the action's outcome and refund: {status:?}");
         Ok(())
     }
 
-    /// Without them the checker identifies an action's write by its value, which the authority may copy.
-    pub fn add_write_versions(&self, action: &mut history::Action) {
+    /// Adds what was unknown at the submission. Without its version the checker identifies a write by its value, which
+    /// the authority may copy.
+    pub fn complete_submission(&self, action: &mut history::Action) {
+        action.expects_refusal |= self.actions[&action.id].is_refused_for_deletion;
         // No status has shown such a delete, so a delete that a read returns is another one.
         for write in action.writes.iter_mut().filter(|write| write.value.is_none()) {
             write.version = Some(Version { actor: 0, sequence: action.id });
@@ -187,5 +218,32 @@ impl OutcomeChecker {
         for (write, version) in action.writes.iter_mut().zip(&self.actions[&action.id].write_versions) {
             write.version = Some(*version);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate::action::Spend;
+    use homestate_core::contract;
+
+    use super::*;
+
+    #[test]
+    fn refund_is_excused_only_by_the_loss_of_the_record_that_its_answer_relied_on() {
+        let is_full_charge_valid = |is_refused: bool, is_void_outcome_lost: bool, is_credit_lost: bool| {
+            let (mut checker, spend) = (OutcomeChecker::default(), Some(Spend { budget: "weekly".into(), amount: 9 }));
+            checker.add_action(&Action { expires_in_s: Some(1), ..Action::new("1", "book") }, DeviceId(1), true);
+            checker.request_refund(1, 4);
+            if is_refused {
+                checker.refuse_refund(1, 4)
+            } else {
+                checker.confirm_refund(1)
+            }
+            checker.record_losses(1, is_void_outcome_lost, is_credit_lost);
+            let status = ActionStatus::for_lost_commit(&contract::ActionId::new("1", DeviceId(1)), "book");
+            checker.check_final_status(&ActionStatus { spend, charged: Some(9), ..status }).is_ok()
+        };
+        assert!(is_full_charge_valid(true, true, true) && !is_full_charge_valid(true, false, true));
+        assert!(is_full_charge_valid(false, false, true) && !is_full_charge_valid(false, false, false));
     }
 }

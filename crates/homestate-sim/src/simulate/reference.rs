@@ -13,12 +13,14 @@ pub struct ReferenceLog {
     pub log: MemoryLog,
     /// One per epoch, so that they rebuild the log in few entries.
     pub appends: Vec<Append>,
+    /// `log` is then the one that was deleted.
+    pub is_deleted: bool,
 }
 
 impl ReferenceLog {
     /// Ignores an append that does not start at the head, as a node does.
     pub fn apply_append(&mut self, append: Append) -> Result<()> {
-        if self.log.apply(&append)? {
+        if !self.is_deleted && self.log.apply(&append)? {
             match self.appends.last_mut().filter(|last| last.epoch == append.epoch) {
                 Some(last) => last.records.extend(append.records),
                 None => {
@@ -59,6 +61,7 @@ impl Reference {
                 Entry::Append { household, append } => {
                     self.households.entry(household).or_default().apply_append(append)?
                 }
+                Entry::DeleteHousehold { household } => self.households.entry(household).or_default().is_deleted = true,
                 entry => bail!("no simulated code proposes {entry:?}"),
             }
         }

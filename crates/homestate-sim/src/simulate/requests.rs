@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use homestate::{
     DeviceId, Principal, Role,
     action::{ActionState, BudgetDefinition, PeriodLength},
@@ -127,9 +127,15 @@ impl Household {
         )
     }
 
-    /// The device keeps working, and its peers relay its writes until they learn of the removal. An operator's removal
-    /// would end a restore hold without the device's report, so in a seed that restores the device `owner` requests it.
-    pub fn request_removal(&mut self, cloud: &mut Cloud, index: usize, owner: usize) {
+    /// The device keeps working, and its peers relay its writes until they learn of the removal. The device `owner`
+    /// requests it unless `is_by_operator`, which also ends a restore's wait for the removed device.
+    pub fn request_removal(
+        &mut self,
+        cloud: &mut Cloud,
+        index: usize,
+        owner: usize,
+        is_by_operator: bool,
+    ) -> Result<()> {
         let (device, removed_devices) = (self.devices[index].get_id(), &mut self.history.outcomes.removed_devices);
         let is_pending = self.requests.iter().any(|request| matches!(request.purpose, Purpose::Removal(_)));
         let is_known = self.devices[index].has_synchronized && self.devices[owner].has_synchronized;
@@ -138,16 +144,23 @@ impl Household {
             || removed_devices.contains(&self.devices[owner].get_id())
             || !removed_devices.insert(device)
         {
-            return;
+            return Ok(());
         }
         self.history.count_event("device.removal");
-        let sender = (self.kinds.contains(Kind::CloudRestore) || self.random.random()).then_some(owner);
-        self.send_request(
-            cloud,
-            Purpose::Removal(device),
-            sender,
-            Request::Membership(membership::Request::RemoveDevice { device }),
-        )
+        let request = Request::Membership(membership::Request::RemoveDevice { device });
+        self.send_request(cloud, Purpose::Removal(device), (!is_by_operator).then_some(owner), request);
+        if is_by_operator && self.is_held(cloud)? {
+            self.history.count_event("device.removal_during_hold");
+        }
+        if is_by_operator { self.waive_reports(cloud, Some(device)) } else { Ok(()) }
+    }
+
+    /// Returns the device whose removal the operator keeps requesting.
+    pub(super) fn find_operator_removal(&self) -> Option<DeviceId> {
+        self.requests.iter().find_map(|request| match (request.purpose, &request.sender) {
+            (Purpose::Removal(device), Sender::Operator(_)) => Some(device),
+            _ => None,
+        })
     }
 
     /// Refunds a part of a spend that the device knows, at most once per action.
@@ -169,7 +182,6 @@ impl Household {
 
     pub fn advance_requests(&mut self, cloud: &mut Cloud) -> Result<()> {
         for mut request in std::mem::take(&mut self.requests) {
-            let mut is_old_cluster = false;
             let result = match &mut request.sender {
                 Sender::Operator(operator) => operator.poll_result(cloud),
                 Sender::Device(index, message) => {
@@ -180,13 +192,17 @@ impl Household {
                     let mut connections = self.connections.iter_mut();
                     let connection = connections
                         .find(|connection| connection.involves_device(*index) && connection.get_socket().is_some());
-                    let socket = connection.as_ref().and_then(|connection| connection.get_socket());
-                    is_old_cluster = socket.is_some_and(|socket| socket.generation < cloud.cluster.generation);
-                    connection.and_then(|connection| connection.poll_request(request.start_ns, message))
+                    let generation =
+                        connection.as_ref().and_then(|connection| Some(connection.get_socket()?.generation));
+                    let result = connection.and_then(|connection| connection.poll_request(request.start_ns, message));
+                    let is_removal = matches!((request.purpose, &result), (Purpose::Removal(_), Some(Ok(_))));
+                    let is_held = self.holds.is_first_hold && generation == Some(cloud.cluster.generation);
+                    ensure!(!(is_removal && is_held), "an owner's removal succeeded during a restore hold");
+                    result
                 }
             };
             match result {
-                Some(result) => self.handle_result(cloud, request, result, is_old_cluster)?,
+                Some(result) => self.handle_result(cloud, request, result)?,
                 None => self.requests.push(request),
             }
         }
@@ -198,10 +214,14 @@ impl Household {
         cloud: &mut Cloud,
         request: PendingRequest,
         result: homestate_core::Result<Response>,
-        is_old_cluster: bool,
     ) -> Result<()> {
         self.history.log(format_args!("{request:?} is answered: {:?}", result.as_ref().map(drop)));
-        let has_lost_data = cloud.was_restored() || self.device_restore_ms.is_some();
+        let has_lost_data = cloud.was_restored() || self.has_lost_device_data();
+        if let (Purpose::Enrollment(device) | Purpose::Removal(device), Ok(_), Some(archive)) =
+            (request.purpose, &result, &mut cloud.archive)
+        {
+            archive.check_membership(self.id, device, matches!(request.purpose, Purpose::Removal(_)))?;
+        }
         match (request.purpose, result) {
             (Purpose::Creation | Purpose::Split, Ok(_)) => {}
             (Purpose::Invite(device), Ok(_)) => {
@@ -228,13 +248,15 @@ impl Household {
                 self.history.count_event("gate.refund");
                 self.history.outcomes.confirm_refund(action);
             }
-            // An old cluster's outcome does not reach the restored one.
-            (Purpose::Refund { .. }, Err(Error::InvalidInput(text)))
-                if is_old_cluster && text.contains("not in 1..=0") => {}
             // The final status must show that the charge was void.
             (Purpose::Refund { action, amount }, Err(Error::InvalidInput(text))) if text.contains("not in 1..=0") => {
                 self.history.log(format_args!("the refund of {amount} is refused"));
                 self.history.outcomes.refuse_refund(action, amount);
+            }
+            (Purpose::Refund { action, .. }, Err(Error::InvalidInput(text)))
+                if text.contains("was refused") || text.contains("is still held") =>
+            {
+                self.holds.denied_commits.insert(action);
             }
             (Purpose::Refund { .. }, Err(Error::NotFound(_))) if has_lost_data => {}
             // A restore holds budgets, and can lose an invite.

@@ -5,7 +5,7 @@ use std::{
     hash::{DefaultHasher, Hasher as _},
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use homestate_consensus::{
     NodeId,
     simulation::{self, Disk},
@@ -17,6 +17,7 @@ use super::{
     cloud::{Cloud, ORIGIN_MS, WEEK_MS, YEAR_MS},
     household::Household,
     kinds::{Kind, Kinds},
+    restores::RestoreCycle,
     workload::ACTION_EXPIRY_S,
 };
 
@@ -31,6 +32,7 @@ pub(super) struct Scenario {
     /// The only node of the current cluster that may lose its disk, and the copies of that disk.
     victim: (NodeId, BTreeMap<NodeId, Vec<Disk>>),
     has_stepped_clocks: bool,
+    pub restore_cycle: RestoreCycle,
 }
 
 /// Returns the trace hash and the counts, or the first violation.
@@ -53,7 +55,8 @@ impl Scenario {
         let cloud = Cloud::new(random.random(), &kinds);
         let create_household = |id| Household::new(id, random.random(), kinds.clone(), options.trace);
         let households = cloud.list_households().into_iter().map(create_household).collect();
-        Self { random, kinds, cloud, households, victim: Default::default(), has_stepped_clocks: false }
+        let (victim, restore_cycle) = Default::default();
+        Self { random, kinds, cloud, households, victim, has_stepped_clocks: false, restore_cycle }
     }
 
     pub(super) fn run_step(&mut self, duration_ms: u64) -> Result<()> {
@@ -62,7 +65,11 @@ impl Scenario {
     }
 
     /// Runs until `condition` holds for every household at once.
-    fn run_until(&mut self, goal: &str, condition: fn(&mut Household, &mut Cloud) -> Result<bool>) -> Result<()> {
+    pub(super) fn run_until(
+        &mut self,
+        goal: &str,
+        condition: fn(&mut Household, &mut Cloud) -> Result<bool>,
+    ) -> Result<()> {
         let deadline_ms = self.cloud.now_ms + DRAIN_TIMEOUT_MS;
         loop {
             let mut unfinished = None;
@@ -92,7 +99,7 @@ impl Scenario {
         self.run_until("the archive", |household, cloud| Ok(cloud.is_durable_through(household.setup_end_ms)))
     }
 
-    fn start_cluster_faults(&mut self) {
+    pub(super) fn start_cluster_faults(&mut self) {
         simulation::degrade_network(&mut self.cloud.cluster.world);
         self.victim = (choose(&mut self.random, &self.cloud.cluster.world.list_nodes()), BTreeMap::new());
     }
@@ -117,13 +124,14 @@ impl Scenario {
             if self.random.random_bool(cloud_event_share) {
                 self.inject_cloud_event()?;
             }
+            self.inject_restore_events()?;
         }
         Ok(())
     }
 
     fn inject_cloud_event(&mut self) -> Result<()> {
         match self.random.random_range(0..16) {
-            0 if !self.has_stepped_clocks && self.random.random_bool(0.4) => {
+            0 if !self.has_stepped_clocks && self.random.random_bool(0.5) => {
                 self.count_event("cloud.next_budget_period");
                 self.has_stepped_clocks = true;
                 self.step_clocks(WEEK_MS);
@@ -133,7 +141,7 @@ impl Scenario {
                 self.count_event("cloud.directive");
                 self.cloud.set_escrow_revoked(self.random.random());
             }
-            4..7 => self.toggle_archive(),
+            4..7 if !self.kinds.contains(Kind::RestoreCycle) => self.toggle_archive(),
             7 | 8 if self.cloud.archive.is_some() => self.restore_cloud()?,
             9 if self.cloud.has_old_cluster() => self.stop_old_clusters()?,
             10 | 11 if self.kinds.contains(Kind::ServerDamage) => {
@@ -161,41 +169,6 @@ impl Scenario {
         self.households.iter_mut().for_each(|household| household.step_clocks(&self.cloud, step_ms));
     }
 
-    fn toggle_archive(&mut self) {
-        let Some(archive) = &mut self.cloud.archive else { return };
-        archive.is_available = !archive.is_available;
-        if archive.is_available {
-            self.count_event("archive.available");
-            return;
-        }
-        self.count_event("archive.unavailable");
-        self.households.iter_mut().for_each(|household| household.handle_archive_outage(&mut self.cloud))
-    }
-
-    fn restore_cloud(&mut self) -> Result<()> {
-        if !self.households.iter().all(|household| household.can_survive_restore(&self.cloud)) {
-            self.count_event("cloud.restore_skipped");
-            return Ok(());
-        }
-        self.count_event(if self.cloud.was_restored() { "cloud.repeated_restore" } else { "cloud.restore" });
-        let archive_ms = self.cloud.archive.as_ref().context("the seed has no archive")?.time_ms;
-        self.cloud.restore_cluster()?;
-        self.start_cluster_faults();
-        let keeps_running = self.kinds.contains(Kind::OldCluster) && self.random.random_bool(0.7);
-        self.households.iter_mut().for_each(|household| household.handle_restore(archive_ms, keeps_running));
-        if keeps_running {
-            self.count_event("cloud.old_cluster_keeps_running");
-            return Ok(());
-        }
-        self.stop_old_clusters()
-    }
-
-    fn stop_old_clusters(&mut self) -> Result<()> {
-        self.cloud.stop_old_clusters();
-        self.households.iter_mut().for_each(|household| household.handle_old_clusters_stop(&self.cloud));
-        Ok(())
-    }
-
     fn drain(&mut self) -> Result<()> {
         self.count_event("cloud.faults_end");
         (self.cloud.settings.has_faults, self.cloud.settings.is_overloaded) = (false, false);
@@ -206,6 +179,7 @@ impl Scenario {
         self.cloud.cluster.repair_nodes()?;
         self.cloud.step_clocks(0);
         self.households.iter_mut().for_each(Household::end_faults);
+        self.restore_deleted_households()?;
         self.run_procedures()?;
         self.run_until("the answers to all requests", |household, _| Ok(!household.has_requests()))?;
         self.households.iter_mut().for_each(Household::discard_removed_devices);

@@ -1,15 +1,14 @@
 //! The cloud service: it reads at a leader, and then writes or submits an action that names the read.
 //!
 //! Its answers are provisional until the archive has them. After a restore it repeats each write or action whose answer
-//! was provisional, with the same request id, and the history records only the last answer. So a first attempt that
-//! survives beside the second is a finding. A write is repeated only after the restore hold: an earlier repetition takes a
-//! second version until the first is reported, which a history cannot express.
+//! was provisional, with the same request id, also during the hold. The history has the last answer, and at most one
+//! other version of a write for each cluster that stored one.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use homestate::{
-    DeviceId, Item, ReadToken, Role, Store,
+    DeviceId, Item, ReadToken, Role,
     action::{Action, ActionState, Executor, Spend},
 };
 use homestate_check::history::{self, CLOUD_SERVICE, Operation, Replica, Selector, WriteOutcome};
@@ -18,7 +17,6 @@ use homestate_core::{
     contract::{self, ActionWrite, WriteId},
     item::{Basis, PreparedWrite},
     request::{Request, Response},
-    restore,
 };
 use rand::{Rng as _, rngs::SmallRng};
 
@@ -26,6 +24,7 @@ use super::{
     cloud::Cloud,
     history::History,
     operator::OperatorRequest,
+    reference::ReferenceLog,
     workload::{ACTION_EXPIRY_S, BUDGET, Workload},
 };
 use crate::fleet::household::{convert_state, convert_version, hash_value};
@@ -62,8 +61,8 @@ struct ServiceOperation {
 #[derive(Default)]
 pub struct Service {
     operations: Vec<ServiceOperation>,
-    /// The writes that were answered by a later cluster than the first that they were sent to.
-    repeated_writes: Vec<history::Write>,
+    /// The writes that were answered by a later cluster than the first that they were sent to, with their times.
+    repeated_writes: Vec<(history::Write, [u64; 2])>,
 }
 
 impl fmt::Debug for Service {
@@ -79,12 +78,27 @@ impl Service {
         self.operations.is_empty()
     }
 
-    /// Whatever a removed device has received, the final state has each write at most once.
-    pub fn check_repeated_writes(&self, store: &Store) -> Result<()> {
-        for write in &self.repeated_writes {
-            let item = store.get(&write.key)?.item;
-            let count = item.iter_values().filter(|value| Some(hash_value(value)) == write.value).count();
-            ensure!(count <= 1, "the cloud service's repeated write exists {count} times in {item:?}");
+    /// Every old cluster must have stopped.
+    pub fn record_repetitions(&self, household: HouseholdId, cloud: &Cloud, history: &mut History) -> Result<()> {
+        for (write, times_ns) in &self.repeated_writes {
+            // Each attempt, with whether a later cluster has it too.
+            let mut attempts = BTreeMap::new();
+            for logs in cloud.lost_logs.values().map(|logs| &logs.replaced).chain([&cloud.cluster.reference]) {
+                let mut has_new_attempt = false;
+                for (version, has_receipt) in list_versions(&logs.households[&household], write)? {
+                    if let Some(was_reported) = attempts.get_mut(&version) {
+                        *was_reported = true;
+                    } else if has_receipt && !std::mem::replace(&mut has_new_attempt, true) {
+                        attempts.insert(version, false);
+                    }
+                }
+            }
+            for (version, was_reported) in attempts.into_iter().filter(|(version, _)| Some(*version) != write.version) {
+                history.count_event("service.repeated_write");
+                let writes = vec![history::Write { version: Some(version), ..write.clone() }];
+                let outcome = WriteOutcome::Repeated { was_reported };
+                history.record_between(*times_ns, Operation::Transaction { replica: Replica::Cloud, writes, outcome });
+            }
         }
         Ok(())
     }
@@ -166,17 +180,10 @@ impl Service {
                 }
                 (Task::Write(write), Response::Written(versions), _) => {
                     history.count_event("service.write");
-                    // A device whose removal a restore has lost can receive an attempt, and then makes no report.
-                    self.repeated_writes.extend((operation.generation < answer.generation).then(|| write.clone()));
-                    let has_removal = !history.outcomes.removed_devices.is_empty();
-                    for _ in (operation.generation..answer.generation).filter(|_| has_removal) {
-                        let (writes, outcome) = (vec![write.clone()], WriteOutcome::Indeterminate);
-                        history.record_between(
-                            [start_ns, end_ns],
-                            Operation::Transaction { replica: Replica::Cloud, writes, outcome },
-                        );
-                    }
                     let writes = vec![history::Write { version: Some(convert_version(versions[0])), ..write }];
+                    if operation.generation < answer.generation {
+                        self.repeated_writes.push((writes[0].clone(), [start_ns, end_ns]));
+                    }
                     let transaction =
                         Operation::Transaction { replica: Replica::Cloud, writes, outcome: WriteOutcome::Saved };
                     history.record_between([start_ns, end_ns], transaction);
@@ -204,12 +211,6 @@ impl ServiceOperation {
     ) -> Result<Option<Answer>> {
         if matches!(self.task, Task::Read { .. }) && self.generation < cloud.cluster.generation {
             (self.start_ns, self.generation) = (history.read_clock_ns(), cloud.cluster.generation);
-        }
-        if matches!(self.task, Task::Write(_))
-            && self.generation < cloud.cluster.generation
-            && restore::get_awaited_devices(cloud.cluster.reference.get_log(household))?.is_some()
-        {
-            return Ok(None);
         }
         let Some(answer) = &self.answer else {
             let Some(response) = self.request.poll_response(cloud)? else { return Ok(None) };
@@ -249,6 +250,23 @@ impl ServiceOperation {
         }
         Ok(self.answer.take_if(|answer| !is_held && cloud.is_durable_through(answer.time_ms)))
     }
+}
+
+/// Returns the versions under which `log` has the value of `write`, each with whether a receipt follows it. None follows
+/// a copy that the authority made.
+fn list_versions(log: &ReferenceLog, write: &history::Write) -> Result<Vec<(history::Version, bool)>> {
+    let (mut versions, mut follows_value) = (Vec::<(history::Version, bool)>::new(), false);
+    for record in log.appends.iter().flat_map(|append| &append.records) {
+        record.visit_writes(|_, entry, value| {
+            if let Some((_, has_receipt)) = versions.last_mut().filter(|_| follows_value) {
+                *has_receipt = entry.header.key.starts_with("\0receipt/");
+            }
+            follows_value = entry.header.key == write.key && Some(hash_value(&value.to_vec().into())) == write.value;
+            versions.extend(follows_value.then(|| (convert_version(entry.header.version), false)));
+            anyhow::Ok(())
+        })?;
+    }
+    Ok(versions)
 }
 
 /// Also records the submission.

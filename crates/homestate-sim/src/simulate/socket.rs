@@ -6,7 +6,7 @@ use std::{
     rc::Rc,
 };
 
-use homestate_core::wire::Message;
+use homestate_core::wire::{CloseReason, Message};
 use homestate_server::household::host::{Ending, OutputBuffer};
 
 /// Set when a host needs a step.
@@ -25,6 +25,12 @@ struct State {
     awaits_room: bool,
     is_closed_by_device: bool,
     is_closed_by_server: bool,
+    /// Set once the host has read a part of an upload.
+    has_read_fragment: Rc<Cell<bool>>,
+    /// The same flags of the device's other sessions that the host has had together with this one.
+    concurrent_flags: Vec<Rc<Cell<bool>>>,
+    /// Shard time has stepped past the lifetime of a partial upload.
+    has_expired_upload: bool,
 }
 
 /// Clones share the connection.
@@ -53,6 +59,33 @@ impl OutputBuffer for Socket {
 impl Socket {
     pub fn new(waker: Waker, generation: u64, max_accepted_count: usize) -> Self {
         Self { state: Rc::new(RefCell::new(State { max_accepted_count, ..State::default() })), waker, generation }
+    }
+
+    /// Returns a connection that the server closes for `reason` at once.
+    pub fn create_refused(generation: u64, reason: CloseReason) -> Self {
+        let socket = Self::new(Waker::default(), generation, 1);
+        socket.end_session(Ending::Close(reason));
+        socket
+    }
+
+    /// Notes that one host has both sessions of one device. Returns false if it has closed this one.
+    pub fn record_overlap(&self, other: &Self) -> bool {
+        let (mut own, mut other) = (self.state.borrow_mut(), other.state.borrow_mut());
+        if !own.is_closed_by_server {
+            own.concurrent_flags.push(other.has_read_fragment.clone());
+            other.concurrent_flags.push(own.has_read_fragment.clone());
+        }
+        !own.is_closed_by_server
+    }
+
+    pub fn record_upload_expiry(&self) {
+        self.state.borrow_mut().has_expired_upload = true;
+    }
+
+    /// Reports whether the partial upload that the host described to this session can have been replaced or discarded.
+    pub fn may_have_lost_upload(&self) -> bool {
+        let state = self.state.borrow();
+        state.has_expired_upload || state.concurrent_flags.iter().any(|has_read_fragment| has_read_fragment.get())
     }
 
     fn wake_if(&self, is_awaited: &mut bool) {
@@ -94,6 +127,7 @@ impl Socket {
             state.awaits_input = true;
             return if state.is_closed_by_device { Err(Ending::Reset) } else { Ok(None) };
         };
+        state.has_read_fragment.update(|has_read| has_read || matches!(message, Message::Fragment(_)));
         let byte_count = measure_message(&message);
         Ok(Some((message, byte_count)))
     }

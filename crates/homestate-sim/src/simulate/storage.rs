@@ -69,16 +69,25 @@ pub fn with_log<T>(
 }
 
 impl Cluster {
-    /// Runs `work` unless the node is stopped or paused. An error is what a full or failing disk causes.
-    fn run_storage_work<T>(&mut self, node: NodeId, work: impl FnOnce(&Storage) -> T) -> Result<()> {
+    /// Runs `work` unless the node is stopped or paused. It may fail only on a disk with a fault.
+    fn try_storage_work(&mut self, node: NodeId, work: impl FnOnce(&Storage) -> Result<()>) -> Result<()> {
         let Some(storage) = get_storage(&self.world, node).filter(|_| !self.world.is_paused(node)) else {
             return Ok(());
         };
-        _ = work(&storage);
+        if let Err(error) = work(&storage) {
+            ensure!(self.world.has_disk_fault(node) || self.damaged_node == Some(node), "node {node}: {error}");
+        }
         let damaged = storage.list_damaged_households();
         ensure!(damaged.is_empty() || self.damaged_node == Some(node), "node {node} reports {damaged:?} as damaged");
         self.world.crash_if_stopped(node);
         Ok(())
+    }
+
+    fn run_storage_work(&mut self, node: NodeId, work: impl FnOnce(&Storage)) -> Result<()> {
+        self.try_storage_work(node, |storage| {
+            work(storage);
+            Ok(())
+        })
     }
 
     /// Does at most one step of one node's background threads.
@@ -86,7 +95,7 @@ impl Cluster {
         let node = choose_node(&mut self.world);
         match self.world.random.random_range(0..40) {
             number @ 0..6 => self.run_storage_work(node, |storage| storage.run_write_step(number < 2)),
-            6 | 7 => self.run_storage_work(node, Storage::run_maintenance),
+            6 | 7 => self.try_storage_work(node, |storage| Ok(storage.run_maintenance()?)),
             8 if self.damaged_node == Some(node) => self.run_storage_work(node, Storage::scrub_files),
             _ => Ok(()),
         }
@@ -95,8 +104,8 @@ impl Cluster {
     /// Compacts the household on the nodes that serve it.
     pub fn compact_household(&mut self, household: HouseholdId) -> Result<()> {
         self.list_serving_nodes(household.shard).into_iter().try_for_each(|node| {
-            self.run_storage_work(node, |storage| {
-                storage.get_household(household).map_or(Ok(()), |handle| storage.compact_household(&handle))
+            self.try_storage_work(node, |storage| {
+                Ok(storage.get_household(household).map_or(Ok(()), |handle| storage.compact_household(&handle))?)
             })
         })
     }

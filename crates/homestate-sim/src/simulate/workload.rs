@@ -237,6 +237,9 @@ impl Client<'_> {
     fn submit_action(&mut self, action: Action, description: history::Action) -> Result<()> {
         let (id, start_ns) = (description.id, self.history.read_clock_ns());
         let status = self.device.store.submit_action(action)?;
+        if self.device.has_seen_deletion && status.detail.as_deref() == Some("the household was deleted") {
+            self.history.outcomes.record_deletion_refusal(id);
+        }
         self.history.record_since(start_ns, Operation::Submit(Box::new(description)));
         self.history.record_since(start_ns, Operation::Reply { action: id, state: convert_state(&status) });
         self.history.outcomes.record_write_versions(&status);

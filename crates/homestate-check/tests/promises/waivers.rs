@@ -1,0 +1,129 @@
+//! Holds that end without a report, and writes that the cloud service repeats after a restore.
+
+use homestate_check::Category::*;
+use homestate_check::history::ActionState::{Committed, Refused};
+use homestate_check::history::*;
+
+use crate::scenario::*;
+
+#[test]
+fn waived_report_excuses_only_a_stale_read_of_what_that_store_held() {
+    let run = |waived: DeviceIndex| {
+        let mut scenario = Scenario::new();
+        let backup_ns = scenario.advance_time();
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        scenario.put(PHONE, "rule/no-red-eye", None);
+        scenario.sync(&[PHONE]);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: waived });
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(PHONE), []);
+    assert_eq!(run(WATCH), [P3]);
+}
+
+#[test]
+fn only_a_waived_commit_may_be_duplicated_or_exceed_the_budget() {
+    let run = |waived_count: usize, commit_count: usize| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::SetBudget { budget: 0, limit: 1_000, escrow_cap: 0 });
+        for index in 0..commit_count {
+            let spend = Some(Spend { budget: 0, amount: 900 });
+            let action =
+                scenario.run_action(Action { spend, idempotency_key: Some(1), ..Action::default() }, Committed);
+            if index < waived_count {
+                scenario.record(Operation::DecisionWaived { action });
+            }
+        }
+        scenario.check()
+    };
+    assert_eq!(run(1, 2), []);
+    assert_eq!(run(0, 2), [P3, P4]);
+    assert_eq!(run(1, 3), [P3, P4]);
+}
+
+#[test]
+fn decision_changes_and_effect_repeats_only_if_the_gate_and_the_submitter_both_lost_it() {
+    let run = |is_waived: bool, retired: DeviceIndex, is_effect_repeated: bool| {
+        let mut scenario = Scenario::new();
+        let action = scenario.run_action(Action { has_executor: true, ..Action::default() }, Committed);
+        scenario.record(Operation::Effect { action });
+        scenario.record(Operation::DeviceRetired { device: retired });
+        if is_waived {
+            scenario.record(Operation::DecisionWaived { action });
+        }
+        match is_effect_repeated {
+            true => scenario.record(Operation::Effect { action }),
+            false => scenario.reply(action, Refused(RefusalReason::StaleRead)),
+        }
+        scenario.check()
+    };
+    for is_effect_repeated in [false, true] {
+        assert_eq!(run(true, LAPTOP, is_effect_repeated), []);
+        assert_eq!(run(false, LAPTOP, is_effect_repeated), [P3]);
+        assert_eq!(run(true, PHONE, is_effect_repeated), [P3]);
+    }
+}
+
+#[test]
+fn only_a_waived_commit_replaces_a_refusal() {
+    let run = |is_waived: bool| {
+        let mut scenario = Scenario::new();
+        let refusal = Refused(RefusalReason::Other("expired".into()));
+        let action = scenario.run_action(Action { expects_refusal: true, ..Action::default() }, refusal);
+        scenario.reply(action, Committed);
+        if is_waived {
+            scenario.record(Operation::DecisionWaived { action });
+        }
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}
+
+/// The phone reads the first attempt of a put, `before_restore` runs, and a restore makes the service repeat the put.
+fn repeat_service_write(
+    was_reported: bool,
+    before_restore: impl FnOnce(&mut Scenario, ReadId),
+) -> (Scenario, [Stored; 2]) {
+    let mut scenario = Scenario::new();
+    let (start_ns, first) = (scenario.advance_time(), scenario.create_version("a", true));
+    let read = scenario.get(PHONE, "a", &[&first]);
+    before_restore(&mut scenario, read);
+    scenario.restore_cloud(start_ns);
+    let second = Stored { value: first.value, ..scenario.create_version("a", true) };
+    for (stored, outcome) in [(&first, WriteOutcome::Repeated { was_reported }), (&second, WriteOutcome::Saved)] {
+        let writes =
+            vec![Write { key: "a".into(), value: stored.value, version: Some(stored.version), replaces: None }];
+        let transaction = Operation::Transaction { replica: Replica::Cloud, writes, outcome };
+        scenario.writer.record(start_ns, scenario.time_ns, transaction);
+    }
+    (scenario, [first, second])
+}
+
+#[test]
+fn repeated_write_of_the_service_remains_under_exactly_one_of_its_versions() {
+    let run = |shown: &[usize]| {
+        let (mut scenario, attempts) = repeat_service_write(true, |_, _| {});
+        let unrecorded = Stored { value: attempts[0].value, ..scenario.create_version("a", true) };
+        let state: Vec<_> = shown.iter().map(|&index| attempts.get(index).unwrap_or(&unrecorded)).collect();
+        scenario.record_final_states(&[PHONE], &state);
+        scenario.check()
+    };
+    assert_eq!([run(&[0]), run(&[1])], [[], []]);
+    assert_eq!([run(&[]), run(&[0, 1]), run(&[2])], [[P1], [P1], [P1]]);
+}
+
+#[test]
+fn repetition_does_not_revive_a_value_that_every_store_reports_as_overwritten() {
+    let run = |is_revived: bool, was_reported: bool| {
+        let mut overwrite = None;
+        let (mut scenario, [_, second]) =
+            repeat_service_write(was_reported, |scenario, read| overwrite = Some(scenario.put(PHONE, "a", Some(read))));
+        scenario.record_final_states(&[PHONE], &[&second, &overwrite.unwrap()][usize::from(!is_revived)..]);
+        scenario.check()
+    };
+    assert_eq!([run(false, false), run(true, true)], [[], []]);
+    assert_eq!(run(true, false), [P1]);
+}

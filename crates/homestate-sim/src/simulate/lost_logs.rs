@@ -1,0 +1,67 @@
+//! What each restore really lost. A check is relaxed only for a record that is missing here, never for a restore as such.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use homestate::action::{ActionState, ActionStatus, Outcome};
+use homestate_check::history::{ActionId, Operation};
+use homestate_core::{Position, contract, memory_log::MemoryLog};
+
+use super::{cloud::Cloud, household::Household, reference::Reference};
+use crate::fleet::household::parse_action_id;
+
+/// The logs of one replaced cluster.
+pub struct LostLogs {
+    /// What the restore started from.
+    pub kept: Reference,
+    /// What the cluster had when it stopped.
+    pub replaced: Reference,
+}
+
+/// An action with the time and position of a decision. A second decision on the action differs in them.
+pub type DecisionId = (ActionId, Option<i64>, Option<Position>);
+
+pub fn list_decisions(log: &mut MemoryLog) -> Result<BTreeMap<DecisionId, ActionStatus>> {
+    let decided = contract::list_actions(log, None, usize::MAX)?.into_iter();
+    let decided = decided.filter(|status| status.state != ActionState::Held);
+    let get_id =
+        |status: &ActionStatus| (parse_action_id(&status.request_id), status.decided_at_ms, status.decided_at_position);
+    Ok(decided.map(|status| (get_id(&status), status)).collect())
+}
+
+impl Household {
+    /// Tells the history and the outcome checks which decisions, outcomes and refunds the restores have lost.
+    pub(super) fn record_lost_records(&mut self, cloud: &mut Cloud) -> Result<()> {
+        for (generation, logs) in &mut cloud.lost_logs {
+            let kept = list_decisions(logs.kept.get_log(self.id))?;
+            for (id @ (action, ..), status) in list_decisions(logs.replaced.get_log(self.id))? {
+                let kept = kept.get(&id);
+                let is_void = |status: &ActionStatus| status.outcome.is_some_and(Outcome::is_void);
+                let kept_charge = kept.map_or(status.spend.as_ref().map(|spend| spend.amount), |kept| kept.charged);
+                self.history.outcomes.record_losses(
+                    action,
+                    is_void(&status) && !kept.is_some_and(is_void),
+                    status.charged != kept_charge,
+                );
+                // A device's own decision has no time.
+                if kept.is_some() || status.decided_at_ms.is_none() {
+                    continue;
+                }
+                if status.state == ActionState::Committed {
+                    self.history.record(Operation::CommitLost { action });
+                }
+                if self.holds.waivers.range(generation + 1..).any(|(_, waiver)| !waiver.known_decisions.contains(&id)) {
+                    self.history.count_event("cloud.waived_decision");
+                    self.history.record(Operation::DecisionWaived { action });
+                    self.holds.denied_commits.remove(&action);
+                    if self.may_have_forgotten(status.device) {
+                        self.history.outcomes.record_forgotten_decision(action);
+                    }
+                }
+            }
+        }
+        let denied = &self.holds.denied_commits;
+        ensure!(denied.is_empty(), "a refund was refused because the actions {denied:?} had not committed");
+        Ok(())
+    }
+}

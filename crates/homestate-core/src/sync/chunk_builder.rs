@@ -17,6 +17,8 @@ const MAX_WASTE_DIVISOR: usize = 8;
 /// Small records are merged if a chunk has at least this many.
 const MIN_MERGED_RECORD_COUNT: usize = 8;
 const SMALL_RECORD_BYTES: usize = 1024;
+/// The positions of a record with fewer writes share one assignment with those of others.
+const MIN_UNMERGED_ASSIGNMENT_COUNT: usize = 64;
 const MAX_MERGED_RAW_BYTES: usize = 512 << 10;
 
 /// The live positions of the log as it was at `head`.
@@ -63,18 +65,28 @@ impl Selection<'_> {
         }
     }
 
-    fn needs_all(&self, record: &Record) -> bool {
-        let mut actors = record.batch.versions.get_actors().iter();
+    fn needs_all_positions(&self, record: &Record) -> bool {
         self.live_filter.is_none()
             && record.positions.get_first() > self.after
             && record.positions.get_last() <= self.through
+    }
+
+    fn needs_all(&self, record: &Record) -> bool {
+        let mut actors = record.batch.versions.get_actors().iter();
+        self.needs_all_positions(record)
             && actors.all(|range| self.held.get_sequence(range.actor) < range.first_sequence)
+    }
+
+    fn needs_only_positions(&self, record: &Record) -> bool {
+        let mut last_versions = record.batch.versions.iter_last_versions();
+        self.needs_all_positions(record) && last_versions.all(|version| self.held.contains(version))
     }
 }
 
 #[derive(Default)]
 struct ChunkBuilder {
     records: Vec<Record>,
+    assignments: Vec<Assignment>,
     merged_batch: BatchBuilder,
     merged_positions: Vec<Position>,
     assigned_positions: Vec<Position>,
@@ -92,11 +104,17 @@ pub(super) fn build_content(records: Vec<Record>, selection: &Selection<'_>) -> 
     builder.finish_merged_record();
     let assignment = Positions::from_sorted(&builder.assigned_positions)
         .map(|positions| Assignment { positions, versions: builder.assigned_versions.into_iter().collect() });
-    Ok((builder.records, assignment.into_iter().collect()))
+    builder.assignments.extend(assignment);
+    Ok((builder.records, builder.assignments))
 }
 
 impl ChunkBuilder {
     fn add_record(&mut self, record: Record, selection: &Selection<'_>, is_merged: bool) -> Result<()> {
+        // The receiver's own upload needs no work per write.
+        if record.batch.get_write_count() >= MIN_UNMERGED_ASSIGNMENT_COUNT && selection.needs_only_positions(&record) {
+            self.assignments.push(Assignment { positions: record.positions, versions: record.batch.versions });
+            return Ok(());
+        }
         let iter_versions = || record.positions.iter().zip(record.batch.versions.iter());
         let write_count = record.batch.get_write_count();
         let is_private = record.batch.versions.get_actors().iter().any(|range| range.device == DeviceId::PRIVATE);

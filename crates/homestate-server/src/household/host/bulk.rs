@@ -61,7 +61,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         Some(request)
     }
 
-    /// Admits one upload or sends one chunk. The session then goes last, so sessions take turns.
+    /// Admits one upload or sends one part of a download. The session then goes last, so sessions take turns.
     pub(super) fn run_bulk_step(
         &mut self,
         io: &impl HostIo<Connection = Connection, Charge = Charge>,
@@ -80,7 +80,8 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             session.admit_upload(&mut self.authority);
             session.read_messages(io, &mut self.authority, true);
         } else {
-            io.with_log(|log| session.queue_log(io, &mut self.authority, log))?;
+            let max_bytes = io.get_limits().max_download_step_bytes;
+            io.with_log(|log| session.queue_chunks(io, &mut self.authority, log, max_bytes))?;
             session.flush_output(io);
         }
         Ok(())

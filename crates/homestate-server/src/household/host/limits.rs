@@ -21,6 +21,8 @@ pub struct Limits {
     pub max_session_output_bytes: usize,
     /// A larger frame needs a permit, and a larger entry has bulk priority.
     pub max_live_bytes: usize,
+    /// A step of a download takes no further chunk once it has this much, so a short last chunk shares its write.
+    pub max_download_step_bytes: usize,
     /// Past this much input, a backlog's small frames need a permit too, because in a storm they and the
     /// held actions among them are much of the work. An online device that fails over sends less.
     pub max_live_backlog_bytes: usize,
@@ -42,6 +44,7 @@ impl Limits {
         max_household_output_bytes: 32 << 20,
         max_session_output_bytes: 1 << 20,
         max_live_bytes: 16 << 10,
+        max_download_step_bytes: 160 << 10,
         max_live_backlog_bytes: 4 << 10,
         max_inbox_bytes: 32 << 10,
         max_live_write_count: 64,

@@ -24,6 +24,8 @@ pub(super) struct Session<Connection, Charge> {
     pub is_admitted: bool,
     /// The time of the last keepalive.
     pub keepalive_ms: Option<u64>,
+    /// Until the first reply, the session ticket and the addresses wait, to share its write.
+    has_reply: bool,
     /// The input so far, until the backlog is confirmed.
     backlog_bytes: Option<usize>,
     /// A large frame that waits for a permit. Nothing further is read meanwhile.
@@ -44,6 +46,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             is_log_pending: false,
             is_admitted: false,
             keepalive_ms: None,
+            has_reply: false,
             backlog_bytes: Some(0),
             held_upload: None,
             queued_upload: None,
@@ -127,7 +130,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             Message::BacklogConfirmed { .. } => self.backlog_bytes = None,
             _ => {}
         }
-        self.ending = io.queue_message(&mut self.connection, message).err();
+        (self.ending, self.has_reply) = (io.queue_message(&mut self.connection, message).err(), true);
     }
 
     /// Queues the next chunks, until they are no longer small or the device has everything.
@@ -137,13 +140,24 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         authority: &mut Authority,
         log: &mut dyn HouseholdLog,
     ) -> homestate_core::Result<()> {
+        self.queue_chunks(io, authority, log, io.get_limits().max_live_bytes)
+    }
+
+    /// Queues the next chunks, until the output exceeds `max_bytes` or the device has everything.
+    pub fn queue_chunks(
+        &mut self,
+        io: &impl HostIo<Connection = Connection>,
+        authority: &mut Authority,
+        log: &mut dyn HouseholdLog,
+        max_bytes: usize,
+    ) -> homestate_core::Result<()> {
         while self.ending.is_none() {
             let Some(message) = authority.poll_message(log, self.id)? else {
                 (self.is_log_pending, self.is_admitted) = (false, true);
                 break;
             };
             self.queue_message(io, message);
-            if self.connection.get_queued_bytes() > io.get_limits().max_live_bytes {
+            if self.connection.get_queued_bytes() > max_bytes {
                 break;
             }
         }
@@ -152,7 +166,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 
     /// Writes what is queued. Returns whether this call emptied the queue.
     pub fn flush_output(&mut self, io: &impl HostIo<Connection = Connection, Charge = Charge>) -> bool {
-        if self.connection.is_flushed() || self.ending.is_some() {
+        if self.connection.is_flushed() || self.ending.is_some() || !self.has_reply {
             return false;
         }
         // Taken first, because the TLS layer buffers what the socket does not accept.

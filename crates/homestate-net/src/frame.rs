@@ -5,24 +5,22 @@
 
 use std::{
     future::poll_fn,
-    io::Write,
-    mem::MaybeUninit,
-    pin::{Pin, pin},
+    pin::Pin,
     task::{Context, Poll, ready},
 };
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use tokio_util::io::poll_write_buf;
 
-use crate::{Error, Result, output_queue::OutputQueue, preview::Previewer};
+use crate::{
+    Error, Result, input_buffer::InputBuffer, output_queue::OutputQueue, preview::Previewer,
+    thread_buffer::with_thread_buffer,
+};
 
-const HEADER_BYTES: usize = 4;
-/// The size of a read while the length of the next frame is unknown.
-const STACK_BUFFER_BYTES: usize = 4 << 10;
-/// The most that is allocated on the strength of a length header alone.
-const MAX_RESERVE_BYTES: usize = 1 << 20;
+/// A typical upload takes one system call. A connection holds at most this much beyond the frame that it returns.
+const MAX_READ_BYTES: usize = 192 << 10;
 
 /// Decodes a frame body and rejects trailing bytes.
 pub fn decode_frame<T: DeserializeOwned>(body: &Bytes) -> Result<T> {
@@ -37,7 +35,7 @@ pub fn decode_frame<T: DeserializeOwned>(body: &Bytes) -> Result<T> {
 pub struct Framed<S> {
     stream: S,
     max_frame_bytes: usize,
-    input: BytesMut,
+    input: InputBuffer,
     output: OutputQueue,
     needs_flush: bool,
     sent_bytes: u64,
@@ -50,7 +48,7 @@ impl<S> Framed<S> {
         Self {
             stream,
             max_frame_bytes: max_frame_bytes.min(u32::MAX as usize),
-            input: BytesMut::new(),
+            input: InputBuffer::default(),
             output: OutputQueue::default(),
             needs_flush: false,
             sent_bytes: 0,
@@ -71,7 +69,7 @@ impl<S> Framed<S> {
 
     /// Returns the stream and the bytes that were read past the last frame. Flush first.
     pub fn into_parts(self) -> (S, Bytes) {
-        (self.stream, self.input.freeze())
+        (self.stream, self.input.into_bytes())
     }
 
     /// The frame bytes written so far, without TLS overhead.
@@ -91,9 +89,7 @@ impl<S> Framed<S> {
 
     /// Returns how many bytes the next frame still lacks, or 0 if its length has not arrived.
     pub fn get_missing_bytes(&self) -> usize {
-        let header = self.input.first_chunk::<HEADER_BYTES>();
-        header
-            .map_or(0, |header| (HEADER_BYTES + u32::from_le_bytes(*header) as usize).saturating_sub(self.input.len()))
+        self.input.get_missing_bytes()
     }
 
     /// Whether every queued frame has been written and flushed.
@@ -103,30 +99,15 @@ impl<S> Framed<S> {
 
     /// Encodes `message` into the output buffer.
     pub fn queue<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<()> {
-        let build_error = |error: postcard::Error| Error::MalformedFrame(error.to_string());
-        self.queue_header(postcard::experimental::serialized_size(message).map_err(build_error)?)?;
-        postcard::to_io(message, &mut self.output).map_err(build_error)?;
+        self.output.push_message(message, self.max_frame_bytes)?;
+        self.needs_flush = true;
         Ok(())
     }
 
     /// Queues a body that is already encoded.
     pub fn queue_frame(&mut self, body: &Bytes) -> Result<()> {
-        self.queue_header(body.len())?;
-        self.output.push_bytes(body.clone());
-        Ok(())
-    }
-
-    fn queue_header(&mut self, body_bytes: usize) -> Result<()> {
-        self.validate_size(body_bytes)?;
-        self.output.write_all(&(body_bytes as u32).to_le_bytes())?;
+        self.output.push_body(body, self.max_frame_bytes)?;
         self.needs_flush = true;
-        Ok(())
-    }
-
-    fn validate_size(&self, byte_count: usize) -> Result<()> {
-        if byte_count > self.max_frame_bytes {
-            return Err(Error::FrameTooLarge { byte_count, limit: self.max_frame_bytes });
-        }
         Ok(())
     }
 }
@@ -148,10 +129,10 @@ impl<S: AsyncRead + Unpin> Framed<S> {
     pub fn poll_receive_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         let result = self.poll_whole_frame(context);
         let Some(previewer) = &mut self.previewer else { return result };
-        match (&result, self.input.split_first_chunk::<HEADER_BYTES>()) {
-            (Poll::Pending | Poll::Ready(Err(Error::Closed | Error::Io(_))), Some((header, prefix))) => {
+        match (&result, self.input.get_next_body()) {
+            (Poll::Pending | Poll::Ready(Err(Error::Closed | Error::Io(_))), Some((body_bytes, prefix))) => {
                 // After a failure, the next call fails again.
-                let preview = previewer.poll_preview(prefix, u32::from_le_bytes(*header) as usize, result.is_ready());
+                let preview = previewer.poll_preview(prefix, body_bytes, result.is_ready());
                 preview.map_or(result, |preview| Poll::Ready(Ok(preview)))
             }
             _ => {
@@ -163,39 +144,27 @@ impl<S: AsyncRead + Unpin> Framed<S> {
 
     fn poll_whole_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         loop {
-            let mut missing_bytes = 0;
-            if let Some(header) = self.input.first_chunk::<HEADER_BYTES>() {
-                let body_bytes = u32::from_le_bytes(*header) as usize;
-                self.validate_size(body_bytes)?;
-                missing_bytes = (HEADER_BYTES + body_bytes).saturating_sub(self.input.len());
-                if missing_bytes == 0 {
-                    self.input.advance(HEADER_BYTES);
-                    return Poll::Ready(Ok(if self.input.len() == body_bytes {
-                        std::mem::take(&mut self.input).freeze()
-                    } else {
-                        self.input.split_to(body_bytes).freeze()
-                    }));
-                }
+            let limit = self.max_frame_bytes;
+            if let Some((byte_count, _)) = self.input.get_next_body().filter(|(byte_count, _)| *byte_count > limit) {
+                return Poll::Ready(Err(Error::FrameTooLarge { byte_count, limit }));
             }
-            match ready!(self.poll_read_input(context, missing_bytes))? {
+            if let Some(body) = self.input.take_body() {
+                return Poll::Ready(Ok(body));
+            }
+            match ready!(self.poll_read_input(context))? {
                 0 => return Poll::Ready(Err(Error::Closed)),
                 byte_count => self.received_bytes += byte_count as u64,
             }
         }
     }
 
-    /// Reads the rest of a frame directly into `input`, or the start of one through the stack.
-    fn poll_read_input(&mut self, context: &mut Context<'_>, missing_bytes: usize) -> Poll<std::io::Result<usize>> {
-        if missing_bytes > 0 {
-            self.input.reserve(missing_bytes.min(MAX_RESERVE_BYTES));
-            let mut target = (&mut self.input).limit(missing_bytes);
-            return pin!(self.stream.read_buf(&mut target)).poll(context);
-        }
-        let mut storage = [MaybeUninit::uninit(); STACK_BUFFER_BYTES];
-        let mut buffer = ReadBuf::uninit(&mut storage);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-        self.input.extend_from_slice(buffer.filled());
-        Poll::Ready(Ok(buffer.filled().len()))
+    fn poll_read_input(&mut self, context: &mut Context<'_>) -> Poll<std::io::Result<usize>> {
+        with_thread_buffer(|buffer| {
+            let mut buffer = ReadBuf::new(&mut buffer[..MAX_READ_BYTES]);
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+            self.input.push_bytes(buffer.filled());
+            Poll::Ready(Ok(buffer.filled().len()))
+        })
     }
 }
 
@@ -278,7 +247,7 @@ mod tests {
                 }
             };
             tokio::join!(sender.flush(), receive_all).0.unwrap();
-            assert_eq!((sender.output.get_capacity(), receiver.input.capacity()), (0, 0));
+            assert_eq!((sender.output.get_capacity(), receiver.input.get_capacity()), (0, 0));
             assert_eq!(sender.sent_bytes(), receiver.received_bytes());
         }
     }

@@ -12,6 +12,7 @@ pub mod enrollment;
 mod error;
 mod frame;
 mod identity;
+mod input_buffer;
 mod invite;
 mod output_queue;
 mod preview;

@@ -27,6 +27,10 @@ use crate::{
 const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 /// After a failed write the checkpoint thread ignores a full buffer for this long.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A checkpoint syncs one file for each changed household, however little that has gained. So it waits one interval
+/// for each this many of them, up to `MAX_CHECKPOINT_INTERVAL_COUNT`, which bounds the replay after a crash.
+const HOUSEHOLDS_PER_CHECKPOINT_INTERVAL: usize = 1000;
+const MAX_CHECKPOINT_INTERVAL_COUNT: usize = 6;
 
 #[derive(Default)]
 pub struct Signals {
@@ -193,7 +197,7 @@ impl Node {
     fn run_checkpoint_thread(&self, interval: Duration) {
         let signals = &self.signals;
         let (mut checkpoint_time, mut sweep_time) = (Instant::now() + interval, Instant::now() + SWEEP_INTERVAL);
-        let mut state = signals.state.lock();
+        let (mut state, mut interval_count) = (signals.state.lock(), 0);
         loop {
             let is_flush_due = || signals.get_buffered_bytes() > self.options.write_buffer_bytes;
             if state.has_write_failure && !state.is_stopping {
@@ -208,9 +212,15 @@ impl Node {
                 return;
             }
             drop(state);
-            let is_checkpoint_due = Instant::now() >= checkpoint_time;
-            self.run_write_step(is_checkpoint_due);
-            if is_checkpoint_due {
+            let has_interval_ended = Instant::now() >= checkpoint_time;
+            interval_count += usize::from(has_interval_ended);
+            if has_interval_ended && is_checkpoint_due(interval_count, self.count_changed_households()) {
+                self.run_write_step(true);
+                interval_count = 0;
+            } else if is_flush_due() {
+                self.run_write_step(false);
+            }
+            if has_interval_ended {
                 checkpoint_time = Instant::now() + interval;
             }
             if Instant::now() >= sweep_time {
@@ -230,6 +240,11 @@ impl Node {
         self.signals.state.lock().has_write_failure = result.is_err();
         self.signals.buffer_released.notify_all();
     }
+}
+
+fn is_checkpoint_due(interval_count: usize, changed_household_count: usize) -> bool {
+    interval_count
+        >= MAX_CHECKPOINT_INTERVAL_COUNT.min(changed_household_count.div_ceil(HOUSEHOLDS_PER_CHECKPOINT_INTERVAL))
 }
 
 /// Stops and joins the threads when it is dropped.
@@ -286,4 +301,15 @@ fn lower_thread_priority() {
 
 pub fn get_unix_time_s(directory: &Location) -> u64 {
     directory.get_file_system().get_time().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_secs())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checkpoints_of_many_households_are_less_frequent_up_to_a_bound() {
+        let count_intervals = |household_count| (1..).find(|count| is_checkpoint_due(*count, household_count));
+        assert_eq!([0, 1000, 1001, 4500, 1_000_000].map(count_intervals), [1, 1, 2, 5, 6].map(Some));
+    }
 }

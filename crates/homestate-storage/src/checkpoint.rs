@@ -44,6 +44,13 @@ impl Writer {
 }
 
 impl Node {
+    /// Returns about the number of files that a checkpoint would sync.
+    pub(crate) fn count_changed_households(&self) -> usize {
+        let unflushed_count =
+            self.list_shards().iter().map(|(_, shard)| shard.state.lock().changed_households.len()).sum();
+        self.writer.lock().changed_households.len().max(unflushed_count)
+    }
+
     /// Writes every buffered record, without a sync.
     pub(crate) fn flush(&self) -> Result<()> {
         let mut writer = self.writer.lock();

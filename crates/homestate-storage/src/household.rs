@@ -44,8 +44,10 @@ pub struct Household {
 pub struct HouseholdState {
     /// Changed only under the node's writer lock.
     pub written: LogState,
-    /// Applied after `written`.
-    pub pending: Vec<Frame>,
+    /// Applied after `written`, and shared with the writer.
+    captured: Option<Arc<Vec<Frame>>>,
+    /// Applied after `captured`.
+    pending: Vec<Frame>,
     /// The head after `pending`.
     pub head: Cursor,
     pub restore_attempt: Option<u64>,
@@ -81,7 +83,7 @@ impl Drop for PinnedFiles {
 
 /// The pending frames of a household at one Raft index.
 pub struct PendingWrite {
-    pub frames: Vec<Frame>,
+    pub frames: Arc<Vec<Frame>>,
     head: Cursor,
     restore_attempt: Option<u64>,
 }
@@ -124,12 +126,26 @@ impl HouseholdState {
         byte_count
     }
 
-    pub fn capture_pending(&self) -> Option<PendingWrite> {
-        (!self.pending.is_empty()).then(|| PendingWrite {
-            frames: self.pending.clone(),
-            head: self.head,
-            restore_attempt: self.restore_attempt,
-        })
+    /// Returns every unwritten frame, those of a failed write included. The caller holds the writer lock.
+    pub fn capture_pending(&mut self) -> Option<PendingWrite> {
+        let frames = match self.captured.take() {
+            None if self.pending.is_empty() => return None,
+            None => std::mem::take(&mut self.pending),
+            Some(frames) => Arc::unwrap_or_clone(frames).into_iter().chain(self.pending.drain(..)).collect(),
+        };
+        let frames = self.captured.insert(Arc::new(frames)).clone();
+        Some(PendingWrite { frames, head: self.head, restore_attempt: self.restore_attempt })
+    }
+
+    pub fn iter_unwritten(&self) -> impl Iterator<Item = &Frame> {
+        self.captured.as_deref().map_or(&[][..], Vec::as_slice).iter().chain(&self.pending)
+    }
+
+    /// Returns the memory that the frames took.
+    pub fn discard_unwritten(&mut self) -> usize {
+        let byte_count = self.iter_unwritten().map(Frame::get_memory_bytes).sum();
+        (self.captured, self.pending) = Default::default();
+        byte_count
     }
 }
 
@@ -207,14 +223,12 @@ impl Household {
         tail.frame_count += write.frames.len() as u64;
         tail.write_count += write.frames.iter().map(Frame::get_write_count).sum::<usize>() as u64;
         let mut state = self.state.lock();
-        let remaining = state.pending.split_off(write.frames.len());
-        let written_frames = std::mem::replace(&mut state.pending, remaining);
+        state.captured = None;
         let written = &mut state.written;
         written.tail.pop();
         written.tail.push(tail);
         (written.head, written.restore_attempt) = (write.head, write.restore_attempt);
         written.modified_since_s.get_or_insert_with(|| get_unix_time_s(households_directory));
-        drop((state, written_frames));
         Ok(())
     }
 }

@@ -23,10 +23,10 @@ use crate::{
     storage::Node,
 };
 
-/// Verifying a household of any size costs about as much as this many bytes.
-const MIN_COST_BYTES: u64 = 64 << 10;
-/// The scrub pauses after about this many bytes.
+/// The scrub pauses after about this many bytes. Verifying a household of any size costs about as much.
 const STEP_BYTES: usize = 1 << 20;
+/// A step counts as at least this much for each of the node's households, up to `STEP_BYTES`, so a pass over few stays short.
+const MIN_COST_BYTES_PER_HOUSEHOLD: usize = 2 << 10;
 const PASS_INTERVAL: Duration = Duration::from_secs(20);
 /// During a burst of writes, such as a storm of reconnects, the rate is divided by up to this much.
 const MAX_SLOWDOWN_FACTOR: usize = 8;
@@ -56,15 +56,16 @@ impl Node {
         // A pass may take days, and a node with a damaged catalog cannot restart.
         let mut catalog_time = Instant::now();
         self.scrub_catalog();
-        let mut pace = |byte_count| {
+        let mut households = self.list_all_households();
+        let min_cost_bytes = STEP_BYTES.min(households.len() * MIN_COST_BYTES_PER_HOUSEHOLD) as u64;
+        let mut pace = |byte_count: u64| {
             if catalog_time.elapsed() >= PASS_INTERVAL {
                 catalog_time = Instant::now();
                 self.scrub_catalog();
             }
-            pace(byte_count)
+            pace(byte_count.max(min_cost_bytes))
         };
         // A node that restarts more often than a pass ends still covers every household.
-        let mut households = self.list_all_households();
         let first_index = self.directory.get_file_system().generate_id() as usize % (households.len() + 1);
         households.rotate_left(first_index);
         households.into_iter().all(|household| self.scrub_household(household, &mut pace))
@@ -87,7 +88,7 @@ impl Node {
         // It pins nothing while it pauses, so a file may be deleted meanwhile. A failure is therefore confirmed.
         let (log, mut is_running) = (household.state.lock().written.clone(), true);
         let result = verify_in_steps(&self.get_household_directory(&household), &log, |byte_count| {
-            is_running = pace(byte_count.max(MIN_COST_BYTES));
+            is_running = pace(byte_count);
             is_running
         });
         if result.is_err() {

@@ -24,7 +24,6 @@ use crate::{
     format::{
         catalog::{Catalog, LogState},
         catalog_file::{CATALOG_FILE_NAME, CatalogFile, recover_catalog},
-        frame::Frame,
     },
     household::{Household, HouseholdState},
     maintenance::Job,
@@ -358,8 +357,8 @@ impl Node {
     pub fn take_removed_households(&self) -> Vec<Arc<Household>> {
         let households = std::mem::take(&mut *self.removed_households.lock());
         for household in &households {
-            let frames = std::mem::take(&mut household.state.lock().pending);
-            self.signals.release_buffer(frames.iter().map(Frame::get_memory_bytes).sum());
+            let byte_count = household.state.lock().discard_unwritten();
+            self.signals.release_buffer(byte_count);
         }
         households
     }

@@ -103,7 +103,8 @@ impl HouseholdHandle {
         let cached_count = slot.log.as_ref().map(|log| log.tail_frame_count);
         let written_count = state.written.get_tail_frame_count();
         let written = cached_count.is_none_or(|count| count < written_count).then(|| state.written.clone());
-        let frames = state.pending[cached_count.unwrap_or(0).saturating_sub(written_count) as usize..].to_vec();
+        let skipped_count = cached_count.unwrap_or(0).saturating_sub(written_count) as usize;
+        let frames: Vec<_> = state.iter_unwritten().skip(skipped_count).cloned().collect();
         let head = state.head;
         drop((state, stale_log));
 

@@ -44,7 +44,7 @@ pub struct StorageOptions {
     pub max_read_bytes: usize,
     /// A download of fewer writes is never staged in order to omit the superseded ones.
     pub min_filtered_write_count: u64,
-    /// The rate at which all files are verified, again and again.
+    /// The highest rate at which all files are verified, again and again.
     pub scrub_bytes_per_second: u64,
     /// Wraps every wait of a reader, for example in `tokio::task::block_in_place`. Calls may nest.
     pub run_blocking: RunBlocking,

@@ -27,6 +27,10 @@ use crate::{
 const STEP_BYTES: usize = 1 << 20;
 /// A step counts as at least this much for each of the node's households, up to `STEP_BYTES`, so a pass over few stays short.
 const MIN_COST_BYTES_PER_HOUSEHOLD: usize = 2 << 10;
+/// After this much of a pass, the rate falls to what ends the pass in `TARGET_PASS_DURATION`, but by no more than
+/// `MAX_SLOWDOWN_FACTOR`. A node with little data then spends little on verifying it again and again.
+const FULL_RATE_BYTES: u64 = 16 << 20;
+const TARGET_PASS_DURATION: Duration = Duration::from_secs(24 * 3600);
 const PASS_INTERVAL: Duration = Duration::from_secs(20);
 /// During a burst of writes, such as a storm of reconnects, the rate is divided by up to this much.
 const MAX_SLOWDOWN_FACTOR: usize = 8;
@@ -42,13 +46,20 @@ impl Storage {
 
 impl Node {
     pub(crate) fn run_scrub_thread(&self) {
-        let get_delay = |byte_count: u64| byte_count as f64 / self.options.scrub_bytes_per_second.max(1) as f64;
         let wait = |delay: Duration| self.signals.wait_until_stopping(Instant::now() + delay);
         let has_burst = || self.signals.get_buffered_bytes() > self.options.write_buffer_bytes / BURST_BUFFER_DIVISOR;
-        let pace = |byte_count| {
-            iter_delays(Duration::from_secs_f64(get_delay(byte_count)), has_burst).all(|delay| !wait(delay))
-        };
-        while self.scrub_files(pace) && !wait(PASS_INTERVAL) {}
+        loop {
+            let (stored_bytes, mut verified_bytes) = (self.get_stored_bytes(), 0);
+            let pace = |byte_count| {
+                let rate = compute_rate(self.options.scrub_bytes_per_second, stored_bytes, verified_bytes);
+                verified_bytes += byte_count;
+                iter_delays(Duration::from_secs_f64(byte_count as f64 / rate as f64), has_burst)
+                    .all(|delay| !wait(delay))
+            };
+            if !self.scrub_files(pace) || wait(PASS_INTERVAL) {
+                return;
+            }
+        }
     }
 
     /// Calls `pace` with the cost of each step, and returns `false` as soon as that does.
@@ -108,6 +119,12 @@ impl Node {
     }
 }
 
+/// Returns bytes per second.
+fn compute_rate(max_rate: u64, stored_bytes: u64, verified_bytes: u64) -> u64 {
+    let min_rate = if verified_bytes < FULL_RATE_BYTES { max_rate } else { max_rate / MAX_SLOWDOWN_FACTOR as u64 };
+    (stored_bytes / TARGET_PASS_DURATION.as_secs()).clamp(min_rate, max_rate).max(1)
+}
+
 /// Yields `delay` once, and again for as long as `has_burst` holds, up to [`MAX_SLOWDOWN_FACTOR`] times.
 fn iter_delays(delay: Duration, mut has_burst: impl FnMut() -> bool) -> impl Iterator<Item = Duration> {
     std::iter::once(delay).chain(std::iter::repeat_n(delay, MAX_SLOWDOWN_FACTOR - 1).take_while(move |_| has_burst()))
@@ -163,6 +180,13 @@ fn verify_in_steps(directory: &Location, log: &LogState, mut pace: impl FnMut(u6
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rate_follows_the_stored_bytes_after_the_start_of_a_pass() {
+        let compute_kib = |(stored_bytes, verified_bytes)| compute_rate(4 << 20, stored_bytes, verified_bytes) >> 10;
+        let cases = [(1 << 30, 0), (1 << 30, 1 << 29), (86_400 << 20, 1 << 29), (1 << 40, 1 << 29)];
+        assert_eq!(cases.map(compute_kib), [4096, 512, 1024, 4096]);
+    }
 
     #[test]
     fn burst_slows_the_scrub_and_never_stops_it() {

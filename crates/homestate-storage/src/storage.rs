@@ -128,7 +128,7 @@ impl Storage {
             directory: directory.to_owned(),
             households_directory,
             shards: RwLock::new(shards.collect()),
-            writer: Mutex::default(),
+            writer: Mutex::new(Writer::new()),
             removed_households: Mutex::default(),
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
@@ -220,8 +220,7 @@ impl Storage {
 
     /// Returns the size of all households' current files.
     pub fn get_stored_bytes(&self) -> u64 {
-        let households = self.node.list_all_households();
-        households.iter().map(|household| household.state.lock().written.get_stored_bytes()).sum()
+        self.node.get_stored_bytes()
     }
 
     /// Returns the memory of the applied records that are not yet in a file.
@@ -283,6 +282,10 @@ impl Node {
             .iter()
             .for_each(|(_, shard)| households.extend(shard.state.lock().households.values().cloned()));
         households
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.list_all_households().iter().map(|household| household.state.lock().written.get_stored_bytes()).sum()
     }
 
     pub fn is_damaged(&self, household: HouseholdId) -> bool {

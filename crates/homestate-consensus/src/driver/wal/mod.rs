@@ -124,14 +124,14 @@ impl Wal {
         *reader.index.write() = index;
         let next_file = files.iter().max().map_or(0, |file| file + 1);
         files.retain(|file| segments.iter().all(|segment| segment.file != *file));
-        let pool = FilePool::new(&reader.directory, segment_bytes, files, next_file);
+        let pool = FilePool::new(&reader.directory, segment_bytes, files, segments.len(), next_file);
         let wal = Self {
             reader,
             segment_bytes,
             segments,
             active: None,
             file_length: 0,
-            buffer: AlignedBuffer::default(),
+            buffer: AlignedBuffer::with_huge_pages(),
             next_number,
             pool,
             erased_number: 0,
@@ -208,7 +208,7 @@ impl Wal {
         Ok(())
     }
 
-    /// Keeps about `byte_count` of written files ready for new segments.
+    /// Keeps about `byte_count` of written files, so that a log of that size extends none.
     pub fn set_spare_bytes(&mut self, byte_count: u64) {
         self.pool.set_spare_bytes(byte_count);
     }

@@ -30,7 +30,9 @@ pub(super) struct FilePool {
     /// To be deleted, whatever their number.
     erased_files: Vec<FileId>,
     next_file: FileId,
-    spare_count: usize,
+    /// The files that are kept written, in use or not.
+    target_count: usize,
+    used_count: usize,
     /// The spare file that is being filled, and its filled length.
     partial_file: Option<(FileId, u64)>,
     /// When a file was last filled or taken.
@@ -39,7 +41,13 @@ pub(super) struct FilePool {
 
 impl FilePool {
     /// No file of the directory has an id of `next_file` or above.
-    pub fn new(directory: &Location, segment_bytes: u64, free_files: Vec<FileId>, next_file: FileId) -> Self {
+    pub fn new(
+        directory: &Location,
+        segment_bytes: u64,
+        free_files: Vec<FileId>,
+        used_count: usize,
+        next_file: FileId,
+    ) -> Self {
         let now = directory.get_file_system().get_time();
         Self {
             directory: directory.to_owned(),
@@ -47,14 +55,15 @@ impl FilePool {
             free_files: free_files.into_iter().map(|file| (file, now)).collect(),
             erased_files: Vec::new(),
             next_file,
-            spare_count: 0,
+            target_count: 0,
+            used_count,
             partial_file: None,
             change_time: now,
         }
     }
 
     pub fn set_spare_bytes(&mut self, byte_count: u64) {
-        self.spare_count = (byte_count / self.segment_bytes) as usize;
+        self.target_count = (byte_count / self.segment_bytes) as usize;
     }
 
     /// Returns a file whose name is durable, and its length.
@@ -67,10 +76,12 @@ impl FilePool {
             self.next_file += 1;
         }
         self.change_time = self.get_time();
+        self.used_count += 1;
         Ok((id, file, length))
     }
 
     pub fn release_file(&mut self, id: FileId, is_erased: bool) {
+        self.used_count -= 1;
         match is_erased {
             true => self.erased_files.push(id),
             false => self.free_files.push_back((id, self.get_time())),
@@ -83,7 +94,9 @@ impl FilePool {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.erased_files.is_empty() || self.has_surplus() || self.free_files.len() < self.spare_count
+        !self.erased_files.is_empty()
+            || self.has_surplus()
+            || self.free_files.len() + self.used_count < self.target_count
     }
 
     /// Deletes at most one file, or makes one write to a spare file.
@@ -107,7 +120,7 @@ impl FilePool {
     }
 
     fn has_surplus(&self) -> bool {
-        self.free_files.len() > self.spare_count.max(MIN_RETAINED_COUNT)
+        self.free_files.len() > self.target_count.max(MIN_RETAINED_COUNT)
     }
 
     fn delete_file(&mut self, id: FileId) -> io::Result<()> {

@@ -203,6 +203,7 @@ fn spare_files_take_a_burst_without_growing_and_are_deleted_when_no_longer_neede
     assert_eq!(set_spare_bytes(&mut wal, 6 * SEGMENT_BYTES), 6);
     let spare_bytes = measure_directory_bytes(directory.path());
     (1..=3).for_each(|index| write_entry(&mut wal, index).unwrap());
+    assert_eq!(set_spare_bytes(&mut wal, 6 * SEGMENT_BYTES), 6);
     assert_eq!(measure_directory_bytes(directory.path()), spare_bytes);
     assert_eq!(set_spare_bytes(&mut wal, 0), 3);
     drop(wal);

@@ -71,6 +71,9 @@ minute, and got 93.5%. It now expects 90%; the target is 83%.
 
 ## Faults left
 
+[Congestion](congestion.md) and [manifests](manifests.md) have the later fixes for the `Hello`, `action submit`, the missing window and the
+simulator's links.
+
 - **A peer gives a new device a value whose delete or overwrite has no position.** The authority may still rule that this
   write replaces nothing, and the new device may relay any prefix of what it holds. Withholding the value needs the log and
   the pending writes to become visible together, and a way to fetch it later.

@@ -38,6 +38,25 @@ From 200 ms on, a large record is now a chunk of its own, and recent writes go u
 Pacing the whole catch-up there was rejected: acknowledgements queue behind the device's own upload, so the two directions
 would take turns.
 
+## What the first version cost
+
+It passed the simulator's bounds, and the fleet runner showed five faults that the simulator does not model:
+
+| Workload | Before | First version |
+|---|---|---|
+| `short-sessions.toml`: worst excess, large values incomplete | 15 s, 0% | 56 s, 5% |
+| `hard-to-reach.toml`, seed 4104: worst excess | 5.7 s | 21 s (38 and 25 s with two other seeds) |
+
+| Cause | Fix |
+|---|---|
+| A standby connection's `Hello` announces no request, so its download starts at once. The session's routine `Settle` then waited, and each such session was replaced | That request does not count, nor one behind the device's own upload |
+| A window of four fragments went into one TLS record, was acknowledged at once, and left the link idle for a round trip | A small write takes four records |
+| The replacement first dialed an address that the cloud had retired | Those go last |
+| A request that followed a held decision always found the whole download queued | A slow upload's previews put the download under the window, and start it after 16 KiB. Starting at the first preview raised the worst held decision from 2.6 s to 4.8, 4.9 and 5.2 s |
+| The emulator kept up to 64 KiB of a closed connection on the link: 16 s at 32 kbit/s | It frees what exceeds the bottleneck's queue |
+
+These causes come from the samples and the code. The fixes were not timed apart.
+
 ## The simulator
 
 Running the real `Device` on a paused Tokio clock would have covered the drivers too, but its blocking pool and `select!` are

@@ -185,8 +185,9 @@ impl Exchange {
         self.session.is_awaiting_reply()
     }
 
-    pub fn has_unanswered_request(&self) -> bool {
-        self.session.has_unanswered_request()
+    /// If someone waits for the answer to a request, returns the unacknowledged bytes of the upload that precedes it.
+    pub fn find_awaited_request(&self) -> Option<usize> {
+        self.session.find_awaited_request()
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {

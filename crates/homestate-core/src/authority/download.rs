@@ -24,6 +24,11 @@ const PINNED_ENDS_KEY: &str = "\0pinned-ends";
 /// Longer than a device needs to connect at 32 kbit/s.
 const RECENT_DURATION_MS: i64 = 5_000;
 
+/// Previews are at least 250 ms apart, so one of at most this size shows an uplink of about 256 kbit/s or less.
+const MAX_SLOW_PREVIEW_BYTES: usize = 8 << 10;
+/// The decisions behind a shorter upload would often wait for the download's first window.
+const MIN_LONG_UPLOAD_BYTES: usize = 16 << 10;
+
 /// Separates the writes that arrived while a slow device was connecting from those that it missed while offline.
 #[derive(Debug)]
 pub(super) struct RecentWrites {
@@ -49,8 +54,8 @@ impl RecentWrites {
 pub(super) struct Download {
     pub log_sender: LogSender,
     round_trip_ms: u64,
-    /// On a link that may have a low bandwidth, the recent writes after it count as a push.
-    push_position: Position,
+    /// Present on a link that may have a low bandwidth. The recent writes after it count as a push.
+    push_position: Option<Position>,
     remote_partial: RemotePartial,
     /// Present in a paced session, and on a slow link once the session has caught up. Any other catch-up has no window,
     /// which would cost it round trips.
@@ -67,7 +72,7 @@ impl Download {
         Self {
             log_sender,
             round_trip_ms: hello.round_trip_ms.into(),
-            push_position: if has_low_bandwidth(hello) { recent.start_position } else { Position::MAX },
+            push_position: has_low_bandwidth(hello).then_some(recent.start_position),
             remote_partial,
             fragment_sender: hello.is_paced.then(|| Box::new(FragmentSender::new(hello.round_trip_ms.into(), true))),
             is_final: false,
@@ -81,7 +86,10 @@ impl Download {
 
     pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Message>> {
         let is_slow = is_link_slow(self.round_trip_ms) || self.fragment_sender.is_some();
-        if is_slow && self.fragment_sender.is_none() && self.log_sender.is_caught_up(self.push_position) {
+        if is_slow
+            && self.fragment_sender.is_none()
+            && self.log_sender.is_caught_up(self.push_position.unwrap_or(Position::MAX))
+        {
             self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms, false)));
         }
         let mut poll_log = || match self.log_sender.poll_message(log, self.remote_partial.get_resumable())? {
@@ -119,6 +127,21 @@ pub(super) fn pin_catch_up_end(overlay: &mut Overlay<'_>, log_sender: &mut LogSe
 }
 
 impl Session {
+    /// Puts a download that waits for requests behind a slow upload under the window, because the device's next request
+    /// would wait behind all of it. Behind a long upload it starts at once, since the downlink would be idle.
+    pub fn record_preview(&mut self, offset: usize, byte_count: usize) {
+        if self.awaited_request_count > 0
+            && byte_count <= MAX_SLOW_PREVIEW_BYTES
+            && let Some(download) = self.download.as_mut().filter(|download| download.push_position.is_some())
+        {
+            let create_sender = || Box::new(FragmentSender::new(download.round_trip_ms, false));
+            download.fragment_sender.get_or_insert_with(create_sender);
+            if offset >= MIN_LONG_UPLOAD_BYTES {
+                self.awaited_request_count = 0;
+            }
+        }
+    }
+
     /// Drops the rest of the device's backlog and its requests. It still gets the log, and then `error`.
     pub fn refuse_upload(&mut self, error: Error) {
         (self.phase, self.awaited_request_count) = (Phase::ReceivingBacklog, 0);

@@ -102,6 +102,7 @@ impl PartialUploads {
         self.add_part(overlay, slot, Part { offset: fragment.offset, bytes: fragment.bytes.to_vec() })?;
         if !fragment.bytes.is_empty() {
             session.is_previewed = true;
+            session.record_preview(fragment.offset as usize, fragment.bytes.len());
             // It states nothing about the log, so it needs no quorum.
             session.outbox.push_back(Message::FrameProgress);
         }

@@ -40,6 +40,8 @@ const LOW_BANDWIDTH_LATENCY_MS: u64 = 4_000;
 const PACED_WINDOW_OPTIONS: WindowOptions =
     WindowOptions { initial_bytes: 4 << 10, min_bytes: 4 << 10, processing_ms: 500 };
 const FRAGMENTS_PER_WINDOW: usize = 4;
+/// Its framing takes 2%.
+const MIN_FRAGMENT_BYTES: usize = 2 << 10;
 
 /// Reports whether the link of `hello` may have as little as 32 kbit/s.
 pub(crate) fn has_low_bandwidth(hello: &Hello) -> bool {
@@ -166,7 +168,8 @@ impl FragmentSender {
                 message => (postcard::to_stdvec(&message)?.into(), 0, None),
             };
         }
-        let byte_count = self.unsent.len().min(self.window.get_bytes() / FRAGMENTS_PER_WINDOW);
+        let byte_count =
+            self.unsent.len().min((self.window.get_bytes() / FRAGMENTS_PER_WINDOW).max(MIN_FRAGMENT_BYTES));
         self.in_flight.push_back(SentFragment { byte_count, sent_at_ms: now_ms });
         let (bytes, offset) = (self.unsent.split_to(byte_count), self.offset);
         self.offset += byte_count as u32;
@@ -332,7 +335,7 @@ mod tests {
     fn a_paced_session_fills_any_link_and_queues_little_even_if_its_round_trip_is_unknown() {
         for (round_trip_ms, bytes_per_ms) in [(0, 4), (300, 4), (300, 32), (100, 1_000)] {
             let (delays_ms, delivered_bytes) = simulate_push(FragmentSender::new(0, true), round_trip_ms, bytes_per_ms);
-            assert!(delays_ms.iter().all(|delay_ms| *delay_ms <= 1_500), "{delays_ms:?}");
+            assert!(delays_ms.iter().all(|delay_ms| *delay_ms <= 2_100), "{delays_ms:?}");
             assert!(delivered_bytes >= bytes_per_ms * 54_000, "{delivered_bytes} at {bytes_per_ms} bytes per ms");
         }
     }

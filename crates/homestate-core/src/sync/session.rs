@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Cursor, Error, Position, Result, Version,
     batch::Batch,
+    contract,
     escrow::HolderId,
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
@@ -236,8 +237,18 @@ impl Session {
             || self.has_unacknowledged_writes()
     }
 
-    pub fn has_unanswered_request(&self) -> bool {
-        self.unanswered.values().any(|message| matches!(message, Message::Request { .. }))
+    /// If someone waits for the answer to a request, returns the unacknowledged bytes of the upload that precedes it.
+    pub fn find_awaited_request(&self) -> Option<usize> {
+        let is_awaited = |message: &Message| match message {
+            // Every session starts with one.
+            Message::Request { request: Request::Contract(contract::Request::Settle { wait_ids, .. }), .. } => {
+                !wait_ids.is_empty()
+            }
+            other => matches!(other, Message::Request { .. }),
+        };
+        let upload_bytes =
+            || self.exchange.as_ref().map_or(0, |exchange| exchange.uploader.count_unacknowledged_bytes());
+        self.unanswered.values().any(is_awaited).then(upload_bytes)
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {
@@ -344,7 +355,7 @@ impl Session {
         }
         match self.queued_requests.pop_front() {
             // The answer may lead to the request that the partial message is a prefix of.
-            None if self.has_unanswered_request() => Ok(None),
+            None if self.find_awaited_request().is_some() => Ok(None),
             None => Ok(self.remote_partial.poll_discard()),
             Some(queued) => Ok(Some(queued.message)),
         }

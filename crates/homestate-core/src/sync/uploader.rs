@@ -99,6 +99,10 @@ impl Uploader {
         !self.in_flight.is_empty()
     }
 
+    pub fn count_unacknowledged_bytes(&self) -> usize {
+        self.in_flight.iter().map(|batch| batch.byte_count).sum()
+    }
+
     pub fn is_welcomed(&self) -> bool {
         self.is_welcomed
     }
@@ -191,7 +195,7 @@ impl Uploader {
             Pacing::Fixed { window_bytes } => *window_bytes,
             Pacing::Adaptive(window) => window.get_bytes(),
         };
-        let in_flight_bytes: usize = self.in_flight.iter().map(|batch| batch.byte_count).sum();
+        let in_flight_bytes = self.count_unacknowledged_bytes();
         // Values compress to about half, so a window holds about three batches.
         (in_flight_bytes < window_bytes).then_some((window_bytes / 3 * 2).max(MIN_BATCH_RAW_BYTES))
     }

@@ -23,6 +23,9 @@ use crate::thread_buffer::with_thread_buffer;
 const MIN_RECORD_BYTES: usize = 1300;
 /// A record holds at most one in this many of the bytes sent before it.
 const RECORD_GROWTH_DIVISOR: usize = 8;
+/// An input that fits one record may be a slow link's whole window of fragments. In one record they would all be
+/// acknowledged at once, and the link would then be idle for a round trip. So it is split into this many.
+const SMALL_INPUT_RECORD_COUNT: usize = 4;
 /// A reader with a smaller buffer gets a copy, from a read of this size.
 const MIN_READ_BYTES: usize = 64 << 10;
 /// This much unsent output, such as a session ticket, goes into one system call with the next write.
@@ -90,9 +93,13 @@ impl<S> TlsStream<S> {
     fn encrypt_inputs(&mut self, inputs: &[IoSlice<'_>], records: &mut [u8]) -> io::Result<usize> {
         let mut record_bytes = 0;
         for mut input in inputs.iter().map(|input| &input[..]) {
+            let input_limit = match input.len() {
+                byte_count @ ..=MAX_RECORD_BYTES => byte_count.div_ceil(SMALL_INPUT_RECORD_COUNT).max(MIN_RECORD_BYTES),
+                _ => usize::MAX,
+            };
             while !input.is_empty() {
                 let (plaintext, target);
-                (plaintext, input) = input.split_at(self.get_record_limit().min(input.len()));
+                (plaintext, input) = input.split_at(self.get_record_limit().min(input_limit).min(input.len()));
                 target = &mut records[record_bytes..];
                 if target.len() < plaintext.len() + MAX_EXPANSION_BYTES {
                     return Ok(record_bytes);

@@ -86,7 +86,11 @@ impl AddressBook {
         }
     }
 
-    fn is_listed(&self, address: &str) -> bool {
+    pub(super) fn get_issued_addresses(&self) -> &[String] {
+        &self.issued.addresses
+    }
+
+    pub(super) fn is_listed(&self, address: &str) -> bool {
         self.supplied.iter().chain(&self.issued.addresses).any(|listed| listed == address)
     }
 

@@ -22,6 +22,9 @@ const MIN_BYTES_PER_SECOND: f64 = 2_000.0;
 /// The same holds for one that arrives in a shorter burst.
 const MIN_DOWNLOAD_DURATION: Duration = Duration::from_millis(500);
 
+/// An upload that takes half a second at 32 kbit/s.
+const SMALL_UPLOAD_BYTES: usize = 2_000;
+
 /// The time since a request was sent, or since the last message that a reply would not have overtaken.
 #[derive(Clone, Copy, Debug)]
 struct Wait {
@@ -66,6 +69,8 @@ pub struct CongestionDetector {
     max_wait: Duration,
     /// Present while a request is unanswered.
     wait: Option<Wait>,
+    /// The unacknowledged writes that precede the request.
+    upload_bytes: usize,
     slow_frame: Option<Transfer>,
     fragmented_message: Option<Transfer>,
     has_exceeded_wait: bool,
@@ -75,12 +80,21 @@ impl CongestionDetector {
     pub fn new(round_trip: Duration, is_paced: bool) -> Self {
         let max_wait =
             BASE_WAIT * if is_paced { PACED_WAIT_FACTOR } else { 1 } + round_trip * RECONNECT_ROUND_TRIP_COUNT;
-        Self { max_wait, wait: None, slow_frame: None, fragmented_message: None, has_exceeded_wait: false }
+        Self {
+            max_wait,
+            wait: None,
+            upload_bytes: 0,
+            slow_frame: None,
+            fragmented_message: None,
+            has_exceeded_wait: false,
+        }
     }
 
-    pub fn record_step(&mut self, has_unanswered_request: bool, now: Instant) {
-        self.wait = has_unanswered_request.then(|| self.wait.unwrap_or(Wait::new(now)));
-        self.has_exceeded_wait &= has_unanswered_request;
+    /// `awaited_request` is the result of [`crate::Exchange::find_awaited_request`].
+    pub fn record_step(&mut self, awaited_request: Option<usize>, now: Instant) {
+        self.wait = awaited_request.map(|_| self.wait.unwrap_or(Wait::new(now)));
+        self.upload_bytes = awaited_request.unwrap_or(0);
+        self.has_exceeded_wait &= awaited_request.is_some();
     }
 
     /// Records a received `message` of `frame_bytes`. If it is a preview, its frame lacks `missing_bytes`.
@@ -129,7 +143,9 @@ impl CongestionDetector {
     /// Reports whether a new connection would bring the reply sooner.
     pub fn is_reply_blocked(&self, now: Instant) -> bool {
         let is_frame_long = self.slow_frame.is_some_and(|frame| frame.expected_end_time >= now + self.max_wait);
-        self.wait.is_some() && (self.has_exceeded_wait || is_frame_long)
+        // An uplink is seldom faster than its downlink, so until then the request may not have arrived.
+        self.wait.is_some_and(|wait| wait.download_bytes + SMALL_UPLOAD_BYTES >= self.upload_bytes)
+            && (self.has_exceeded_wait || is_frame_long)
     }
 }
 
@@ -144,7 +160,7 @@ mod tests {
     /// Receives `messages` of `byte_count` bytes `interval_ms` apart, and returns the time until a reply is blocked.
     fn find_blocked_ms(messages: &[Message], byte_count: usize, interval_ms: u64) -> Option<u64> {
         let (start, mut detector) = (Instant::now(), CongestionDetector::new(Duration::ZERO, false));
-        detector.record_step(true, start);
+        detector.record_step(Some(0), start);
         let times_ms = (1..100).map(|index| index * interval_ms);
         let is_blocked = |(time_ms, message): &(u64, &Message)| {
             let now = start + Duration::from_millis(*time_ms);
@@ -164,12 +180,14 @@ mod tests {
     }
 
     #[test]
-    fn a_frame_that_will_take_long_blocks_a_request_at_once() {
-        for (missing_bytes, is_blocked) in [(2_000, false), (100_000, true)] {
+    fn a_frame_that_will_take_long_blocks_a_request_at_once_unless_that_waits_for_its_upload() {
+        for (missing_bytes, upload_bytes, is_blocked) in
+            [(2_000, 0, false), (100_000, 0, true), (100_000, 50_000, false)]
+        {
             let (now, mut detector) = (Instant::now(), CongestionDetector::new(Duration::ZERO, false));
             detector.record_message(&build_fragment(FragmentKind::Preview, 2_000), 2_000, missing_bytes, now);
             assert!(!detector.is_reply_blocked(now));
-            detector.record_step(true, now);
+            detector.record_step(Some(upload_bytes), now);
             assert_eq!(detector.is_reply_blocked(now), is_blocked);
         }
     }

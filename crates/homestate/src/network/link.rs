@@ -217,7 +217,7 @@ impl Link {
                 Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
                 Ok((message, _)) if self.is_cloud && message.is_keepalive() => {}
                 Ok((Message::Addresses(list), _)) => self.context.update_route(|route| match self.is_cloud {
-                    true => route.book.accept_from_cloud(list),
+                    true => route.accept_from_cloud(list),
                     false => route.book.accept_from_peer(list),
                 }),
                 Ok((message, frame_bytes)) => self.inbox.push_message(message, frame_bytes),
@@ -346,7 +346,7 @@ impl Link {
             exchange.is_awaiting_reply(),
             Instant::now(),
         );
-        self.congestion.record_step(exchange.has_unanswered_request(), Instant::now());
+        self.congestion.record_step(exchange.find_awaited_request(), Instant::now());
         (self.exchange, self.has_more_output) = (Some(exchange), step.has_more);
         match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
             Some(error) => {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use homestate_core::wire::AddressList;
 use homestate_net::Priority;
 
 use super::addresses::AddressBook;
@@ -24,12 +25,20 @@ pub struct Route {
     failed_address: Option<String>,
     /// The addresses that lost a dial to one that started later. They are tried last, unless one is preferred.
     unresponsive_addresses: BTreeSet<String>,
+    /// The addresses that the cloud's last change removed from its list. One may still be the preferred one.
+    retired_addresses: Vec<String>,
     round_trip: Duration,
 }
 
 impl Route {
     pub fn new(book: AddressBook) -> Self {
-        Self { book, failed_address: None, unresponsive_addresses: BTreeSet::new(), round_trip: INITIAL_ROUND_TRIP }
+        Self {
+            book,
+            failed_address: None,
+            unresponsive_addresses: BTreeSet::new(),
+            retired_addresses: Vec::new(),
+            round_trip: INITIAL_ROUND_TRIP,
+        }
     }
 
     /// Returns the addresses in the order in which to try them. `rotation` spreads devices over the nodes.
@@ -38,9 +47,18 @@ impl Route {
         addresses.sort_by_key(|address| {
             let is_unresponsive =
                 self.unresponsive_addresses.contains(address) && self.book.preferred.as_ref() != Some(address);
-            (is_unresponsive, self.failed_address.as_ref() == Some(address))
+            (is_unresponsive, self.retired_addresses.contains(address), self.failed_address.as_ref() == Some(address))
         });
         addresses
+    }
+
+    pub fn accept_from_cloud(&mut self, list: AddressList) {
+        let mut previous = self.book.get_issued_addresses().to_vec();
+        self.book.accept_from_cloud(list);
+        if previous != self.book.get_issued_addresses() {
+            previous.retain(|address| !self.book.is_listed(address));
+            self.retired_addresses = previous;
+        }
     }
 
     /// The device may have moved to a slower network since its last handshake.
@@ -118,5 +136,23 @@ impl DialPlan {
         // One silent node is likely a failure, and several are likely an overload.
         let delay = (base_delay + 3 * route.round_trip) * self.running_count.pow(2);
         self.get_next_address().map(|_| if has_answered { delay.max(BUSY_HEDGE_DELAY) } else { delay })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_working_address_precedes_a_retired_one_and_an_unresponsive_one_even_after_it_has_failed() {
+        let addresses = Vec::from(["silent:1", "old:1"].map(str::to_owned));
+        let mut route = Route::new(AddressBook::new(addresses.clone(), None));
+        route.record_dial_winner(&DialPlan::new(addresses, Priority::Foreground), "old:1");
+        route.record_welcome("old:1", None);
+        route.record_failed_session("old:1");
+        assert_eq!(route.list_addresses(0), ["old:1", "silent:1"]);
+        route.accept_from_cloud(AddressList { issued_at_ms: 1, addresses: vec!["silent:1".into(), "new:1".into()] });
+        route.record_welcome("old:1", None);
+        assert_eq!(route.list_addresses(0), ["new:1", "old:1", "silent:1"]);
     }
 }

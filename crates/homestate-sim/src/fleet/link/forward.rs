@@ -68,7 +68,11 @@ async fn forward_bytes(
             if direction == Direction::Download {
                 link.count_bytes(direction, segment.len());
             }
-            writer.write_all(&segment).await?;
+            if let Err(error) = writer.write_all(&segment).await {
+                // What exceeds the bottleneck's queue was still in the sender's socket, which the reset discards.
+                link.cancel_bytes(direction, queued_bytes.saturating_sub(capacity_bytes));
+                return Err(error);
+            }
         }
         result = reader.read_buf(&mut buffer), if is_open && queued_bytes < capacity_bytes => {
             // A reset travels behind the bytes that were sent before it.

@@ -140,6 +140,14 @@ impl Link {
         self.channel.lock().byte_counts[direction as usize] += byte_count as u64;
     }
 
+    /// Frees the link for `byte_count` bytes that were scheduled and will not be sent.
+    fn cancel_bytes(&self, direction: Direction, byte_count: usize) {
+        let channel = &mut *self.channel.lock();
+        let transfer = Duration::from_secs_f64(channel.profile.get_transfer_s(direction, byte_count as f64));
+        let busy_until = &mut channel.busy_until[direction as usize];
+        *busy_until = busy_until.checked_sub(transfer).unwrap_or(*busy_until);
+    }
+
     /// Reserves the link for `byte_count` bytes that are ready at `now`, and returns their arrival time.
     fn schedule_segment(&self, direction: Direction, byte_count: usize, now: Instant) -> Instant {
         let channel = &mut *self.channel.lock();

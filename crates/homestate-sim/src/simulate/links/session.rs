@@ -139,7 +139,7 @@ impl Session {
             self.congestion.record_message(&message, frame_bytes, missing_bytes, now);
             self.liveness.record_message(&message, now);
             match message {
-                Message::Addresses(list) => route.book.accept_from_cloud(list),
+                Message::Addresses(list) => route.accept_from_cloud(list),
                 message => messages.push(message),
             }
         }
@@ -154,7 +154,7 @@ impl Session {
                 self.liveness.record_upload_acknowledged(now);
             }
             self.liveness.record_step(sent_bytes, self.exchange.is_awaiting_reply(), now);
-            self.congestion.record_step(self.exchange.has_unanswered_request(), now);
+            self.congestion.record_step(self.exchange.find_awaited_request(), now);
             self.is_synchronized |= step.events.contains(&Event::Synchronized);
             if step.events.iter().any(|event| matches!(event, Event::Welcomed { .. })) {
                 self.welcomed_ms = Some(now_ms);

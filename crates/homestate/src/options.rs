@@ -17,7 +17,8 @@ pub struct Options {
     pub dialer: Arc<dyn Dialer>,
     /// With `false`, a power loss can corrupt the store. Only for generating test data.
     pub sync_to_disk: bool,
-    /// The limit of SQLite's page cache. The cache of read items takes up to half as much again.
+    /// The limit of SQLite's page cache. The cache of read items takes as much again, and up to 32 times as much
+    /// while the application keeps reading more items than fit.
     pub cache_kib: u32,
     /// A write without a token supersedes what this handle last read, for the last half to all of this many keys.
     pub max_remembered_reads: usize,
@@ -39,7 +40,7 @@ impl Default for Options {
             guard: Arc::new(FileGuard::default()),
             dialer: Arc::new(TcpDialer),
             sync_to_disk: true,
-            cache_kib: 2048,
+            cache_kib: 512,
             max_remembered_reads: 32_768,
             request_timeout: Duration::from_secs(30),
             keepalive_interval: Duration::from_secs(60),

@@ -79,12 +79,18 @@ fn measure_live_writes(store: &Store, generator: &mut LogGenerator, timings: &mu
     Ok(())
 }
 
-/// Reads uniformly random items, so that the item cache rarely helps, once their records have been split.
+/// Reads uniformly random items, while their records are split and the item cache grows.
 fn measure_frequent_reads(store: &Store, generator: &mut LogGenerator, timings: &mut Timings) -> Result {
-    for round in 0..60 {
+    for round in 0..110 {
         let keys: Vec<String> = (0..1000).map(|_| format_key(generator.draw_key_index(0.0))).collect();
         let read_all = || keys.iter().try_for_each(|key| store.get(key).map(drop));
-        if round < 5 { read_all() } else { timings.measure("planning: 1,000 gets", read_all) }?;
+        let name = match round {
+            0 => "planning 1: the first 1,000 gets",
+            5..10 => "planning 2: 1,000 gets after 5,000",
+            100.. => "planning 3: 1,000 gets after 100,000",
+            _ => "planning: other rounds",
+        };
+        timings.measure(name, read_all)?;
         run_maintenance(store);
     }
     Ok(())

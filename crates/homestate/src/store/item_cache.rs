@@ -1,14 +1,46 @@
 //! Recently read items, and listings of system items such as the budgets, which every step of a
 //! session consults. A hit needs no SQL statement and no decompression. Each change to the index
 //! invalidates what it affects.
+//!
+//! The cache is small, and grows only while the application reads again what it has evicted, as it does when it plans
+//! many large actions.
 
 use homestate_core::{item::Item, system::is_system_key};
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The allocator's and the map's share of one item.
 const ITEM_OVERHEAD_BYTES: usize = 96;
 /// A full cache evicts one item in this many. An entry may take as large a share of the capacity.
 const EVICTION_DIVISOR: usize = 8;
+const MAX_GROWTH_FACTOR: usize = 32;
+const EVICTED_KEY_SLOT_COUNT: usize = 1 << 15;
+/// The cache returns to its initial capacity after an interval with fewer reads of user items than this.
+const MIN_READS_PER_INTERVAL: usize = 1000;
+const SHRINK_INTERVAL_MS: u64 = 30_000;
+
+/// The fingerprints of recently evicted keys. It takes no memory before the first eviction.
+#[derive(Debug, Default)]
+struct EvictedKeys(Vec<u16>);
+
+impl EvictedKeys {
+    /// Returns the index and the fingerprint, which is not 0.
+    fn compute_slot(key: &str) -> (usize, u16) {
+        let hash = xxh3_64(key.as_bytes());
+        (hash as usize % EVICTED_KEY_SLOT_COUNT, (hash >> 48) as u16 | 1)
+    }
+
+    fn insert(&mut self, key: &str) {
+        let (index, fingerprint) = Self::compute_slot(key);
+        self.0.resize(EVICTED_KEY_SLOT_COUNT, 0);
+        self.0[index] = fingerprint;
+    }
+
+    fn remove(&mut self, key: &str) -> bool {
+        let (index, fingerprint) = Self::compute_slot(key);
+        self.0.get_mut(index).filter(|slot| **slot == fingerprint).map(std::mem::take).is_some()
+    }
+}
 
 /// The default has no capacity.
 #[derive(Debug, Default)]
@@ -19,6 +51,11 @@ pub(super) struct ItemCache {
     listings: Vec<(String, Vec<Item>)>,
     byte_count: usize,
     capacity_bytes: usize,
+    initial_capacity_bytes: usize,
+    evicted_keys: EvictedKeys,
+    /// Since `interval_start_ms`.
+    user_read_count: usize,
+    interval_start_ms: i64,
 }
 
 fn count_bytes(key: &str, items: &[Item]) -> usize {
@@ -31,10 +68,11 @@ fn count_bytes(key: &str, items: &[Item]) -> usize {
 
 impl ItemCache {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, ..Self::default() }
+        Self { capacity_bytes, initial_capacity_bytes: capacity_bytes, ..Self::default() }
     }
 
-    pub fn get_item(&self, key: &str) -> Option<&Item> {
+    pub fn get_item(&mut self, key: &str) -> Option<&Item> {
+        self.user_read_count += usize::from(!is_system_key(key));
         self.items.get(key)
     }
 
@@ -44,7 +82,13 @@ impl ItemCache {
 
     /// The item is not cached yet.
     pub fn insert_item(&mut self, item: &Item) {
-        if self.reserve_bytes(count_bytes(&item.key, std::slice::from_ref(item))) {
+        let byte_count = count_bytes(&item.key, std::slice::from_ref(item));
+        if self.evicted_keys.remove(&item.key) {
+            // Room for this item, and for one that is read once between its reads.
+            self.capacity_bytes =
+                (self.capacity_bytes + 2 * byte_count).min(self.initial_capacity_bytes * MAX_GROWTH_FACTOR);
+        }
+        if self.reserve_bytes(byte_count) {
             self.items.insert(item.key.as_str().into(), item.clone());
         }
     }
@@ -63,10 +107,11 @@ impl ItemCache {
         }
         while self.byte_count + byte_count > self.capacity_bytes {
             let mut index = 0;
-            self.items.retain(|_, _| {
+            let is_evicted = |_: &Box<str>, _: &mut Item| {
                 index += 1;
-                index % EVICTION_DIVISOR != 1
-            });
+                index % EVICTION_DIVISOR == 1
+            };
+            self.items.extract_if(is_evicted).for_each(|(key, _)| self.evicted_keys.insert(&key));
             self.listings.clear();
             self.byte_count = self.items.iter().map(|(key, item)| count_bytes(key, std::slice::from_ref(item))).sum();
         }
@@ -84,7 +129,18 @@ impl ItemCache {
     }
 
     pub fn clear(&mut self) {
-        *self = Self::new(self.capacity_bytes);
+        *self = Self::new(self.initial_capacity_bytes);
+    }
+
+    /// Releases the memory of a cache that has grown and is now rarely read.
+    pub fn shrink_if_idle(&mut self, now_ms: i64) {
+        if now_ms.abs_diff(self.interval_start_ms) < SHRINK_INTERVAL_MS {
+            return;
+        }
+        if self.capacity_bytes > self.initial_capacity_bytes && self.user_read_count < MIN_READS_PER_INTERVAL {
+            self.clear();
+        }
+        (self.interval_start_ms, self.user_read_count) = (now_ms, 0);
     }
 }
 
@@ -102,6 +158,31 @@ mod tests {
         let item_bytes = count_bytes("0000", &[Item::new("0000", Vec::new())]);
         assert_eq!(cache.byte_count, cache.items.len() * item_bytes);
         assert!((48 << 10..=64 << 10).contains(&cache.byte_count), "{}", cache.byte_count);
+    }
+
+    /// Returns the number of misses.
+    fn read_items(cache: &mut ItemCache, item_count: usize) -> usize {
+        let mut miss_count = 0;
+        for key in (0..item_count).map(|index| format!("{index:05}")) {
+            if cache.get_item(&key).is_none() {
+                cache.insert_item(&Item::new(key, Vec::new()));
+                miss_count += 1;
+            }
+        }
+        miss_count
+    }
+
+    #[test]
+    fn the_cache_grows_for_repeated_reads_up_to_its_limit_and_shrinks_after_them() {
+        let mut cache = ItemCache::new(64 << 10);
+        let miss_counts = [(); 4].map(|()| read_items(&mut cache, 5000));
+        assert!(miss_counts[0] == 5000 && miss_counts[3] < 50, "{miss_counts:?}");
+        (0..3).for_each(|_| _ = read_items(&mut cache, 20_000));
+        cache.shrink_if_idle(30_000);
+        cache.shrink_if_idle(59_000);
+        assert!((1 << 20..=2 << 20).contains(&cache.byte_count), "{}", cache.byte_count);
+        cache.shrink_if_idle(60_000);
+        assert_eq!((cache.byte_count, cache.capacity_bytes), (0, 64 << 10));
     }
 
     #[test]

@@ -199,7 +199,7 @@ impl Store {
             read_ahead: Mutex::default(),
             hot_records: Mutex::default(),
             snapshot_lock: RwLock::new(()),
-            writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024 / 2))?),
+            writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024))?),
             compaction: Mutex::new(None),
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),

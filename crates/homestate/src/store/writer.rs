@@ -94,6 +94,7 @@ impl Writer {
         write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<(T, bool)> {
         let (initial_state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
+        self.item_cache.shrink_if_idle(store.get_clock().get_wall_time_ms());
         let Self { connection, item_cache, state, last_local_version, is_compaction_due, .. } = self;
         let mut transaction =
             StoreTransaction::new(store, connection, item_cache, initial_state.clone(), *last_local_version);

@@ -112,7 +112,7 @@ impl Device {
     ) -> Result<ActionStatus> {
         let started_at = Instant::now();
         let get_remaining_time = || time_limit.saturating_sub(started_at.elapsed());
-        let preview = self.explain_action(&action)?;
+        let preview = self.explain_on_blocking_pool(&action).await?;
         // This copy of the policy or the grant may be outdated, so the gate should refuse, not the device.
         let is_refusal_premature = preview.state == ActionState::Refused
             && preview.decided_at_position.is_none()
@@ -145,7 +145,7 @@ impl Device {
         {
             return self.sync_action(&action, time_limit.min(CONNECT_TIMEOUT)).await;
         }
-        self.explain_action(&action)
+        self.explain_on_blocking_pool(&action).await
     }
 
     /// Submits `action` without connecting or waiting for the gate, and waits for its effect.
@@ -158,7 +158,7 @@ impl Device {
         let (device, submitted) = (self.clone(), action.clone());
         run_blocking(move || device.submit_action_as(caller, submitted)).await?;
         self.wait_for_effect(&action.request_id).await;
-        self.explain_action(&action)
+        self.explain_on_blocking_pool(&action).await
     }
 
     /// A failed sync leaves the action held, which its status reports.
@@ -179,7 +179,13 @@ impl Device {
         if let Err(error) = result {
             tracing::warn!(%error, request_id = action.request_id, "the sync for an action did not finish");
         }
-        self.explain_action(action)
+        self.explain_on_blocking_pool(action).await
+    }
+
+    /// The explanation waits for the actions' lock, and checks up to 10,000 reads.
+    async fn explain_on_blocking_pool(&self, action: &Action) -> Result<ActionStatus> {
+        let action = action.clone();
+        self.context.spawn_blocking(move |context| context.store.explain_action(&action)).await
     }
 
     async fn wait_for_answer(&self, request_id: &str, deadline: Option<Instant>) -> Result<()> {

@@ -107,11 +107,14 @@ impl ItemCache {
         }
         while self.byte_count + byte_count > self.capacity_bytes {
             let mut index = 0;
-            let is_evicted = |_: &Box<str>, _: &mut Item| {
+            self.items.retain(|key, _| {
                 index += 1;
-                index % EVICTION_DIVISOR == 1
-            };
-            self.items.extract_if(is_evicted).for_each(|(key, _)| self.evicted_keys.insert(&key));
+                let is_evicted = index % EVICTION_DIVISOR == 1;
+                if is_evicted {
+                    self.evicted_keys.insert(key);
+                }
+                !is_evicted
+            });
             self.listings.clear();
             self.byte_count = self.items.iter().map(|(key, item)| count_bytes(key, std::slice::from_ref(item))).sum();
         }

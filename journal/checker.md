@@ -90,3 +90,31 @@ Fleet runs reported 0 discarded bytes, which could mean a correct store or a lay
 Devices upload what a cloud has lost, so the final state alone would hide a missing sync on the servers. The workload keeps the only other device offline until after the cut, and its commits then miss rules that the cloud had confirmed.
 
 Reading the runner found two ways in which the layer could really do nothing, unnoticed: a worker skipped the preload if `LD_PRELOAD` held any other library, and the loader only warns if it cannot map one. The runner now checks the process's mappings.
+
+## Review of eleven relaxations
+
+A model that wrote none of them compared each with the design. The last two are undone. In the
+others the old check had been wrong, and each replacement had been wider than the promise allows. The simulator now keeps the log
+of each replaced cluster, so a relaxation can name the record that was lost.
+
+| Relaxation | Was the old check wrong? | What the relaxation also accepted | Now | Test of the neighbouring violation |
+|---|---|---|---|---|
+| With inactive stores, a restore recovers only confirmed writes | Yes. A hold awaits only active stores | A lost write of an awaited store, in any seed with an enrollment, a copy, a new period or a short idle time | `StoreInactive` names each store and restore. A store that downloaded a lost position must be awaited | `restore_recovers_every_write_of_an_awaited_store_…` |
+| Early expiry allows for the leader's lag | Yes. Expiry follows shard time | The largest lag ever, although a constant lag cancels out | Only the amount by which a lag has decreased since the submission | `only_a_lag_that_has_decreased_…` |
+| The gate may decide a held local action | Yes. Only the gate decides a held action | The device's deciding it, a commit with no link, and a read that was stale at the gate | It is checked as a gated action, unless damage lost it and it was submitted again | `held_local_action_is_checked_as_the_gate_s` |
+| Lost attempts of the service are indeterminate after a removal | Yes. Its answers are provisional | Any version with that value, once any device was removed | `Repeated` has the exact versions, at most one per cluster. No read may show two, and one must remain | `repeated_write_of_the_service_remains_…` |
+| The service waits out a hold | It was no check, and hid a path | | It repeats at once | `repetition_does_not_revive_…` |
+| A stale refusal against a lost commit | Yes. The refusal overtakes the log | Any undecided action, committed or not, and a delete of an absent key | It needs `CommitLost`, as a `duplicate` refusal now does | `commit_that_a_restore_lost_justifies_a_stale_refusal_…` |
+| A refund's refusal binds only without a later restore | Yes. The void outcome can be lost | Any restore, and any answer of an old cluster | A lost log must have that outcome, and the restored one not. Likewise for a confirmed refund | `refund_is_excused_only_by_…` |
+| A restored copy counts as a copy | Yes. A blind write supersedes its device's versions | A blind write that superseded any device's version, on every key that a copy ever wrote | Only the versions of the same device's stores | `blind_write_in_a_conflict_supersedes_only_…` |
+| One resumption error is tolerated | Yes. Another session may replace a partial upload | Any session within 30 s of another, which is nearly all | The host must have read a fragment of a concurrent session, or shard time must have stepped past the upload's lifetime | None. The narrower rule failed 4 of 13,000 seeds until the second case was added |
+| Old faults became 12% rarer, and a household's 26% | No | | Newer faults come on top | None |
+| Checkpoint errors are ignored | No | Also every error of compaction and maintenance | An error fails the seed unless that node's disk has a fault | None |
+
+Overrides need new relaxations, each tied to a store (`ReportWaived`) or an action (`DecisionWaived`). Their tests are in
+`waivers.rs`. One check is narrower than first written: a repeated put may return, flagged, beside an overwrite of its first
+version, if another store had reported that version as live. The authority has then dropped it in favour of the repetition,
+and keeps no link between the two.
+
+The model of repairs took any later version with a rewritten write's value for that write, even before the damage
+(seed 26,496). It now does so only afterwards.

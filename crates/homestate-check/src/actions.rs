@@ -26,10 +26,10 @@ pub fn check_actions(registers: &Registers, report: &mut Report) {
             }
             continue;
         };
-        // A late report of a waived commit replaces the refusal that the restored gate gave.
-        let may_change = |state| record.is_waived && state == &ActionState::Committed || may_repeat(household, record);
-        let is_changed = |state| state != &ActionState::Held && state != decision && !may_change(state);
-        if let Some((_, state)) = record.replies.iter().find(|&&(_, state)| is_changed(state)) {
+        // The other decision on a waived action may replace a refusal, and never a commit that the submitter knows.
+        let may_change = record.is_waived && *decision != ActionState::Committed || may_repeat(household, record);
+        let is_changed = |state: &ActionState| *state != ActionState::Held && state != decision && !may_change;
+        if let Some((_, state)) = record.replies.iter().find(|(_, state)| is_changed(state)) {
             report.add_finding(Category::P3, format!("action {id} was decided as {decision:?}, then as {state:?}"));
         }
         if let ActionState::Refused(reason) = decision {

@@ -8,6 +8,7 @@
 use smallvec::SmallVec;
 
 use crate::clock::{Clock, Dot};
+use crate::connectivity::NEVER;
 use crate::history::Replica;
 use crate::household::{Author, Household, ObservedItem};
 use crate::knowledge::Knowledge;
@@ -164,7 +165,10 @@ impl<'a> Registers<'a> {
     pub fn is_superseded_attempt(&self, write: usize, held: &Clock) -> bool {
         let household = self.household;
         let repetitions = &household.repetitions;
-        if repetitions.iter_other_attempts(write).chain([write]).any(|attempt| repetitions.was_reported(attempt)) {
+        // A removed device's write replaces nothing.
+        if household.may_have_copy(household.writes[write].key, NEVER)
+            || repetitions.iter_other_attempts(write).chain([write]).any(|attempt| repetitions.was_reported(attempt))
+        {
             return false;
         }
         repetitions.iter_other_attempts(write).any(|attempt| {

@@ -83,7 +83,7 @@ impl<'a> VersionResolver<'a> {
         let mut observed =
             ObservedItem { key, conflict: item.conflict, writes: SmallVec::new(), has_marker: has_implicit_marker };
         for &(version, value) in &item.versions {
-            match self.resolve_version(household, key, version, value) {
+            match self.resolve_version(household, key, version, value, household.reads[read].end_ns) {
                 Ok(write) if household.get_transaction(write).start_ns > household.reads[read].end_ns => {
                     errors.push((Category::P2, format!("{} had not started", household.describe_write(write))));
                 }
@@ -108,12 +108,18 @@ impl<'a> VersionResolver<'a> {
         key: usize,
         version: Version,
         value: Option<ValueHash>,
+        time_ns: u64,
     ) -> Result<usize, (Category, String)> {
         if let Some(&write) = self.by_version.get(&(key, version)) {
             return Ok(write);
         }
         let is_rewrite = |write: &usize| (household.writes[*write].key, household.writes[*write].value) == (key, value);
-        if let Some(write) = household.losses.iter_rewritten().find(is_rewrite).filter(|_| value.is_some()) {
+        if let Some(write) = household
+            .losses
+            .iter_rewritten()
+            .find(is_rewrite)
+            .filter(|_| value.is_some() && household.losses.is_key_affected(key, time_ns))
+        {
             return Ok(write);
         }
         let candidates = self.by_value.get(&(key, value)).map_or(&[][..], |writes| writes);

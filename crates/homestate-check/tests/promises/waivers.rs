@@ -67,7 +67,7 @@ fn decision_changes_and_effect_repeats_only_if_the_gate_and_the_submitter_both_l
 }
 
 #[test]
-fn only_a_waived_commit_replaces_a_refusal() {
+fn only_a_waived_refusal_is_replaced() {
     let run = |is_waived: bool| {
         let mut scenario = Scenario::new();
         let refusal = Refused(RefusalReason::Other("expired".into()));

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Cause, EffectResult, Executor, JsonText, Outcome, Spend, Submission, Transition, apply_transition,
+    ActionId, Cause, Consistency, EffectResult, Executor, JsonText, Outcome, Spend, Submission, Transition,
+    apply_transition,
     checks::recheck_commit,
     get_record,
     outcome::{credit_action, record_not_run, record_outcome},
     restore::build_removal_cause,
 };
-use crate::{DeviceId, Result, request::Context, restore, system, token::ReadSet, view::ItemView};
+use crate::{DeviceId, Result, authority, request::Context, restore, system, token::ReadSet, view::ItemView};
 
 pub const OUTBOX_KEY: &str = "\0outbox";
 const EFFECT_PREFIX: &str = "\0effect/";
@@ -230,12 +231,15 @@ fn abandon_effect(context: &mut Context<'_>, id: &ActionId) -> Result<EffectStat
     finish_effect(context, id, Outcome::Unknown.into()).map(|()| EffectState::Ended(Some(Outcome::Unknown)))
 }
 
-/// Ends the pending effect of an uploaded commit whose outbox entry a restore has lost. Its submitter knew only the reply.
+/// Ends the pending effect of an uploaded gate commit that a restore had lost, as the end of the hold would have. It
+/// arrives in a reupload, or without its outbox entry from a submitter that knew only the reply.
 pub(super) fn abandon_unlisted_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let record = get_record(context.transaction, id)?;
-    let commit = record.as_ref().and_then(|record| record.get_commit());
-    if commit.is_some_and(|commit| commit.executor == Executor::Cloud && commit.is_pending())
-        && !get_outbox(context.transaction)?.contains_key(id)
+    let Some(commit) = record.as_ref().and_then(|record| record.get_commit()) else { return Ok(()) };
+    if commit.class == Consistency::Gated
+        && commit.is_pending()
+        && (authority::is_reupload_running(context.transaction)?
+            || commit.executor == Executor::Cloud && !get_outbox(context.transaction)?.contains_key(id))
     {
         abandon_effect(context, id)?;
     }

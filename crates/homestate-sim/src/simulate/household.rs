@@ -315,6 +315,7 @@ impl Household {
         let store = &self.devices[0].store;
         let statuses = store.list_actions()?;
         for status in &statuses {
+            self.history.log(format_args!("{status:?}"));
             self.history.outcomes.check_final_status(status).with_context(|| {
                 let id = ActionId::new(&status.request_id, status.device);
                 format!("{:?}", store.read(|view| Ok(contract::get_record(view, &id)?)))

@@ -32,6 +32,7 @@ pub fn list_decisions(log: &mut MemoryLog) -> Result<BTreeMap<DecisionId, Action
 impl Household {
     /// Tells the history and the outcome checks which decisions, outcomes and refunds the restores have lost.
     pub(super) fn record_lost_records(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let final_statuses = list_decisions(cloud.cluster.reference.get_log(self.id))?;
         for (generation, logs) in &mut cloud.lost_logs {
             let kept = list_decisions(logs.kept.get_log(self.id))?;
             for (id @ (action, ..), status) in list_decisions(logs.replaced.get_log(self.id))? {
@@ -50,7 +51,12 @@ impl Household {
                 if status.state == ActionState::Committed {
                     self.history.record(Operation::CommitLost { action });
                 }
-                if self.holds.waivers.range(generation + 1..).any(|(_, waiver)| !waiver.known_decisions.contains(&id)) {
+                self.history.log(format_args!("generation {generation} lost {status:?}"));
+                // A hold that knew the decision may still have ended without its writes.
+                let is_rewritten =
+                    final_statuses.get(&id).is_some_and(|last| last.write_versions != status.write_versions);
+                let mut waivers = self.holds.waivers.range(generation + 1..);
+                if waivers.any(|(_, waiver)| is_rewritten || !waiver.known_decisions.contains(&id)) {
                     self.history.count_event("cloud.waived_decision");
                     self.history.record(Operation::DecisionWaived { action });
                     self.holds.denied_commits.remove(&action);

@@ -24,7 +24,14 @@ pub(super) fn retire_duplicate_writes(
         return Ok(());
     }
     let (user_keys, mut keys) = (SelectorSet { prefixes: vec![""], ..Default::default() }, BTreeMap::new());
-    overlay.scan_changes(restore_position.min(upload_position), &user_keys, &mut |key, version| {
+    // A repetition precedes its receipt, and may precede the last restore if an earlier hold was overridden.
+    let mut scan_position = restore_position.min(upload_position);
+    for RepeatedTransaction { receipt_key, version_pairs, .. } in &transactions {
+        for position in overlay.get_item(receipt_key)?.versions.iter().filter_map(|live| live.position) {
+            scan_position = scan_position.min(position.saturating_sub(version_pairs.len() as Position + 1));
+        }
+    }
+    overlay.scan_changes(scan_position, &user_keys, &mut |key, version| {
         keys.insert(version, key.to_owned());
     })?;
     for RepeatedTransaction { receipt_key, uploaded_receipt, version_pairs } in transactions {

@@ -60,3 +60,39 @@ fn reported_action_does_not_wait_for_a_device_that_was_removed_meanwhile() {
     [LAPTOP, PHONE, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_committed(&world.get_status(PHONE, "fresh"));
 }
+
+#[test]
+fn reported_commit_of_a_removed_device_gets_an_outcome() {
+    let mut world = ArchivedWorld::new(World::create());
+    world.submit(WATCH, build_payment("lost"));
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    world.run_rounds();
+    world.disconnect(WATCH);
+    world.sync(PHONE);
+    restore_and_override(&mut world);
+    world.start_call(build_removal(WATCH));
+    world.activate(PHONE);
+    let record = contract::get_record(&mut world.log, &ActionId::new("lost", get_device_id(WATCH))).unwrap();
+    assert_eq!(record.unwrap().get_commit().unwrap().outcome, Some(Outcome::Unknown));
+}
+
+#[test]
+fn repeated_put_is_dropped_if_its_overwrite_is_reported_only_after_another_restore() {
+    let mut world = ArchivedWorld::create();
+    reports::put_note(&mut world);
+    world.sync(PHONE);
+    world
+        .get_store(PHONE)
+        .save_transaction(&[homestate::Write { key: "note".into(), value: None, replaces: None }])
+        .unwrap();
+    world.sync(PHONE);
+    world.get_store(PHONE).compact().unwrap();
+    restore_and_override(&mut world);
+    reports::put_note(&mut world);
+    world.advance_archive();
+    world.restore();
+    world.sync(LAPTOP);
+    world.activate(PHONE);
+    assert!(world.log.get_item("note").unwrap().is_absent());
+}

@@ -68,3 +68,22 @@ showed two faults:
 
 The first bounds failed 10 of 24 seeds, both times through the model. They allowed nothing for acknowledgements, which take
 3% of a paced download, and the driver lacked TCP's keepalive, by which an idle device notices silence.
+
+With `--links`, seeds 0 to 299 passed, and 4 of 2,000 from seed 1000 exceed a bound. They are open, and the bounds are unchanged:
+
+| Seed | Excess | Likely cause |
+|---|---|---|
+| 1366 | No decision after 6.9 s | The backoff had grown over 30 empty sessions of 3 s, and the action came just before a cut. The bound has no term for it |
+| 2124, 2524 | 2% and 0.05% too many bytes down | The positions of the device's own 150 actors do not count as required |
+| 2458 | 135 KB down for 81 KB | A message was sent again from its start. Not traced |
+
+## Results
+
+One 8-core VM, with up to five runs at once.
+
+| Workload | Result |
+|---|---|
+| `short-sessions.toml`, its seed and 5203 | All met: no incomplete reconnect, worst excess 15 and 18 s, amplification 0.85 down, 0.61 and 0.63 up |
+| `storm-capacity.toml` at scale 0.5, server CPU per reconnect, one run each | 6.74 ms before and 6.64 ms with the first version. Behind one shared address 10.9 ms, and 8.5 ms with `routes_by_name` on a later build |
+
+The relay's cost was not reduced.

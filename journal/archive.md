@@ -131,7 +131,8 @@ Raft entries and HTTP requests. The changes were measured only together, so each
 | Each round with a system write listed the budgets | One listing for each gate decision | Only after a ledger write. It landed after the runs below |
 
 What remains is about 0.6 ms for each of 3,400 requests, and a second round for each grant. Grants cause two thirds of the
-segments. The store's latency bounds their rate, so that part does not grow with the load.
+segments. The store's latency bounds their rate, so the share was expected to fall with the load. The runs at scale 0.25 do not
+show that, and were not profiled.
 
 ### The run that did not drain
 
@@ -172,6 +173,9 @@ In this order. Another job shared the VM for the last minute of the run marked 1
 | 100 ms (3) | 7 days | -10, 61 | 7.4, 6.5 | 20.4 |
 | None | | -8, 63 | 8.0, 11.6 | 20.4 |
 | 100 ms | 10 minutes | 200, 329 | 8.8, 8.3 | 28.3 |
+| 100 ms, at scale 0.25 (3) | 7 days | 6, 200 | 28.0, 34.7 | 29.4 |
+| None, at scale 0.25 | | -5, 90 | 10.5, 16.4 | 21.4 |
+| Down | 10 minutes | 65,693, 80,505 | 11.5, 13.3 | 39.9 |
 
 Every run passed and drained. With 10 minutes the p50 was 99 ms and the p99 291 ms before the length was recorded for each
 segment, so that protection costs such a reconnect one more write.

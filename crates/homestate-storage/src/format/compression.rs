@@ -9,8 +9,14 @@ use bytes::Bytes;
 use homestate_core::batch::varint;
 use zstd::bulk::{Compressor, Decompressor};
 
+use super::{
+    append_serialized,
+    table::{join_columns, split_columns},
+};
+
 const PLAIN_TAG: u8 = 0;
 const ZSTD_TAG: u8 = 1;
+const TABLE_TAG: u8 = 2;
 const ZSTD_LEVEL: i32 = 1;
 
 thread_local! {
@@ -22,6 +28,8 @@ thread_local! {
 pub enum Compression {
     Disabled,
     Enabled,
+    /// For a [table](super::table)'s block. Its lengths, keys and values each get an entropy code of their own.
+    TableColumns,
 }
 
 impl Compression {
@@ -31,7 +39,11 @@ impl Compression {
         output.push(PLAIN_TAG);
         write(output);
         let plain = &output[start + 1..];
-        if let Some(compressed) = (self == Self::Enabled).then(|| compress(plain)).flatten() {
+        if let Some(columns) = (self == Self::TableColumns).then(|| split_columns(plain)).flatten() {
+            output.truncate(start);
+            output.push(TABLE_TAG);
+            append_serialized(output, &columns.map(encode_column));
+        } else if let Some(compressed) = (self == Self::Enabled).then(|| compress(plain)).flatten() {
             let plain_length = plain.len() as u64;
             output.truncate(start);
             output.push(ZSTD_TAG);
@@ -39,6 +51,12 @@ impl Compression {
             output.extend(compressed);
         }
     }
+}
+
+fn encode_column(column: Vec<u8>) -> Bytes {
+    let mut stored = Vec::with_capacity(column.len() + 1);
+    Compression::Enabled.encode(&mut stored, |output| output.extend(column));
+    stored.into()
 }
 
 fn compress(plain: &[u8]) -> Option<Vec<u8>> {
@@ -63,6 +81,11 @@ pub fn decode_stored(stored: &Bytes) -> Option<Bytes> {
             let plain = decompressor.decompress(body, plain_length).ok();
             DECOMPRESSOR.set(Some(decompressor));
             plain.map(Bytes::from)
+        }
+        TABLE_TAG => {
+            let columns: [&[u8]; 3] = postcard::from_bytes(body).ok()?;
+            let [lengths, suffixes, values] = columns.map(|column| decode_stored(&stored.slice_ref(column)));
+            join_columns([&lengths?, &suffixes?, &values?]).map(Bytes::from)
         }
         _ => None,
     }

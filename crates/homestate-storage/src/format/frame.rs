@@ -3,6 +3,7 @@
 //! A frame is a fixed prefix, a header, the key column and the value column. Each of the three has
 //! its own checksum, so that a reader can verify one without reading the next.
 
+use bytes::Bytes;
 use homestate_core::{Position, knowledge::Epoch, log::ActorEntry, record::Record};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,7 @@ use super::{append_serialized, compression::Compression, summary::Summary};
 pub const PREFIX_BYTES: usize = 24;
 /// The approximate memory of a decoded frame, apart from its columns.
 pub const FRAME_MEMORY_BYTES: usize = 512;
+const MIN_COMPRESSED_ACTORS: usize = 12;
 
 /// What a log knows beyond its records.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub enum Header<P, V, M> {
     Metadata(M),
     /// Since version 2 of the catalog.
     SummarizedRecord(RecordHeader<P, V>, Summary),
+    /// A [`RecordHeader`] in the form of [`Compression::encode`]. In old records nearly every write has an actor of its own.
+    CompressedRecord(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +76,13 @@ impl Frame {
                 let header = RecordHeader { positions, versions: &batch.versions, has_system_key, raw_value_bytes };
                 match summary {
                     Some(summary) => (Header::SummarizedRecord(header, summary), Some(batch)),
+                    None if key_compression == Compression::Enabled
+                        && batch.versions.get_actors().len() >= MIN_COMPRESSED_ACTORS =>
+                    {
+                        let mut stored = Vec::new();
+                        key_compression.encode(&mut stored, |output| append_serialized(output, &header));
+                        (Header::CompressedRecord(stored.into()), Some(batch))
+                    }
                     None => (Header::Record(header), Some(batch)),
                 }
             }

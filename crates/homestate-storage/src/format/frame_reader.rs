@@ -4,6 +4,7 @@ use bytes::Bytes;
 use homestate_fs::MIN_DIRECT_BYTES;
 
 use super::{
+    compression::decode_stored,
     file::{Block, FileId, FileSet},
     frame::{Header, Metadata, PREFIX_BYTES},
     lazy_record::{LazyRecord, Location},
@@ -85,6 +86,12 @@ impl FrameReader {
         let frame = match header.map_err(|error| files.build_corrupt(self.file, error))? {
             Header::Metadata(metadata) => LazyFrame::Metadata(metadata),
             Header::Record(header) => LazyFrame::Record(LazyRecord::from_header(header, None, location)),
+            Header::CompressedRecord(stored) => {
+                let header = decode_stored(&stored).and_then(|bytes| postcard::from_bytes(&bytes).ok());
+                let header =
+                    header.ok_or_else(|| files.build_corrupt(self.file, "a record's header does not decode"))?;
+                LazyFrame::Record(LazyRecord::from_header(header, None, location))
+            }
             Header::SummarizedRecord(header, summary) => {
                 LazyFrame::Record(LazyRecord::from_header(header, Some(summary), location))
             }

@@ -29,7 +29,7 @@ impl TableWriter {
     pub fn new(block_bytes: usize, compression: Compression) -> Self {
         Self {
             block_bytes,
-            compression,
+            compression: if compression == Compression::Enabled { Compression::TableColumns } else { compression },
             block: Vec::new(),
             lower_bound: Vec::new(),
             last_key: Vec::new(),
@@ -71,6 +71,37 @@ impl TableWriter {
         self.block.clear();
         Ok(())
     }
+}
+
+/// Returns the bytes of an entry's three lengths, and the lengths of its suffix and its value.
+fn take_lengths<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], usize, usize)> {
+    let start = *input;
+    varint::read_length(input)?;
+    let (suffix_length, value_length) = (varint::read_length(input)?, varint::read_length(input)?);
+    Some((&start[..start.len() - input.len()], suffix_length, value_length))
+}
+
+/// Returns the lengths, the suffixes and the values of a block's entries.
+pub(super) fn split_columns(mut block: &[u8]) -> Option<[Vec<u8>; 3]> {
+    let mut columns = [(); 3].map(|()| Vec::with_capacity(block.len()));
+    while !block.is_empty() {
+        let (lengths, suffix_length, value_length) = take_lengths(&mut block)?;
+        columns[0].extend_from_slice(lengths);
+        columns[1].extend_from_slice(block.split_off(..suffix_length)?);
+        columns[2].extend_from_slice(block.split_off(..value_length)?);
+    }
+    Some(columns)
+}
+
+pub(super) fn join_columns([mut all_lengths, mut suffixes, mut values]: [&[u8]; 3]) -> Option<Vec<u8>> {
+    let mut block = Vec::with_capacity(all_lengths.len() + suffixes.len() + values.len());
+    while !all_lengths.is_empty() {
+        let (lengths, suffix_length, value_length) = take_lengths(&mut all_lengths)?;
+        block.extend_from_slice(lengths);
+        block.extend_from_slice(suffixes.split_off(..suffix_length)?);
+        block.extend_from_slice(values.split_off(..value_length)?);
+    }
+    Some(block)
 }
 
 fn get_shared_length(left: &[u8], right: &[u8]) -> usize {

@@ -3,17 +3,21 @@
 //! An entry holds all live versions of its key at the run's last position, so the newest run that
 //! has a key answers alone, and no lookup depends on a superseded write still being in a segment.
 
+pub mod actors;
+pub mod dictionary;
 pub mod versions;
 
-use homestate_core::{ActorId, log::ActorEntry};
 use roaring::RoaringTreemap;
 use smallvec::SmallVec;
 
-use self::versions::{Versions, decode_versions};
+use self::{
+    dictionary::DictionaryReader,
+    versions::{Versions, decode_versions},
+};
 use crate::{
     Result,
     format::{
-        file::{Block, FileId, FileSet},
+        file::{FileId, FileSet},
         manifest::{Run, TableKind},
         table::{BlockCaching, TableCursor},
     },
@@ -22,11 +26,10 @@ use crate::{
 struct RunCursor {
     table: TableCursor,
     file: FileId,
-    dictionary_block: Block,
-    dictionary: Option<bytes::Bytes>,
+    dictionary: DictionaryReader,
 }
 
-/// Moves forward through one table of several runs, showing the newest entry of each key.
+/// Moves forward through one key table of several runs, showing the newest entry of each key.
 pub struct IndexCursor {
     kind: TableKind,
     /// Newest first.
@@ -39,9 +42,9 @@ impl IndexCursor {
         let mut cursors = SmallVec::new();
         for run in runs.iter().rev() {
             if let Some(root) = run.tables[kind as usize] {
-                let (file, dictionary_block) = (run.file.id, run.actor_dictionary);
+                let (file, dictionary) = (run.file.id, DictionaryReader::for_run(run));
                 let table = TableCursor::open(files, file, root, caching)?;
-                cursors.push(RunCursor { table, file, dictionary_block, dictionary: None });
+                cursors.push(RunCursor { table, file, dictionary });
             }
         }
         Ok(Self { kind, runs: cursors, current: None })
@@ -87,38 +90,18 @@ impl IndexCursor {
     /// Returns the versions of the current key, or none if there is no current key.
     pub fn read_versions(&mut self, files: &mut FileSet) -> Result<Versions> {
         let Some(run) = self.current.map(|index| &mut self.runs[index]) else { return Ok(Versions::new()) };
-        let dictionary = match &mut run.dictionary {
-            Some(dictionary) => dictionary,
-            empty => empty.insert(files.read_cached_block(run.file, run.dictionary_block)?),
-        };
-        decode_versions(self.kind, run.table.get_value(), dictionary)
-            .ok_or_else(|| files.build_corrupt(run.file, "an index entry does not decode"))
-    }
-
-    /// Returns the current entry of the actor table.
-    pub fn read_actor(&self, files: &FileSet) -> Result<Option<ActorEntry>> {
-        let Some(run) = self.current.map(|index| &self.runs[index]) else { return Ok(None) };
-        let decode = || {
-            let actor = ActorId(u64::from_be_bytes(run.table.get_key()?.try_into().ok()?));
-            let (device, sequence, position) = postcard::from_bytes(run.table.get_value()).ok()?;
-            Some(ActorEntry { actor, device, sequence, position })
-        };
-        decode().map(Some).ok_or_else(|| files.build_corrupt(run.file, "an actor entry does not decode"))
+        let mut versions = decode_versions(self.kind, run.table.get_value())
+            .ok_or_else(|| files.build_corrupt(run.file, "an index entry does not decode"))?;
+        for actor in versions.iter_mut().map(|stored| &mut stored.version.actor) {
+            *actor = run.dictionary.read_actor(files, actor.0 as usize)?;
+        }
+        Ok(versions)
     }
 
     fn select_lowest_key(&mut self) {
         let keys = self.runs.iter().enumerate().filter_map(|(index, run)| Some((run.table.get_key()?, index)));
         self.current = keys.min().map(|(_, index)| index);
     }
-}
-
-pub fn encode_actor_key(actor: ActorId) -> [u8; 8] {
-    actor.0.to_be_bytes()
-}
-
-pub fn encode_actor_value(entry: &ActorEntry, output: &mut Vec<u8>) {
-    output.clear();
-    crate::format::append_serialized(output, &(entry.device, entry.sequence, entry.position));
 }
 
 /// Returns the positions that are live at the end of the last of `runs`.

@@ -5,9 +5,9 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::{Entry, Operation, varint},
 };
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::dictionary::DictionaryWriter;
 use crate::format::manifest::TableKind;
 
 /// Precedes a system version that is stored without its payload. Any other starts with its position, which is not 0.
@@ -100,30 +100,32 @@ impl KeyChange {
 }
 
 /// Encodes the values of a run's key tables, and collects the run's actor dictionary.
-#[derive(Default)]
 pub struct VersionEncoder {
-    actor_indexes: FxHashMap<ActorId, u64>,
-    pub dictionary: Vec<u8>,
+    pub dictionary: DictionaryWriter,
+    max_value_bytes: usize,
     buffer: Vec<u8>,
 }
 
 impl VersionEncoder {
+    /// A system value above `max_value_bytes` stays in its segment alone: a block of its own would cost a read too.
+    pub fn new(dictionary: DictionaryWriter, max_value_bytes: usize) -> Self {
+        Self { dictionary, max_value_bytes, buffer: Vec::new() }
+    }
+
     pub fn encode(&mut self, kind: TableKind, versions: &[StoredVersion]) -> &[u8] {
         let output = &mut self.buffer;
         output.clear();
         for stored in versions {
-            let actor_index = *self.actor_indexes.entry(stored.version.actor).or_insert_with_key(|actor| {
-                self.dictionary.extend(actor.0.to_le_bytes());
-                self.dictionary.len() as u64 / 8 - 1
-            });
-            if kind == TableKind::SystemKeys && stored.payload.is_none() {
+            let actor_index = self.dictionary.assign_number(stored.version.actor);
+            let payload = stored.payload.as_ref().filter(|payload| payload.value.len() <= self.max_value_bytes);
+            if kind == TableKind::SystemKeys && payload.is_none() {
                 output.push(NO_PAYLOAD_PREFIX);
             }
             let length_and_flag = u64::from(stored.value_length) << 1 | u64::from(stored.is_put);
             for field in [stored.position, actor_index, stored.version.sequence, length_and_flag] {
                 varint::write_unsigned(output, field);
             }
-            if let (TableKind::SystemKeys, Some(payload)) = (kind, &stored.payload) {
+            if let (TableKind::SystemKeys, Some(payload)) = (kind, payload) {
                 for field in [payload.device.0, payload.read_position, payload.timestamp_ms as u64] {
                     varint::write_unsigned(output, field);
                 }
@@ -134,13 +136,14 @@ impl VersionEncoder {
     }
 }
 
-pub fn decode_versions(kind: TableKind, mut input: &[u8], dictionary: &[u8]) -> Option<Versions> {
+/// Each version has its number in the dictionary in place of its actor.
+pub(super) fn decode_versions(kind: TableKind, mut input: &[u8]) -> Option<Versions> {
     let mut versions = Versions::new();
     while !input.is_empty() {
         let reference = input.strip_prefix(&[NO_PAYLOAD_PREFIX]);
         input = reference.unwrap_or(input);
         let position = varint::read_unsigned(&mut input)?;
-        let actor = ActorId(u64::from_le_bytes(*dictionary.as_chunks().0.get(varint::read_length(&mut input)?)?));
+        let actor = ActorId(varint::read_unsigned(&mut input)?);
         let version = Version { actor, sequence: varint::read_unsigned(&mut input)? };
         let length_and_flag = varint::read_unsigned(&mut input)?;
         let value_length = (length_and_flag >> 1) as u32;

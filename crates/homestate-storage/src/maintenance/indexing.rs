@@ -17,7 +17,9 @@ use crate::{
         table::{BlockCaching, TableWriter},
     },
     index::{
-        IndexCursor, encode_actor_key, encode_actor_value,
+        IndexCursor,
+        actors::write_actor_table,
+        dictionary::DictionaryWriter,
         versions::{StoredVersion, VersionEncoder, Versions, is_absent},
     },
     reader::{LogCache, RecordFilter, read_record_filters},
@@ -29,6 +31,7 @@ const RUN_SIZE_RATIO: u64 = 2;
 const MAX_RUN_COUNT: usize = 5;
 /// Every gate commit looks up system keys, and a lookup scans half a block in each run.
 const USER_TO_SYSTEM_BLOCK_RATIO: usize = 4;
+const MAX_OWN_DICTIONARY_BLOCKS: usize = 4;
 
 /// The keys that the tail changed, in order, with their live versions after it.
 #[derive(Default)]
@@ -147,15 +150,15 @@ fn write_run(
 ) -> Result<(FileWriter, Run)> {
     let (system_entries, user_entries) = changed.entries.split_at(changed.system_key_count);
     let merged_runs = cache.manifest.runs[retained_count..].to_vec();
-    let mut writer = RunWriter {
-        output: FileWriter::create(cache.files.get_directory(), FileKind::Index)?,
-        encoder: VersionEncoder::default(),
-        merged_runs: &merged_runs,
-        is_oldest: retained_count == 0,
-        entry_count: 0,
-    };
+    let mut output = FileWriter::create(cache.files.get_directory(), FileKind::Index)?;
+    let (actors, is_oldest) = (cache.list_actors(retained_count)?, retained_count == 0);
     let small_block_bytes = options.block_bytes / USER_TO_SYSTEM_BLOCK_RATIO;
-    let actor_table = writer.write_actor_table(cache, retained_count, small_block_bytes)?;
+    let (actor_table, entry_count) = (write_actor_table(&mut output, &actors, small_block_bytes)?, actors.len() as u64);
+    // A dictionary of a few blocks is read faster than the groups of the actor table.
+    let is_shared = is_oldest && actors.len() * size_of::<u64>() > MAX_OWN_DICTIONARY_BLOCKS * options.block_bytes;
+    let dictionary = if is_shared { DictionaryWriter::for_actor_table(&actors) } else { Default::default() };
+    let encoder = VersionEncoder::new(dictionary, small_block_bytes);
+    let mut writer = RunWriter { output, encoder, merged_runs: &merged_runs, is_oldest, entry_count };
     let mut write_keys = |kind, entries: &[(Range<usize>, Versions)], table| {
         let entries = entries.iter().map(|(range, versions)| (&changed.key_bytes[range.clone()], &versions[..]));
         writer.write_key_table(&mut cache.files, kind, entries, table)
@@ -166,7 +169,7 @@ fn write_run(
         write_keys(TableKind::UserKeys, user_entries, TableWriter::new(options.block_bytes, compression))?,
     ];
     let RunWriter { mut output, encoder, entry_count, .. } = writer;
-    let actor_dictionary = output.write_block(&encoder.dictionary, Compression::Disabled)?;
+    let actor_dictionary = output.write_block(&encoder.dictionary.bytes, Compression::Disabled)?;
     let summary = output.write_block(summary, Compression::Disabled)?;
     output.flush()?;
     let (file, last_position) = (output.get_extent(), cache.head.position);
@@ -229,21 +232,6 @@ struct RunWriter<'a> {
 }
 
 impl RunWriter<'_> {
-    fn write_actor_table(
-        &mut self,
-        cache: &mut LogCache,
-        first_run_index: usize,
-        block_bytes: usize,
-    ) -> Result<Option<Block>> {
-        let (mut table, mut value) = (TableWriter::new(block_bytes, Compression::Disabled), Vec::new());
-        for entry in cache.list_actors(first_run_index)? {
-            encode_actor_value(&entry, &mut value);
-            table.push(&mut self.output, &encode_actor_key(entry.actor), &value)?;
-            self.entry_count += 1;
-        }
-        table.finish(&mut self.output)
-    }
-
     fn write_key_table<'b>(
         &mut self,
         files: &mut FileSet,

@@ -18,10 +18,9 @@ use crate::{
         frame::Frame,
         frame_reader::{FrameReader, LazyFrame},
         lazy_record::LazyRecord,
-        manifest::{Manifest, SPAN_BYTES, TableKind},
-        table::BlockCaching,
+        manifest::{Manifest, SPAN_BYTES},
     },
-    index::{IndexCursor, encode_actor_key, versions::Payload},
+    index::{actors::ActorTable, versions::Payload},
 };
 
 /// Above this size, whatever a household has cached apart from its tail's keys is dropped.
@@ -248,25 +247,25 @@ impl LogCache {
         if let Some(entry) = self.tail_actors.get(&actor) {
             return Ok(Some(*entry));
         }
-        let files = &mut self.files;
-        let mut cursor = IndexCursor::open(files, &self.manifest.runs, TableKind::Actors, BlockCaching::Enabled)?;
-        cursor.find_key(files, &encode_actor_key(actor))?;
-        cursor.read_actor(files)
+        for table in self.manifest.runs.iter().rev().filter_map(ActorTable::for_run) {
+            if let Some(entry) =
+                table.read_group(&mut self.files, actor)?.into_iter().find(|entry| entry.actor == actor)
+            {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns, in actor order, the entries of the tail and of the runs from `first_run_index`.
     pub fn list_actors(&mut self, first_run_index: usize) -> Result<Vec<ActorEntry>> {
-        let (files, runs) = (&mut self.files, &self.manifest.runs[first_run_index..]);
         let mut entries: Vec<_> = self.tail_actors.values().copied().collect();
-        let mut cursor = IndexCursor::open(files, runs, TableKind::Actors, BlockCaching::Disabled)?;
-        cursor.seek(files, &[])?;
-        while let Some(entry) = cursor.read_actor(files)? {
-            if !self.tail_actors.contains_key(&entry.actor) {
-                entries.push(entry);
-            }
-            cursor.advance(files)?;
+        for table in self.manifest.runs[first_run_index..].iter().rev().filter_map(ActorTable::for_run) {
+            table.read_entries(&mut self.files, &mut entries)?;
         }
-        entries.sort_unstable_by_key(|entry| entry.actor);
+        // The sort is stable, so each actor's newest entry stays.
+        entries.sort_by_key(|entry| entry.actor);
+        entries.dedup_by_key(|entry| entry.actor);
         Ok(entries)
     }
 }

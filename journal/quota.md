@@ -21,6 +21,23 @@ every batch that has a put would strand a device that deletes much and then writ
 supersedes as much as the limit lacks. A refused session still gets its download before it is closed. Otherwise the device,
 whose first batch travels with its `Hello`, would never read another write.
 
+## System items
+
+The first version counted only user puts, so one household could fill a node with webhook payloads, results, receipts,
+deletes of absent keys, or any upload during a restore hold. Each has a test in `tests/actions/quota.rs`.
+
+| Option | Result |
+|---|---|
+| Estimate each request's size beforehand | It was the first version, and had missed a report's writes. Every new request would need its own estimate |
+| Run the request, measure its writes, and discard them if they do not fit | Built. A retry writes nothing and so needs no special case |
+| One limit for everything | Puts that fill it would stop the gate. So records have an eighth of the quota more, and uploads another, which keeps a device's counters from blocking the deletes behind them |
+| One limit for all reuploads | Several partial ones can fill it, and none ends. So only the largest may pass it |
+
+The gate now needs the usage for every action. The authority keeps an upper bound between rounds and asks the log only when
+that bound reaches a limit, which also removes the two lookups above from every upload but the first.
+
+Not counted: the actor table, about 10 bytes for each launch that writes.
+
 ## The disk
 
 The quota does not protect a disk: the sum of the quotas is far above it.

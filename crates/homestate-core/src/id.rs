@@ -133,6 +133,13 @@ pub struct Version {
     pub sequence: u64,
 }
 
+impl Version {
+    /// Returns the `count` consecutive versions that end with this one.
+    pub(crate) fn list_through(self, count: u32) -> Vec<Self> {
+        (0..count).rev().map(|offset| Self { sequence: self.sequence.saturating_sub(offset.into()), ..self }).collect()
+    }
+}
+
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}:{}", self.actor, self.sequence)

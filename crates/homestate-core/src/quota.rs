@@ -1,7 +1,7 @@
 //! A household's storage quota, which bounds the keys and values of its live writes.
 //!
 //! Devices and the cloud service are refused at the quota. An offline device cannot know the total, so the authority
-//! accepts uploads and actions up to [`AUTHORITY_QUOTA_FACTOR`] times it.
+//! has higher [`Limit`]s.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,35 @@ use crate::{
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 1 << 30;
 pub const MIN_QUOTA_BYTES: u64 = 1 << 20;
-pub const AUTHORITY_QUOTA_FACTOR: u64 = 2;
 const QUOTA_KEY: &str = "\0quota";
+
+/// The usage at which a kind of write is refused. Each leaves room for the next, which is more important.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    /// Puts that are not saved yet.
+    NewPut,
+    /// The puts of uploads and of the gate, and the actions that a device decides.
+    SavedPut,
+    /// The system items of a request: records, payloads, results, receipts and invites.
+    Request,
+    /// Everything in an upload, deletes and system items included.
+    Upload,
+    /// One device's reupload after a restore, which is stored beside the whole restored log.
+    Reupload,
+}
+
+impl Limit {
+    pub fn get_bytes(self, quota_bytes: u64) -> u64 {
+        let eighth_count = match self {
+            Self::NewPut => 8,
+            Self::SavedPut => 16,
+            Self::Request => 17,
+            Self::Upload => 18,
+            Self::Reupload => 40,
+        };
+        (u128::from(quota_bytes) * eighth_count / 8).try_into().unwrap_or(u64::MAX)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct StoredQuota {

@@ -2,7 +2,7 @@
 //!
 //! Once a replica's free space is below its reserve, each household of its shards may add only an *allowance* until
 //! the shortage ends. The household that was filling the disk uses that up at once, and the others keep writing. The
-//! allowance shrinks with the free space, and is 0 at half of the reserve.
+//! allowance shrinks with the free space, and is 0 at half of the reserve. Deletes and the gate get a little more.
 
 use std::{
     collections::BTreeMap,
@@ -17,7 +17,7 @@ use std::{
 };
 
 use homestate_consensus::ShardId;
-use homestate_core::HouseholdId;
+use homestate_core::{HouseholdId, authority::SYSTEM_ALLOWANCE_BYTES};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -61,7 +61,7 @@ impl DiskReserve {
     pub(crate) fn get_household_allowance(&self, household: HouseholdId) -> Option<u64> {
         let state = self.is_short.load(Relaxed).then(|| self.state.lock())?;
         let added_bytes = state.added_bytes.get(&household).copied().unwrap_or(0);
-        Some(state.get_shard_allowance(household.shard)?.saturating_sub(added_bytes))
+        Some((state.get_shard_allowance(household.shard)? + SYSTEM_ALLOWANCE_BYTES).saturating_sub(added_bytes))
     }
 
     pub(crate) fn record_growth(&self, household: HouseholdId, count_bytes: impl FnOnce() -> usize) {
@@ -150,10 +150,14 @@ mod tests {
         );
         let households = [(1, 1), (1, 2), (2, 3)].map(|(shard, suffix)| HouseholdId { shard, suffix });
         let reserve = DiskReserve::default();
-        let list_allowances = || households.map(|household| reserve.get_household_allowance(household));
+        let get_put_allowance =
+            |household| Some(reserve.get_household_allowance(household)?.saturating_sub(SYSTEM_ALLOWANCE_BYTES));
+        let list_allowances = || households.map(get_put_allowance);
         reserve.set_shard_allowances([(1, 100)].into());
         reserve.record_growth(households[0], || 130);
         assert_eq!(list_allowances(), [Some(0), Some(100), None]);
+        reserve.record_growth(households[0], || SYSTEM_ALLOWANCE_BYTES as usize - 40);
+        assert_eq!(reserve.get_household_allowance(households[0]), Some(10));
         reserve.set_shard_allowances(BTreeMap::new());
         assert_eq!(list_allowances(), [None; 3]);
         reserve.set_shard_allowances([(1, 100)].into());

@@ -2,7 +2,7 @@
 
 use super::{
     SessionId,
-    growth::run_unless_refused,
+    growth::Restriction,
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -10,7 +10,7 @@ use crate::{
     Error, Principal, Result, Role,
     contract::{self, Answer, DeferredRequest, HoldIndex},
     escrow,
-    request::Response,
+    request::{Context, Response},
     view::ItemView,
     wire::Message,
 };
@@ -80,11 +80,9 @@ impl Evaluator<'_> {
         if let contract::Request::SetPolicy(_) = request {
             self.household.marker_rules.policy.take();
         }
-        let refusal = self.find_action_refusal(&request)?;
-        let previous_count = self.overlay.get_write_count();
-        match self.run_step(&session.principal, |context| {
-            run_unless_refused(context, refusal, |context| contract::begin_request(context, request))
-        })? {
+        let (restriction, previous_count) = (Restriction::for_request(&request), self.overlay.get_write_count());
+        let begin = |context: &mut Context<'_>| contract::begin_request(context, request);
+        match self.run_restricted_step(&session.principal, restriction, begin)? {
             Answer::Ready(response) => {
                 if response.is_decision() {
                     self.decision_write_count += self.overlay.get_write_count() - previous_count;
@@ -132,15 +130,16 @@ impl Evaluator<'_> {
             if self.household.marker_rules.removed_devices.contains(&principal.device) {
                 continue;
             }
-            let result = match self.run_step(&principal, |context| request.resume(context)) {
-                Ok(Answer::Deferred(request)) => {
-                    self.household.held.deferred.push((session, id, request));
-                    continue;
-                }
-                Ok(Answer::Ready(response)) => Ok(Response::Contract(response)),
-                Err(error @ Error::Storage(_)) => return Err(error),
-                Err(error) => Err(error),
-            };
+            let result =
+                match self.run_restricted_step(&principal, Restriction::NewAction, |context| request.resume(context)) {
+                    Ok(Answer::Deferred(request)) => {
+                        self.household.held.deferred.push((session, id, request));
+                        continue;
+                    }
+                    Ok(Answer::Ready(response)) => Ok(Response::Contract(response)),
+                    Err(error @ Error::Storage(_)) => return Err(error),
+                    Err(error) => Err(error),
+                };
             self.household.held.replies.push((session, Message::Response { id, result }));
         }
         Ok(())

@@ -12,6 +12,7 @@
 //! So every reply but a lone `Welcome` is confirmed by a quorum. If any step fails, the driver drops the authority and
 //! ends its sessions. The log must not change during a call.
 
+mod aging;
 mod archive;
 mod download;
 mod generation;
@@ -32,6 +33,7 @@ mod shared_scan;
 use std::collections::BTreeMap;
 
 use self::{
+    aging::Aging,
     download::RecentWrites,
     growth::Growth,
     held::HeldActions,
@@ -43,7 +45,10 @@ use self::{
     round::Evaluator,
     session::{Phase, Session},
 };
-pub use self::{generation::begin_generation, reupload::is_reupload_running};
+pub use self::{
+    aging::DEFAULT_SUMMARY_AGE_MS, generation::begin_generation, growth::SYSTEM_ALLOWANCE_BYTES,
+    reupload::is_reupload_running,
+};
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract, escrow,
     log::HouseholdLog,
@@ -75,6 +80,7 @@ struct Household {
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
     held: HeldActions,
+    aging: Aging,
     partial_uploads: PartialUploads,
     recent_writes: RecentWrites,
     restore: RestoreState,
@@ -101,6 +107,7 @@ impl Household {
             is_reupload_running: is_reupload_running(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
+            aging: Aging::default(),
             held: HeldActions::load(view)?,
             partial_uploads: PartialUploads::load(view)?,
             recent_writes: RecentWrites::new(view.get_head_position(), view.now_ms),
@@ -129,6 +136,7 @@ pub struct Authority {
     now_ms: i64,
     archive_progress: ArchiveProgress,
     store_idle_timeout_ms: u64,
+    summary_age_ms: i64,
     /// Its state at the start of a round.
     growth: Growth,
 }
@@ -148,6 +156,7 @@ impl Authority {
             now_ms: 0,
             archive_progress: ArchiveProgress::Disabled,
             store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
+            summary_age_ms: DEFAULT_SUMMARY_AGE_MS,
             growth: Growth::default(),
         }
     }
@@ -205,6 +214,7 @@ impl Authority {
     pub fn has_work(&self, now_ms: i64) -> bool {
         self.expected_head.is_none()
             && (self.needs_round(now_ms)
+                || self.is_summary_due()
                 || self.get_probe_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= now_ms)
                 || self.sessions.values().any(|session| session.has_archive_output(self.archive_progress, now_ms)))
     }
@@ -236,18 +246,20 @@ impl Authority {
         self.sessions.values_mut().for_each(|session| session.release_archive_output(progress, now_ms));
         self.advance_probes(now_ms);
         if !self.needs_round(now_ms) {
-            return Ok(None);
+            return if self.is_summary_due() { self.prepare_summary_round(log, now_ms).map(Some) } else { Ok(None) };
         }
         self.now_ms = now_ms;
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
         overlay.set_item_cache(std::mem::take(&mut self.item_cache));
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
+            self.growth.forget_usage();
         }
         if self.is_reupload_running() {
             let household = self.household.as_mut().expect("loaded above");
             let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
             evaluator.continue_reupload(&mut self.repair)?;
+            self.growth.forget_usage();
             self.sessions.values_mut().for_each(|session| session.queue_keepalive());
             self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
@@ -288,8 +300,8 @@ impl Authority {
         // A removal or an override in this round deactivates stores.
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
 
-        let Evaluator { mut overlay, household, upload_bytes, decision_write_count, .. } = evaluator;
-        household.partial_uploads.update_items(&mut overlay, &household.marker_rules.removed_devices)?;
+        let Evaluator { mut overlay, household, mut growth, upload_bytes, decision_write_count, .. } = evaluator;
+        household.partial_uploads.update_items(&mut overlay, &mut growth, &household.marker_rules.removed_devices)?;
         download::queue_early_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
             session.acknowledge_writes(&mut overlay, household.restore.is_held())?;
@@ -301,7 +313,9 @@ impl Authority {
         if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
         }
-        self.item_cache = overlay.take_item_cache()?;
+        household.aging.record_head(&mut overlay, self.summary_age_ms)?;
+        growth.record_round(&overlay);
+        (self.growth, self.item_cache) = (growth, overlay.take_item_cache()?);
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());
         // A `Welcome` states only committed facts, which hold even if this leader has been deposed.
         if append.is_none() && has_only_hellos && self.sessions.values().all(|session| session.has_at_most_welcome()) {

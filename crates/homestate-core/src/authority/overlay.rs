@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{item_cache::ItemCache, shared_scan::SharedScan};
+use super::{
+    growth::{count_raw_bytes, count_write_bytes},
+    item_cache::ItemCache,
+    shared_scan::SharedScan,
+};
 use crate::{
     ActorId, Cursor, DeviceId, EpochId, Knowledge, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader, find_entries},
@@ -116,6 +120,18 @@ impl<'a> Overlay<'a> {
         }
         let writes = self.writes.iter().filter(|write| selectors.matches(write.key.as_bytes()));
         writes.for_each(|write| visit(&write.get_header(self.now_ms)));
+    }
+
+    /// Returns at least the size of the keys and values of this round's writes, as a quota counts them.
+    pub fn count_raw_bytes(&self) -> u64 {
+        let batches = self.records.iter().map(|record| count_raw_bytes(&record.batch));
+        batches.chain(self.writes.iter().map(|write| count_write_bytes(&write.key, write.value.len()))).sum()
+    }
+
+    /// Iterates over the authority's own writes after `position`, each with its value's length. No batch may follow them.
+    pub fn iter_writes_after(&self, position: Position) -> impl Iterator<Item = (WriteHeader<'_>, usize)> {
+        let writes = self.writes[(position - self.record_head) as usize..].iter();
+        writes.map(|write| (write.get_header(self.now_ms), write.value.len()))
     }
 
     pub fn has_system_writes(&self) -> bool {

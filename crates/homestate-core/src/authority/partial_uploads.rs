@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{overlay::Overlay, session::Session};
+use super::{growth::Growth, overlay::Overlay, session::Session};
 use crate::{
     DeviceId, Result,
+    quota::Limit,
     sync::resumption::{PARTIAL_LIFETIME_MS, Part, PartialMessage},
     system::{self, SystemValue},
     view::ItemView,
@@ -147,11 +148,19 @@ impl PartialUploads {
         self.unstored.values().any(|unstored| unstored.due_at_ms.is_none())
     }
 
-    /// Stores the parts that are due, and discards the uploads of `removed_devices` and the expired ones.
-    pub fn update_items(&mut self, overlay: &mut Overlay<'_>, removed_devices: &[DeviceId]) -> Result<()> {
+    /// Stores the parts that are due and fit the quota, and discards the uploads of `removed_devices` and the expired ones.
+    pub fn update_items(
+        &mut self,
+        overlay: &mut Overlay<'_>,
+        growth: &mut Growth,
+        removed_devices: &[DeviceId],
+    ) -> Result<()> {
         let now_ms = overlay.now_ms;
         let due: Vec<_> = self.unstored.extract_if(.., |_, unstored| unstored.due_at_ms <= Some(now_ms)).collect();
         for (slot, UnstoredPart { part, .. }) in due {
+            if !growth.has_room(overlay, part.bytes.len() as u64, Limit::Upload)? {
+                continue;
+            }
             let index = self.stored.get(&slot).map_or(0, |stored| stored.part_count);
             overlay.replace_private_item(&build_part_key(slot, index), Some(system::encode_value(&part)?))?;
             let stored = StoredUpload { part_count: index + 1, byte_count: part.get_end(), used_at_ms: now_ms };

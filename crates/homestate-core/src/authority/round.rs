@@ -3,7 +3,7 @@
 use super::{
     Household,
     download::Download,
-    growth::{Growth, run_unless_refused},
+    growth::{Growth, Restriction},
     ingest,
     overlay::Overlay,
     reupload::upload::discard_uploads,
@@ -13,7 +13,8 @@ use super::{
 use crate::{
     DeviceId, Error, Principal, Result, contract, escrow,
     item::PreparedWrite,
-    membership, quota,
+    membership,
+    quota::{self, Limit},
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
     sync::{check_sequences, packing::unpack_message},
@@ -175,10 +176,15 @@ impl<'a> Evaluator<'a> {
             session.close(CloseReason::Unavailable);
             return Ok(());
         }
-        if session.reupload.is_none()
-            && let Some(error) = self.find_upload_refusal(&batch)?
-        {
-            if self.upload_bytes == 0 {
+        let refusal = match &session.reupload {
+            Some(upload) => self.find_reupload_refusal(&batch, |overlay| upload.is_largest(overlay))?,
+            None => self.find_upload_refusal(&batch)?,
+        };
+        if let Some(error) = refusal {
+            if session.reupload.is_some() {
+                // A rewound store takes no download before its upload is applied.
+                session.close(CloseReason::Failed(error));
+            } else if self.upload_bytes == 0 {
                 session.refuse_upload(error);
             } else {
                 // The next round sees what this one's uploads have deleted.
@@ -239,7 +245,15 @@ impl<'a> Evaluator<'a> {
         }
         let response = match request {
             Request::Membership(request) => {
-                let response = self.run_step(principal, |context| membership::handle_request(context, request))?;
+                // Each invite can become a device's record, which stays after its removal.
+                let restriction = match request {
+                    membership::Request::CreateInvite { .. } if principal.device != DeviceId::CLOUD => {
+                        Restriction::Puts(Limit::NewPut)
+                    }
+                    _ => Restriction::None,
+                };
+                let handle = |context: &mut Context<'_>| membership::handle_request(context, request);
+                let response = self.run_restricted_step(principal, restriction, handle)?;
                 let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
                 discard_uploads(&mut self.overlay, &removed_devices)?;
                 self.household.marker_rules.removed_devices = removed_devices;
@@ -256,6 +270,7 @@ impl<'a> Evaluator<'a> {
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
             Request::SetQuota { quota_bytes } => {
+                self.growth.forget_usage();
                 self.run_step(principal, |context| quota::set_quota(context, quota_bytes)).map(|()| Response::Done)
             }
         };
@@ -268,9 +283,8 @@ impl<'a> Evaluator<'a> {
         id: Option<contract::WriteId>,
         writes: Vec<PreparedWrite>,
     ) -> Result<Response> {
-        let refusal = self.find_write_refusal(&writes)?;
         let save = |context: &mut Context<'_>| contract::save_writes(context, id, writes);
-        self.run_step(principal, |context| run_unless_refused(context, refusal, save)).map(Response::Written)
+        self.run_restricted_step(principal, Restriction::Puts(Limit::NewPut), save).map(Response::Written)
     }
 
     pub fn run_step<T>(
@@ -278,12 +292,24 @@ impl<'a> Evaluator<'a> {
         principal: &Principal,
         step: impl FnOnce(&mut Context<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.run_restricted_step(principal, Restriction::None, step)
+    }
+
+    /// Fails if the writes of `step` do not fit. So a retry of what is already stored is still answered.
+    pub fn run_restricted_step<T>(
+        &mut self,
+        principal: &Principal,
+        restriction: Restriction,
+        step: impl FnOnce(&mut Context<'_>) -> Result<T>,
+    ) -> Result<T> {
         self.overlay.purge_horizon = self.household.marker_rules.purge_horizon;
         let now_ms = self.overlay.now_ms.max(self.household.restore.start_time_ms);
         let connected_devices = &self.connected_devices[..];
         let archived_position = self.archive_progress.get_position();
+        let (growth, start_position) = (&mut self.growth, self.overlay.get_head_position());
         self.overlay.run_transaction(principal.device, |transaction| {
-            step(&mut Context { transaction, principal, now_ms, connected_devices, archived_position })
+            let output = step(&mut Context { transaction, principal, now_ms, connected_devices, archived_position })?;
+            growth.check_request(transaction, start_position, restriction).map(|()| output)
         })
     }
 }

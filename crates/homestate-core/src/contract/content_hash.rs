@@ -12,7 +12,8 @@ use super::{ContentHash, JsonText, action::compute_hash, json::parse_json};
 use crate::Result;
 
 const PRECISE_TAG: [u8; 4] = *b"num2";
-const TAG_RANGE: Range<usize> = 6..10;
+pub(super) const SHORT_HASH_BYTES: usize = 6;
+const TAG_RANGE: Range<usize> = SHORT_HASH_BYTES..SHORT_HASH_BYTES + PRECISE_TAG.len();
 
 /// Returns the hash of content that includes `json`, and whose version 1 hash is `rounded_hash`.
 pub(super) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) -> Result<ContentHash> {
@@ -27,10 +28,23 @@ pub(super) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) ->
     Ok(hash)
 }
 
+fn is_precise(hash: &ContentHash) -> bool {
+    hash[TAG_RANGE] == PRECISE_TAG
+}
+
+/// Zeroes all but [`SHORT_HASH_BYTES`], so that the hash compresses. A precise hash stays as it is.
+pub(super) fn shorten_hash(mut hash: ContentHash) -> ContentHash {
+    if !is_precise(&hash) {
+        hash[SHORT_HASH_BYTES..].fill(0);
+    }
+    hash
+}
+
 /// Reports whether two hashes have the same content. Against a version 1 hash, only the rounded numbers count.
 pub fn is_same_content(left: &ContentHash, right: &ContentHash) -> bool {
-    let is_precise = |hash: &ContentHash| hash[TAG_RANGE] == PRECISE_TAG;
-    left == right || (is_precise(left) != is_precise(right) && left[..TAG_RANGE.start] == right[..TAG_RANGE.start])
+    let is_short = |hash: &ContentHash| hash[SHORT_HASH_BYTES..].iter().all(|byte| *byte == 0);
+    let is_prefix_enough = is_precise(left) != is_precise(right) || is_short(left) || is_short(right);
+    left == right || (is_prefix_enough && left[..TAG_RANGE.start] == right[..TAG_RANGE.start])
 }
 
 /// Appends the numbers of `text` that are not 64-bit integers, in the order of the sorted keys.
@@ -85,6 +99,8 @@ mod tests {
             assert_eq!(is_same_content(&new, &other), is_same, "{left} {right}");
             assert_eq!(is_same_content(&old, &other), is_same_in_version_1, "{left} {right}");
             assert!(is_same_content(&new, &old));
+            assert_eq!(is_same_content(&shorten_hash(new), &other), is_same, "{left} {right}");
+            assert_eq!(is_same_content(&shorten_hash(old), &other), is_same_in_version_1, "{left} {right}");
         }
     }
 }

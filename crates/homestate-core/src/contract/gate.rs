@@ -9,8 +9,9 @@ use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Hold, Process, Reason, Submission,
     Transition,
     checks::{Terms, build_expiry_cause, find_changed_state, find_flagged_reads},
-    get_lost_commit, get_record,
+    get_lost_commit,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
+    idempotency::{build_idempotency_key, find_duplicate},
     outbox,
     permit::{Permit, request_permit},
     record::{apply_submitted_writes, get_record_or_hold, insert_record},
@@ -26,7 +27,6 @@ use crate::{
     system,
 };
 
-const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
 /// Most recalls end within a round trip, so their hold is logged only after this long.
 const RECALL_LOG_DELAY_MS: i64 = 1000;
 
@@ -196,7 +196,7 @@ fn check_action(
             None => {}
         }
     }
-    if let Some(cause) = find_duplicate(context, submission)? {
+    if let Some(cause) = find_duplicate(context.transaction, submission)? {
         return Ok(CheckResult::Refuse(cause));
     }
     if let Some(cause) = find_changed_state(context.transaction, &terms.policy, &submission.reads, &[])? {
@@ -271,24 +271,4 @@ pub(super) fn hold_action(
         _ => None,
     };
     Ok(GateReply::Held { record, decision_delay_ms })
-}
-
-/// An idempotency key is taken while the action that it names has not ended without an effect.
-fn find_duplicate(context: &mut Context<'_>, submission: &Submission) -> Result<Option<Cause>> {
-    let Some(key) = build_idempotency_key(submission)? else { return Ok(None) };
-    for value in context.transaction.get_item(&key)?.iter_values() {
-        let id: ActionId = system::decode_value(value)?;
-        let record = get_record(context.transaction, &id)?;
-        if !record.as_ref().and_then(ActionRecord::get_commit).is_some_and(Commit::is_void) {
-            let detail = format!("action {:?} of device {} has the idempotency_key", id.request_id, id.device);
-            return Ok(Some(Cause::new(Reason::Duplicate, detail)));
-        }
-    }
-    Ok(None)
-}
-
-/// Returns the system key that stands for the submission's idempotency key, if it has one.
-pub(super) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
-    let hash = submission.idempotency_key.as_ref().map(super::action::compute_hash).transpose()?;
-    Ok(hash.map(|hash| format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(hash))))
 }

@@ -191,9 +191,7 @@ impl Charge {
 
 impl Commit {
     pub fn get_write_versions(&self) -> Vec<Version> {
-        let Some((last, count)) = self.writes else { return Vec::new() };
-        let get_version = |offset: u32| Version { sequence: last.sequence.saturating_sub(offset.into()), ..last };
-        (0..count).rev().map(get_version).collect()
+        self.writes.map_or(Vec::new(), |(last, count)| last.list_through(count))
     }
 
     pub fn is_void(&self) -> bool {
@@ -219,6 +217,13 @@ impl Commit {
         let charge = self.charge.as_ref()?;
         let cost = if self.is_void() { 0 } else { charge.reported.unwrap_or(charge.spend.amount) };
         Some(charge.refunds.values().fold(cost, |cost, refund| cost.saturating_sub(*refund)))
+    }
+
+    /// Returns the value that [`Charge::credited`] must have, if it has another.
+    pub(super) fn find_due_credit(&self) -> Option<i64> {
+        let charge = self.charge.as_ref()?;
+        // Both are at most `MAX_AMOUNT`.
+        Some(charge.spend.amount as i64 - self.get_net_charge()? as i64).filter(|due| *due != charge.credited)
     }
 
     /// Returns why the effect was not run or waits, or that a cancellation has not undone the commit.

@@ -6,9 +6,12 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
-use super::{ActionId, Submission, find_records};
+use super::{
+    ActionId, Submission,
+    record::find_records,
+    summary::{ActionHash, get_summarized_record, hash_request_id},
+};
 use crate::{
     DeviceId, Result, system,
     view::{ItemView, Transaction},
@@ -43,11 +46,6 @@ impl Fingerprint {
     }
 }
 
-fn hash_request_id(request_id: &str) -> [u8; 8] {
-    let digest = Sha256::digest(request_id);
-    std::array::from_fn(|index| digest[index])
-}
-
 fn build_key(device: DeviceId, request_hash: [u8; 8]) -> String {
     format!("{LOST_PREFIX}{device}/{:016x}", u64::from_be_bytes(request_hash))
 }
@@ -72,7 +70,9 @@ pub fn record_lost_commits<'a>(
     let recorded: BTreeSet<_> = records.iter().map(|(id, _)| hash_request_id(&id.request_id)).collect();
     for fingerprint in guarded.into_iter().filter(|known| !recorded.contains(&known.request_hash)) {
         let key = build_key(device, fingerprint.request_hash);
-        if transaction.get_item(&key)?.is_absent() {
+        let summarized =
+            get_summarized_record(transaction, ActionHash { request_hash: fingerprint.request_hash, device })?;
+        if summarized.is_none_or(|record| record.get_commit().is_none()) && transaction.get_item(&key)?.is_absent() {
             system::write_value(transaction, &key, fingerprint)?;
         }
     }

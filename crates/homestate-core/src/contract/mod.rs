@@ -9,6 +9,7 @@
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`] |
+//! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
 //! | `\0watch...` | authority | the reads of the cloud service's recent commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
 //! | `\0outbox`, `\0effect/...` | authority | the cloud's pending effects |
@@ -22,6 +23,7 @@ mod content_hash;
 mod dispatcher;
 mod gate;
 mod hold;
+mod idempotency;
 mod json;
 mod lifecycle;
 mod local;
@@ -36,6 +38,7 @@ mod record;
 mod restore;
 mod resume;
 mod status;
+mod summary;
 mod suspension;
 mod sync_wait;
 mod version_1;
@@ -45,8 +48,9 @@ mod write;
 pub(crate) use self::{
     action::validate_name,
     hold::HoldIndex,
-    record::find_records,
+    record::find_charges,
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
+    summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,
     watch::ServiceWatches,
     write::{RepeatedTransaction, save_writes},

@@ -13,6 +13,7 @@ use super::{
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
     record::apply_writes,
+    summary::update_summary,
     version_1::hash_report,
 };
 use crate::{DeviceId, Error, Principal, Result, Role, escrow, request::Context, view::Transaction};
@@ -121,14 +122,14 @@ fn check_settlement_permission(principal: &Principal, id: &ActionId) -> Result<(
     Ok(())
 }
 
-/// Brings the ledger in line with the action's net charge. A restore hold defers it to the hold's end.
+/// Brings the summary in line with the action's outcome, and the ledger with its net charge. A restore hold defers the
+/// latter to the hold's end.
 pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let Some(record) = get_record(context.transaction, id)? else { return Ok(()) };
+    update_summary(context.transaction, id, &record)?;
     let Some(commit) = record.get_commit() else { return Ok(()) };
-    let (Some(net_charge), Some(charge)) = (commit.get_net_charge(), &commit.charge) else { return Ok(()) };
-    // Both are at most `escrow::MAX_AMOUNT`.
-    let due = charge.spend.amount as i64 - net_charge as i64;
-    if due == charge.credited || crate::restore::get_awaited_devices(context.transaction)?.is_some() {
+    let (Some(due), Some(charge)) = (commit.find_due_credit(), &commit.charge) else { return Ok(()) };
+    if crate::restore::get_awaited_devices(context.transaction)?.is_some() {
         return Ok(());
     }
     let credit = i128::from(due) - i128::from(charge.credited);

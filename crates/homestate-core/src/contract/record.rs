@@ -1,13 +1,19 @@
-//! The replicated record of a held or decided action. It is also the duplicate record, and never expires.
+//! The replicated record of a held or decided action. It is also the duplicate record, so it never expires, but it
+//! becomes a [summary](super::summary).
 //!
 //! The authority writes the record of a gated action and the device that of a local or escrow
 //! action. Either may add an outcome later, so concurrent versions merge field by field.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionRecordV1, ActionState, ActionStatus, Cause, Commit, ContentHash, Decision, Hold, Outcome, Reason, Spend,
-    Transition, is_same_content,
+    ActionRecordV1, ActionState, ActionStatus, Cause, Charge, Commit, ContentHash, Decision, Hold, Outcome, Reason,
+    Spend, Transition, is_same_content,
+    summary::{
+        ActionHash, find_summarized_commits, find_summarized_records, has_summaries, hash_request_id, merge_summary,
+    },
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
@@ -179,7 +185,8 @@ pub fn get_record(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Actio
 }
 
 pub fn get_record_or_hold(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
-    system::read_value(view, &id.build_key(ACTION_PREFIX), ActionRecord::merge)
+    let stored = system::read_value(view, &id.build_key(ACTION_PREFIX), ActionRecord::merge)?;
+    merge_summary(view, id, stored)
 }
 
 /// Returns the position of the oldest live version of the record of `id`, if one has a position.
@@ -242,18 +249,25 @@ pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceI
     if let Some(record) = get_record_or_hold(view, &own_id)? {
         return end_orphaned_effect(view, (own_id, record));
     }
-    match &view.list_items(&format!("{ACTION_PREFIX}{request_id}{KEY_SEPARATOR}"), None, 2)?[..] {
-        [] => Err(build_unknown_action_error(request_id)),
-        [item] => end_orphaned_effect(view, decode_entry(item)?),
-        _ => Err(Error::InvalidInput(format!("several other devices have an action with request_id {request_id:?}"))),
+    let mut devices: BTreeSet<_> = find_summarized_records(view, || hash_request_id(request_id))?.into_keys().collect();
+    let items = view.list_items(&format!("{ACTION_PREFIX}{request_id}{KEY_SEPARATOR}"), None, 2)?;
+    devices.extend(items.iter().filter_map(|item| ActionId::parse_key(&item.key)).map(|id| id.device));
+    if devices.len() > 1 {
+        return Err(Error::InvalidInput(format!(
+            "several other devices have an action with request_id {request_id:?}"
+        )));
     }
+    let id = ActionId::new(request_id, devices.pop_first().unwrap_or(device));
+    let record = get_record_or_hold(view, &id)?.ok_or_else(|| build_unknown_action_error(request_id))?;
+    end_orphaned_effect(view, (id, record))
 }
 
 pub(super) fn build_unknown_action_error(request_id: &str) -> Error {
     Error::NotFound(format!("no action has request_id {request_id:?}"))
 }
 
-/// Returns up to `limit` recorded actions of the household that follow `after`, by request id.
+/// Returns up to `limit` recorded actions of the household that follow `after`, by request id. A summary has no
+/// request id, and is not listed.
 pub fn list_actions(view: &mut dyn ItemView, after: Option<&ActionId>, limit: usize) -> Result<Vec<ActionStatus>> {
     let records = list_records(view, after, limit)?.into_iter();
     records.map(|entry| end_orphaned_effect(view, entry).map(|(id, record)| record.get_status(&id))).collect()
@@ -272,8 +286,17 @@ fn end_orphaned_effect(
     Ok((id, record))
 }
 
-/// Returns every record that `filter` accepts. It reads all records: only for restores.
-pub(crate) fn find_records(
+/// Returns every charge that `filter` accepts, summarized ones included. It reads all records: only for restores.
+pub(crate) fn find_charges(view: &mut dyn ItemView, filter: impl Fn(&Charge) -> bool) -> Result<Vec<Charge>> {
+    let is_match = |commit: &Commit| commit.charge.as_ref().is_some_and(&filter);
+    let mut records = find_summarized_commits(view, is_match)?;
+    let stored = find_records(view, |_, commit| is_match(commit))?;
+    records.extend(stored.into_iter().map(|(id, record)| (ActionHash::new(&id), record)));
+    Ok(records.into_values().filter_map(|mut record| record.get_commit_mut()?.charge.take()).collect())
+}
+
+/// Returns every record that has an item and that `filter` accepts. It reads all of those: only for restores.
+pub(super) fn find_records(
     view: &mut dyn ItemView,
     filter: impl Fn(&ActionId, &Commit) -> bool,
 ) -> Result<Vec<(ActionId, ActionRecord)>> {
@@ -294,10 +317,16 @@ fn list_records(
     limit: usize,
 ) -> Result<Vec<(ActionId, ActionRecord)>> {
     let after_key = after.map(|id| id.build_key(ACTION_PREFIX));
-    view.list_items(ACTION_PREFIX, after_key.as_deref(), limit)?.iter().map(decode_entry).collect()
+    let (items, has_summaries) = (view.list_items(ACTION_PREFIX, after_key.as_deref(), limit)?, has_summaries(view)?);
+    let read_entry = |item| {
+        let (id, stored) = decode_entry(item)?;
+        let summarized = if has_summaries { merge_summary(view, &id, None)? } else { None };
+        Ok((id, summarized.into_iter().fold(stored, ActionRecord::merge)))
+    };
+    items.iter().map(read_entry).collect()
 }
 
-fn decode_entry(item: &Item) -> Result<(ActionId, ActionRecord)> {
+pub(super) fn decode_entry(item: &Item) -> Result<(ActionId, ActionRecord)> {
     ActionId::parse_key(&item.key)
         .zip(system::decode_item(item, ActionRecord::merge)?)
         .ok_or_else(|| Error::Malformed(format!("{:?} is not an action record", item.key)))

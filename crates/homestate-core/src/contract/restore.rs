@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
-    gate::build_idempotency_key,
-    get_record, outbox,
+    get_record,
+    idempotency::build_idempotency_key,
+    outbox,
     outcome::{credit_action, record_outcome},
     record::{apply_submitted_writes, find_records},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
@@ -49,7 +50,8 @@ pub(super) fn merge_reports(context: &mut Context<'_>) -> Result<()> {
     apply_reported_writes(context)?;
     escrow::rebuild_ledgers(context)?;
     let reduced = find_records(context.transaction, |_, commit| {
-        commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
+        commit.is_void()
+            || commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
     })?;
     reduced.iter().try_for_each(|(id, _)| credit_action(context, id))
 }

@@ -9,10 +9,11 @@ use super::{
     ActionId, ContentHash,
     action::{compute_hash, validate_name},
     check_write_permission,
+    summary::find_summarized_receipt,
 };
 use crate::{
     DeviceId, Error, Position, Result, Version,
-    item::PreparedWrite,
+    item::{Item, PreparedWrite},
     limits,
     request::Context,
     system,
@@ -20,7 +21,7 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-const RECEIPT_PREFIX: &str = "\0receipt/";
+pub(super) const RECEIPT_PREFIX: &str = "\0receipt/";
 
 /// The identity of a transaction among those of its principal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,9 +32,15 @@ pub struct WriteId {
 
 /// The duplicate record of a transaction. It never expires.
 #[derive(Serialize, Deserialize)]
-struct Receipt {
-    content_hash: ContentHash,
-    versions: Vec<Version>,
+pub(super) struct Receipt {
+    pub content_hash: ContentHash,
+    pub versions: Vec<Version>,
+}
+
+impl Receipt {
+    pub fn decode(item: &Item) -> Result<Option<Self>> {
+        system::decode_item(item, |left, _| left)
+    }
 }
 
 impl system::SystemValue for Receipt {}
@@ -54,7 +61,11 @@ impl WriteId {
     ) -> Result<Vec<Version>, E> {
         let id = ActionId::new(&self.request_id, device);
         let key = format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(compute_hash(&id)?));
-        if let Some(receipt) = system::read_value(transaction, &key, |left: Receipt, _| left)? {
+        let known = match Receipt::decode(&transaction.get_item(&key)?)? {
+            None => find_summarized_receipt(transaction, &key)?,
+            stored => stored,
+        };
+        if let Some(receipt) = known {
             id.check_content(&receipt.content_hash, &self.content_hash)?;
             return Ok(receipt.versions);
         }

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, Charge, Spend, find_records},
+    contract::{ActionId, Spend, find_charges},
     membership,
     request::Context,
     restore, system,
@@ -108,13 +108,11 @@ fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
 
 /// Computes `charged` again from the action records, after a cloud restore.
 fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger) -> Result<()> {
-    let records = find_records(view, |_, commit| {
-        commit.charge.as_ref().is_some_and(|charge| charge.spend.budget == ledger.name)
-    })?;
-    let charges: Vec<&Charge> = records.iter().filter_map(|(_, record)| record.get_commit()?.charge.as_ref()).collect();
+    let charges =
+        find_charges(view, |charge| charge.spend.budget == ledger.name && ledger.is_charged_now(charge.funding))?;
     let escrow_spends = ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
     let mut total: i128 = escrow_spends.chain([ledger.get_carried_charge()]).map(i128::from).sum();
-    for charge in charges.iter().filter(|charge| ledger.is_charged_now(charge.funding)) {
+    for charge in charges {
         let debit = if matches!(charge.funding, Funding::Gate { .. }) { charge.spend.amount } else { 0 };
         total += i128::from(debit) - i128::from(charge.credited);
     }

@@ -102,6 +102,7 @@ impl Store {
         self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let (id, record) = resolve_decided_action(step, entries, request_id)?;
+            step.transaction.check_report_quota(&report)?;
             let status =
                 contract::report_outcome(step.transaction, step.principal, &id, record, report)?.get_status(&id);
             step.output.statuses.push(status.clone());

@@ -41,6 +41,7 @@ impl Store {
             let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
             Ok(match apply_availability(step, action, &submission, decision) {
                 LocalDecision::Commit(class) => {
+                    step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
                     ActionStatus { consistency: Some(class), ..build_status(ActionState::Committed) }
                 }
@@ -93,9 +94,11 @@ impl Store {
                     )));
                 }
                 LocalDecision::Refuse(cause) => {
+                    step.transaction.check_record_quota()?;
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
                 }
                 LocalDecision::Commit(class) => {
+                    step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;

@@ -1,6 +1,11 @@
 //! Refuses a put that would take this replica's copy of the household past its quota.
 
-use homestate_core::{item::PreparedWrite, quota};
+use homestate_core::{
+    contract::Report,
+    item::PreparedWrite,
+    quota::{self, Limit},
+    view::ItemView,
+};
 
 use super::StoreTransaction;
 use crate::Result;
@@ -14,8 +19,7 @@ impl StoreTransaction<'_> {
             return Ok(());
         }
         let quota_bytes = quota::get_quota_bytes(self)?;
-        // Until a staged catch-up is visible, the index may list each item twice.
-        let limit_bytes = quota_bytes.saturating_mul(if self.state.staged.is_some() { 2 } else { 1 });
+        let limit_bytes = self.get_limit_bytes(Limit::NewPut, quota_bytes);
         if self.state.get_used_bytes() + self.get_buffered_bytes() + put_bytes <= limit_bytes {
             return Ok(());
         }
@@ -32,5 +36,30 @@ impl StoreTransaction<'_> {
             return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
         }
         Ok(())
+    }
+
+    /// Fails if there is no room for the record of an action that this device decides. Its upload would have to wait,
+    /// and every later delete with it.
+    pub(crate) fn check_record_quota(&mut self) -> Result<()> {
+        let (used_bytes, quota_bytes) = (self.state.get_used_bytes(), quota::get_quota_bytes(self)?);
+        if used_bytes > self.get_limit_bytes(Limit::SavedPut, quota_bytes) {
+            return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_report_quota(&mut self, report: &Report) -> Result<()> {
+        let (device, mut writes) = (self.get_store().get_principal().device, Vec::new());
+        for write in &report.writes {
+            let basis = self.get_item(&write.key)?.get_blind_basis(device, 0);
+            writes.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
+        }
+        self.check_quota(&writes)?;
+        if report.result.is_some() { self.check_record_quota() } else { Ok(()) }
+    }
+
+    /// Until a staged catch-up is visible, the index may list each item twice.
+    fn get_limit_bytes(&self, limit: Limit, quota_bytes: u64) -> u64 {
+        limit.get_bytes(quota_bytes).saturating_mul(if self.state.staged.is_some() { 2 } else { 1 })
     }
 }

@@ -54,7 +54,7 @@ pub struct TestDevice {
 
 pub struct Link {
     pub exchange: Exchange,
-    session: u64,
+    pub session: u64,
     pub is_sync_complete: bool,
 }
 
@@ -258,7 +258,7 @@ impl World {
         }
     }
 
-    fn send_as_operator(&mut self, request: Request) -> core::Result<Response> {
+    pub fn send_as_operator(&mut self, request: Request) -> core::Result<Response> {
         self.authority.open_session(0, Principal::for_cloud(Role::Owner));
         self.authority.receive(0, Message::Request { id: 0, request });
         self.run_rounds();

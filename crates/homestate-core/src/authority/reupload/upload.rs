@@ -109,6 +109,18 @@ impl Upload {
         Ok(overlay.get_item(&build_progress_key(self.device))?.get_version_ids() != self.progress_versions)
     }
 
+    /// Reports whether no other device has stored more batches.
+    pub fn is_largest(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        for record in crate::membership::list_devices(overlay)? {
+            let other = read_private::<Progress>(overlay, &build_progress_key(record.device))?;
+            if record.device != self.device && other.is_some_and(|other| other.batch_count > self.progress.batch_count)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn store_batch(&mut self, overlay: &mut Overlay<'_>, batch: &Batch) -> Result<()> {
         batch.validate()?;
         self.discard_unresumed_upload(overlay)?;

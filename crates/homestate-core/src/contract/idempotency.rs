@@ -1,0 +1,38 @@
+//! Idempotency keys. One is taken while an action that it names has not ended without an effect.
+
+use super::{
+    ActionId, ActionRecord, Cause, Commit, Reason, Submission,
+    action::compute_hash,
+    get_record,
+    summary::{get_summarized_record, list_idempotency_key_holders},
+};
+use crate::{Result, system, view::ItemView};
+
+pub(super) const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
+
+/// Returns the system key that stands for the submission's idempotency key, if it has one.
+pub(super) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
+    let hash = submission.idempotency_key.as_ref().map(compute_hash).transpose()?;
+    Ok(hash.map(|hash| format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(hash))))
+}
+
+/// Returns the refusal of `submission` if another action has its idempotency key.
+pub(super) fn find_duplicate(view: &mut dyn ItemView, submission: &Submission) -> Result<Option<Cause>> {
+    let Some(key) = build_idempotency_key(submission)? else { return Ok(None) };
+    let is_void =
+        |record: Option<ActionRecord>| record.as_ref().and_then(ActionRecord::get_commit).is_some_and(Commit::is_void);
+    for value in view.get_item(&key)?.iter_values() {
+        let id: ActionId = system::decode_value(value)?;
+        if !is_void(get_record(view, &id)?) {
+            let detail = format!("action {:?} of device {} has the idempotency_key", id.request_id, id.device);
+            return Ok(Some(Cause::new(Reason::Duplicate, detail)));
+        }
+    }
+    for action in list_idempotency_key_holders(view, &key)? {
+        if !is_void(get_summarized_record(view, action)?) {
+            let detail = format!("an old action of device {} has the idempotency_key", action.device);
+            return Ok(Some(Cause::new(Reason::Duplicate, detail)));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,103 @@
+//! Replaces the duplicate records up to a position by their summaries, in steps of bounded size.
+
+use super::{
+    ActionHash, Summary, get_summarized_record, is_settled, merge_summary, parse_key_hash,
+    trie::{self, Entry},
+};
+use crate::{
+    Error, Position, Result,
+    contract::{
+        ACTION_PREFIX, ActionId,
+        content_hash::shorten_hash,
+        idempotency::IDEMPOTENCY_PREFIX,
+        record::decode_entry,
+        write::{RECEIPT_PREFIX, Receipt},
+    },
+    item::Item,
+    system,
+    view::{ItemView, Transaction},
+};
+
+/// The items that one step reads.
+const STEP_ITEM_COUNT: usize = 256;
+
+/// Returns the entries that replace an item, or `None` if it must stay.
+type Summarize = fn(&mut dyn ItemView, &Item) -> Result<Option<Vec<Entry>>>;
+
+/// An idempotency key follows the actions that it names.
+const PHASES: [(&str, Summarize); 3] = [
+    (ACTION_PREFIX, summarize_action),
+    (IDEMPOTENCY_PREFIX, summarize_idempotency_key),
+    (RECEIPT_PREFIX, summarize_receipt),
+];
+
+#[derive(Debug)]
+pub(crate) struct SummaryPass {
+    /// An item is old if no live version follows this position.
+    pub position: Position,
+    phase_index: usize,
+    after_key: Option<String>,
+}
+
+impl SummaryPass {
+    pub fn new(position: Position) -> Self {
+        Self { position, phase_index: 0, after_key: None }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase_index == PHASES.len()
+    }
+
+    /// Stores the summaries of the next items, and returns those items. The same transaction must retire them.
+    pub fn run_step(&mut self, transaction: &mut dyn Transaction) -> Result<Vec<Item>> {
+        let (prefix, summarize) = PHASES[self.phase_index];
+        let items = transaction.list_items(prefix, self.after_key.as_deref(), STEP_ITEM_COUNT)?;
+        self.after_key = items.get(STEP_ITEM_COUNT - 1).map(|item| item.key.clone());
+        self.phase_index += usize::from(self.after_key.is_none());
+        let (mut entries, mut replaced_items) = (Vec::new(), Vec::new());
+        for item in items {
+            if item.versions.iter().any(|live| live.position > Some(self.position)) {
+                continue;
+            }
+            match summarize(transaction, &item) {
+                Ok(Some(item_entries)) => {
+                    entries.extend(item_entries);
+                    replaced_items.push(item);
+                }
+                Err(error @ Error::Storage(_)) => return Err(error),
+                // An item that does not decode stays as it is.
+                Ok(None) | Err(_) => {}
+            }
+        }
+        trie::insert_entries(transaction, entries).map(|()| replaced_items)
+    }
+}
+
+fn summarize_action(view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
+    let (id, stored) = decode_entry(item)?;
+    let hash = u64::from_be_bytes(ActionHash::new(&id).request_hash);
+    let record = merge_summary(view, &id, Some(stored))?.filter(is_settled);
+    Ok(record.map(|record| vec![(hash, Summary::for_action(id.device, record))]))
+}
+
+fn summarize_idempotency_key(view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
+    let (Some(hash), mut entries) = (parse_key_hash(&item.key), Vec::new()) else { return Ok(None) };
+    for value in item.iter_values() {
+        let action = ActionHash::new(&system::decode_value::<ActionId>(value)?);
+        if get_summarized_record(view, action)?.is_none() {
+            return Ok(None);
+        }
+        entries.push((hash, Summary::IdempotencyKey(action)));
+    }
+    Ok(Some(entries))
+}
+
+fn summarize_receipt(_view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
+    let (Some(hash), Some(Receipt { content_hash, versions })) = (parse_key_hash(&item.key), Receipt::decode(item)?)
+    else {
+        return Ok(None);
+    };
+    let (last, count) = (versions.last().copied().unwrap_or_default(), versions.len() as u32);
+    let summary = Summary::Receipt { content_hash: shorten_hash(content_hash), last, count };
+    Ok((last.list_through(count) == versions).then(|| vec![(hash, summary)]))
+}

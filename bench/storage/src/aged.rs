@@ -79,7 +79,8 @@ pub fn run_benchmark(&Arguments { household_count, item_count, week_count, uploa
         evict_page_cache(directory.path())?;
         measure_step(name, household_count, || (0..household_count).try_for_each(|index| read(&mut storage, index)))
     };
-    for (name, index) in [("cold read of the most written key", 0), ("cold read of another key", class.items.len() / 8)] {
+    for (name, index) in [("cold read of the most written key", 0), ("cold read of another key", class.items.len() / 8)]
+    {
         let (number, version, _) = class.items[index];
         read_cold(name, &|storage, household| {
             ensure!(storage.find_version(household, &class.format_key(number))? == Some(version));

@@ -19,7 +19,8 @@ pub fn run_benchmark() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let storage = open_storage(directory.path())?;
     let mut generators: Vec<_> = (0..HOUSEHOLD_COUNT as u64).map(Generator::new).collect();
-    let (mut class, mut household_indexes) = (ItemClass::new("memory", 246, 0.42, 1.0, 0.0), (0..HOUSEHOLD_COUNT).cycle());
+    let (mut class, mut household_indexes) =
+        (ItemClass::new("memory", 246, 0.42, 1.0, 0.0), (0..HOUSEHOLD_COUNT).cycle());
     let mut write_checkpoint = |changed_count: usize| {
         for index in household_indexes.by_ref().take(changed_count) {
             let id = HouseholdId { shard: (index % SHARD_COUNT) as u32, suffix: index as u64 };

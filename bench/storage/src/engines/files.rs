@@ -15,13 +15,7 @@ use homestate_storage::{HouseholdHandle, Storage, StorageOptions};
 use super::{CACHE_BYTES, Engine};
 
 pub fn open_storage(directory: &Path) -> Result<Storage> {
-    // A simulated year takes minutes, so its tombstones are purged by count alone.
-    let options = StorageOptions {
-        checkpoint_interval: None,
-        cache_bytes: CACHE_BYTES,
-        min_tombstone_age: std::time::Duration::ZERO,
-        ..StorageOptions::default()
-    };
+    let options = StorageOptions { checkpoint_interval: None, cache_bytes: CACHE_BYTES, ..StorageOptions::default() };
     Ok(Storage::open(directory, options)?)
 }
 

@@ -50,6 +50,19 @@ async fn snapshot_that_no_connection_can_carry_whole_is_resumed() {
 }
 
 #[tokio::test]
+async fn live_packets_take_the_connection_of_the_node_with_the_lower_id() {
+    let mut cluster = Cluster::start(3);
+    cluster.append_to_all_shards(10).await;
+    cluster.wait_until_converged().await;
+    cluster.stop_node(1).await;
+    cluster.limit_connections(1, 0);
+    cluster.start_node(1);
+    cluster.wait_until_converged().await;
+    cluster.stop_node(2).await;
+    cluster.append_to_all_shards(10).await;
+}
+
+#[tokio::test]
 async fn added_node_takes_over_from_a_drained_node() {
     let mut cluster = Cluster::start(3);
     cluster.append_to_all_shards(1_000).await;

@@ -83,7 +83,8 @@ pub(super) fn start(
     }
     let initial_map = Arc::new(config.initial_map.clone());
     let shared = Arc::new(Shared::new(&config, stored.map.clone().unwrap_or(initial_map.clone())));
-    let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone())?;
+    let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
+    let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone(), packet_sender)?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
     let cycle = BatchCycle::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
@@ -114,8 +115,7 @@ pub(super) fn start(
         next_request_id: 0,
     };
     let guard = StopGuard(shared.clone());
-    let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
-    let listening = event_loop.transport.start_listening(listener, packet_sender);
+    let listening = event_loop.transport.start_listening(listener);
     let run = async move {
         let _guard = guard;
         // These are dropped before the guard, even in a panic.

@@ -8,6 +8,7 @@
 
 mod batching;
 mod config;
+mod connection;
 mod event_loop;
 mod handle;
 mod scheduling;

@@ -1,7 +1,10 @@
 //! Peer connections over mutual TLS.
 //!
-//! A connection carries one lane in one direction, and is opened by the first packet. Delivery is best effort: a
-//! packet is dropped if the queue is full or the connection fails, and the node retransmits what matters.
+//! A connection carries one lane, and is opened by the first packet. The node with the higher id sends its live packets
+//! on the connection that the other has opened, if there is one, so that packets carry TCP's acknowledgements.
+//!
+//! Delivery is best effort: a packet is dropped if the queue is full or the connection fails, and the node retransmits
+//! what matters.
 
 use std::{
     collections::BTreeMap,
@@ -10,18 +13,20 @@ use std::{
 };
 
 use homestate_executor::{Executor, Task};
-use homestate_net::{
-    Acceptor, Connector, Credentials, Framed, Identity, Protocol, TlsStream, connect_tcp, decode_frame,
-};
+use homestate_net::{Acceptor, Connector, Credentials, Framed, Identity, Protocol, connect_tcp, decode_frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Semaphore, mpsc},
     time::{sleep, timeout},
 };
 
-use super::{event_loop::Event, shared::Shared};
+use super::{
+    connection::{Connection, ConnectionError, PeerFrames, QueuedPacket},
+    event_loop::Event,
+    shared::Shared,
+};
 use crate::{
     ClusterMap, Error, NodeId, Result,
     node::{Lane, Packet},
@@ -32,19 +37,10 @@ const MAX_FRAME_BYTES: usize = 2 * MAX_ENTRY_BYTES;
 /// Per connection. Each packet counts as at least `MIN_PACKET_BYTES`, which bounds the count too.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_ENTRY_BYTES;
 const MIN_PACKET_BYTES: usize = 4 << 10;
-/// Packets are coalesced into one socket write up to this size.
-const MAX_WRITE_BYTES: usize = 64 << 10;
 const MAX_HANDSHAKE_COUNT: usize = 256;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(40);
-/// A connection whose writes make no progress for this long is replaced.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
-type Connection = Framed<TlsStream<TcpStream>>;
-/// The latest address of each node, from the map or from its `Hello`.
-type Addresses = Arc<Mutex<BTreeMap<NodeId, String>>>;
 
 /// The first frame of a connection.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,17 +48,6 @@ struct Hello {
     lane: Lane,
     /// Lets a node whose map lacks the sender, or has its previous address, answer it.
     peer_address: Option<String>,
-}
-
-/// The only frame that the accepting side ever sends. It tells the other node that it is revoked.
-#[derive(Serialize, Deserialize)]
-enum Refusal {
-    Revoked,
-}
-
-struct QueuedPacket {
-    packet: Packet,
-    _permit: OwnedSemaphorePermit,
 }
 
 type DelayedPacket = (Instant, mpsc::UnboundedSender<QueuedPacket>, QueuedPacket);
@@ -79,20 +64,49 @@ fn start_delay_thread() -> std::sync::mpsc::Sender<DelayedPacket> {
     sender
 }
 
-struct Outbound {
-    address: String,
+/// The sending side of one connection, which ends when this is dropped.
+struct Link {
     queue: mpsc::UnboundedSender<QueuedPacket>,
     capacity: Arc<Semaphore>,
     _task: Task<()>,
+}
+
+impl Link {
+    fn start<F: Future<Output = ()> + Send + 'static>(
+        executor: &Executor,
+        run: impl FnOnce(mpsc::UnboundedReceiver<QueuedPacket>) -> F,
+    ) -> Self {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        Self {
+            queue,
+            capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            _task: executor.spawn_critical(run(receiver)),
+        }
+    }
+}
+
+struct Outbound {
+    address: String,
+    link: Link,
     last_use_ms: u64,
 }
 
-pub(super) struct Transport {
+/// What the transport shares with its tasks.
+struct Endpoint {
     executor: Executor,
     shared: Arc<Shared>,
     connector: Connector,
     acceptor: Acceptor,
-    addresses: Addresses,
+    /// The latest address of each node, from the map or from its `Hello`.
+    addresses: Mutex<BTreeMap<NodeId, String>>,
+    events: mpsc::Sender<Event>,
+    handshakes: Semaphore,
+    /// A new connection replaces the previous one of its node and lane.
+    inbound: Mutex<BTreeMap<(NodeId, Lane), Link>>,
+}
+
+pub(super) struct Transport {
+    endpoint: Arc<Endpoint>,
     /// The addresses in the last map.
     map_addresses: BTreeMap<NodeId, String>,
     outbound: BTreeMap<(NodeId, Lane), Outbound>,
@@ -100,33 +114,40 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    pub fn new(shared: Arc<Shared>, credentials: &Credentials, executor: Executor) -> Result<Self> {
+    /// The accepted connections close with the receiver of `events`.
+    pub fn new(
+        shared: Arc<Shared>,
+        credentials: &Credentials,
+        executor: Executor,
+        events: mpsc::Sender<Event>,
+    ) -> Result<Self> {
         let convert_error = |error: homestate_net::Error| Error::Transport(error.to_string());
         let identity = credentials.parse_identity().map_err(convert_error)?;
         if identity != Identity::Node(shared.node) {
             return Err(Error::InvalidConfig(format!("node {} has the certificate of {identity:?}", shared.node)));
         }
-        Ok(Self {
+        let endpoint = Arc::new(Endpoint {
             executor,
             shared,
             connector: Connector::for_node(credentials, Protocol::Raft).map_err(convert_error)?,
             acceptor: Acceptor::for_node(credentials).map_err(convert_error)?,
-            addresses: Addresses::default(),
-            map_addresses: BTreeMap::new(),
-            outbound: BTreeMap::new(),
-            delayed: None,
-        })
+            addresses: Mutex::default(),
+            events,
+            handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
+            inbound: Mutex::default(),
+        });
+        Ok(Self { endpoint, map_addresses: BTreeMap::new(), outbound: BTreeMap::new(), delayed: None })
     }
 
     pub fn update_addresses(&mut self, map: &ClusterMap) {
         for (&node, record) in &map.nodes {
             let address = &record.info.peer_address;
             if self.map_addresses.insert(node, address.clone()).as_ref() != Some(address) {
-                self.addresses.lock().insert(node, address.clone());
+                self.endpoint.addresses.lock().insert(node, address.clone());
             }
         }
-        self.shared.revoke_nodes(map.list_revoked_nodes());
-        self.outbound.retain(|(peer, _), _| !self.shared.is_revoked(*peer));
+        self.endpoint.shared.revoke_nodes(map.list_revoked_nodes());
+        self.outbound.retain(|(peer, _), _| !self.endpoint.shared.is_revoked(*peer));
     }
 
     pub fn close_idle_connections(&mut self, now_ms: u64) {
@@ -136,53 +157,48 @@ impl Transport {
     /// TCP retransmits ever more slowly during a partition, so a new connection recovers sooner than the old one.
     pub fn reconnect(&mut self, node: NodeId) {
         self.outbound.retain(|(peer, _), _| *peer != node);
+        if self.endpoint.prefers_inbound(node, Lane::Live) {
+            self.endpoint.inbound.lock().remove(&(node, Lane::Live));
+        }
     }
 
     pub fn send_packet(&mut self, to: NodeId, lane: Lane, packet: Packet, now_ms: u64) {
-        let addresses = self.addresses.lock();
-        let Some(address) = addresses.get(&to).filter(|_| !self.shared.is_blocked(to)) else { return };
+        let endpoint = &self.endpoint;
+        let addresses = endpoint.addresses.lock();
+        let Some(address) = addresses.get(&to).filter(|_| !endpoint.shared.is_blocked(to)) else { return };
         if self.outbound.get(&(to, lane)).is_some_and(|outbound| outbound.address != *address) {
             self.outbound.remove(&(to, lane));
         }
+        // It is kept while the inbound connection is used, since the peer would take its end for this node's exit.
         let outbound = self.outbound.entry((to, lane)).or_insert_with(|| {
-            let (queue, receiver) = mpsc::unbounded_channel();
-            let peer_address = self.shared.peer_address.as_ref().or(addresses.get(&self.shared.node)).cloned();
-            let hello = Hello { lane, peer_address };
-            let (shared, connector) = (self.shared.clone(), self.connector.clone());
-            let _task =
-                self.executor.spawn_critical(run_outbound(shared, connector, to, address.clone(), hello, receiver));
-            let capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-            Outbound { address: address.clone(), queue, capacity, _task, last_use_ms: now_ms }
+            let peer_address = endpoint.shared.peer_address.as_ref().or(addresses.get(&endpoint.shared.node)).cloned();
+            let run = |queue| endpoint.clone().run_outbound(to, address.clone(), Hello { lane, peer_address }, queue);
+            Outbound { address: address.clone(), link: Link::start(&endpoint.executor, run), last_use_ms: now_ms }
         });
         outbound.last_use_ms = now_ms;
+        let inbound = endpoint.inbound.lock();
+        let inbound =
+            inbound.get(&(to, lane)).filter(|link| endpoint.prefers_inbound(to, lane) && !link.queue.is_closed());
+        let link = inbound.unwrap_or(&outbound.link);
         let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
-        if let Ok(permit) = outbound.capacity.clone().try_acquire_many_owned(length) {
-            let (queued, delay) = (QueuedPacket { packet, _permit: permit }, self.shared.faults.read().send_delay);
+        if let Ok(permit) = link.capacity.clone().try_acquire_many_owned(length) {
+            let (queued, delay) = (QueuedPacket { packet, _permit: permit }, endpoint.shared.faults.read().send_delay);
             if delay.is_zero() {
-                let _ = outbound.queue.send(queued);
+                let _ = link.queue.send(queued);
             } else {
-                let delayed = (Instant::now() + delay, outbound.queue.clone(), queued);
+                let delayed = (Instant::now() + delay, link.queue.clone(), queued);
                 let _ = self.delayed.get_or_insert_with(start_delay_thread).send(delayed);
             }
         }
     }
 
-    /// The accepted connections close with the receiver of `events`.
-    pub fn start_listening(&self, listener: TcpListener, events: mpsc::Sender<Event>) -> Task<()> {
-        let inbound = Arc::new(Inbound {
-            executor: self.executor.clone(),
-            acceptor: self.acceptor.clone(),
-            shared: self.shared.clone(),
-            addresses: self.addresses.clone(),
-            events,
-            handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
-            connections: Mutex::default(),
-        });
-        self.executor.spawn_critical(async move {
+    pub fn start_listening(&self, listener: TcpListener) -> Task<()> {
+        let endpoint = self.endpoint.clone();
+        self.endpoint.executor.spawn_critical(async move {
             loop {
                 match listener.accept().await {
                     Ok((stream, _)) => {
-                        inbound.executor.spawn_critical(inbound.clone().accept_connection(stream)).detach()
+                        endpoint.executor.spawn_critical(endpoint.clone().accept_connection(stream)).detach()
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a peer connection");
@@ -194,130 +210,90 @@ impl Transport {
     }
 }
 
-async fn run_outbound(
-    shared: Arc<Shared>,
-    connector: Connector,
-    node: NodeId,
-    address: String,
-    hello: Hello,
-    mut queue: mpsc::UnboundedReceiver<QueuedPacket>,
-) {
-    while let Some(first) = queue.recv().await {
-        let result: Result<(), ConnectionError> = async {
-            let connection = timeout(CONNECT_TIMEOUT, connect(&connector, node, &address, &hello)).await??;
-            write_packets(&shared, connection, first, &mut queue).await
-        }
-        .await;
-        if let Err(error) = result {
-            tracing::debug!(node, address, %error, "peer connection failed");
+impl Endpoint {
+    fn prefers_inbound(&self, node: NodeId, lane: Lane) -> bool {
+        lane == Lane::Live && node < self.shared.node
+    }
+
+    async fn run_outbound(
+        self: Arc<Self>,
+        node: NodeId,
+        address: String,
+        hello: Hello,
+        mut queue: mpsc::UnboundedReceiver<QueuedPacket>,
+    ) {
+        while let Some(first) = queue.recv().await {
+            let connect = timeout(CONNECT_TIMEOUT, self.connect(node, &address, &hello, first));
+            match connect.await.map_err(ConnectionError::from).flatten() {
+                Ok(mut connection) => {
+                    let error = connection.exchange_packets(&mut queue).await;
+                    tracing::debug!(node, address, %error, "peer connection failed");
+                    if connection.has_received_packet {
+                        let _ = self.events.send(Event::Disconnected(node)).await;
+                    }
+                }
+                Err(error) => tracing::debug!(node, address, %error, "cannot connect to a peer"),
+            }
             while queue.try_recv().is_ok() {}
             sleep(RECONNECT_DELAY).await;
         }
     }
-}
 
-async fn connect(
-    connector: &Connector,
-    node: NodeId,
-    address: &str,
-    hello: &Hello,
-) -> Result<Connection, ConnectionError> {
-    let connected = connector.connect(connect_tcp(address).await?).await?;
-    if connected.identity != Identity::Node(node) {
-        return Err(format!("expected node {node}, found {:?}", connected.identity).into());
-    }
-    let mut connection = Framed::new(connected.stream, MAX_FRAME_BYTES);
-    connection.queue(hello)?;
-    Ok(connection)
-}
-
-async fn write_packets(
-    shared: &Shared,
-    mut connection: Connection,
-    mut next: QueuedPacket,
-    queue: &mut mpsc::UnboundedReceiver<QueuedPacket>,
-) -> Result<(), ConnectionError> {
-    loop {
-        connection.queue(&next.packet)?;
-        drop(next);
-        if queue.is_empty() || connection.queued_bytes() >= MAX_WRITE_BYTES {
-            timeout(WRITE_TIMEOUT, connection.flush()).await??;
+    async fn connect(
+        &self,
+        node: NodeId,
+        address: &str,
+        hello: &Hello,
+        first: QueuedPacket,
+    ) -> Result<Connection, ConnectionError> {
+        let connected = self.connector.connect(connect_tcp(address).await?).await?;
+        if connected.identity != Identity::Node(node) {
+            return Err(format!("expected node {node}, found {:?}", connected.identity).into());
         }
-        next = tokio::select! {
-            biased;
-            packet = queue.recv() => packet.ok_or("the transport is closed")?,
-            // This also detects the peer's exit before a packet is lost.
-            refusal = connection.receive() => {
-                let Refusal::Revoked = refusal?;
-                shared.revoke_nodes([shared.node]);
-                return Err("this node is revoked".into());
-            }
-        };
+        let mut frames = Framed::new(connected.stream, MAX_FRAME_BYTES);
+        frames.queue(hello)?;
+        let mut connection = Connection::new(frames, node, self.shared.clone(), self.events.clone());
+        connection.queue_packet(first)?;
+        Ok(connection)
     }
-}
 
-struct Inbound {
-    executor: Executor,
-    acceptor: Acceptor,
-    shared: Arc<Shared>,
-    addresses: Addresses,
-    events: mpsc::Sender<Event>,
-    handshakes: Semaphore,
-    /// A new connection replaces the previous one of its node and lane.
-    connections: Mutex<BTreeMap<(NodeId, Lane), Task<()>>>,
-}
-
-impl Inbound {
     async fn accept_connection(self: Arc<Self>, stream: TcpStream) {
         let Ok(_permit) = self.handshakes.try_acquire() else { return };
         let result = timeout(CONNECT_TIMEOUT, self.run_handshake(stream)).await;
-        match result.map_err(ConnectionError::from).flatten() {
-            Ok((node, lane, connection)) => {
-                let inbound = self.clone();
-                let task = self.executor.spawn_critical(async move {
-                    tokio::select! {
-                        biased;
-                        () = inbound.events.closed() => {}
-                        () = inbound.read_packets(node, lane, connection) => {}
-                    }
-                });
-                self.connections.lock().insert((node, lane), task);
+        let (node, lane, frames) = match result.map_err(ConnectionError::from).flatten() {
+            Ok(accepted) => accepted,
+            Err(error) => return tracing::debug!(%error, "rejected a peer connection"),
+        };
+        let (events, mut connection) =
+            (self.events.clone(), Connection::new(frames, node, self.shared.clone(), self.events.clone()));
+        let link = Link::start(&self.executor, |mut queue| async move {
+            let error = tokio::select! {
+                biased;
+                () = events.closed() => return,
+                error = connection.exchange_packets(&mut queue) => error,
+            };
+            tracing::debug!(node, %error, "peer connection closed");
+            // A closed queue means that a newer connection has replaced this one.
+            if !queue.is_closed() && lane == Lane::Live {
+                queue.close();
+                let _ = events.send(Event::Disconnected(node)).await;
             }
-            Err(error) => tracing::debug!(%error, "rejected a peer connection"),
-        }
+        });
+        self.inbound.lock().insert((node, lane), link);
     }
 
-    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, Connection), ConnectionError> {
+    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, PeerFrames), ConnectionError> {
+        stream.set_nodelay(true)?;
         let accepted = self.acceptor.accept(stream).await?;
         let (Protocol::Raft, Some(Identity::Node(node))) = (accepted.protocol, accepted.identity) else {
             return Err("the peer port serves only the Raft protocol".into());
         };
-        let mut connection = Framed::new(accepted.stream, MAX_FRAME_BYTES);
-        let frame = connection.receive_frame().await?;
+        let mut frames = Framed::new(accepted.stream, MAX_FRAME_BYTES);
+        let frame = frames.receive_frame().await?;
         let Hello { lane, peer_address } = decode_frame(&frame)?;
         if let Some(address) = peer_address.filter(|_| !self.shared.is_revoked(node)) {
             self.addresses.lock().insert(node, address);
         }
-        Ok((node, lane, connection))
-    }
-
-    async fn read_packets(&self, node: NodeId, lane: Lane, mut connection: Connection) {
-        let mut is_refused = false;
-        let error = loop {
-            match connection.receive().await {
-                // Closing with unread input would reset the connection, and the refusal could be lost.
-                Ok(_) if !is_refused && self.shared.is_revoked(node) => {
-                    is_refused = true;
-                    let _ = connection.send(&Refusal::Revoked).await;
-                }
-                Ok(_) if self.shared.is_blocked(node) => {}
-                Ok(packet) => drop(self.events.send(Event::Packet(node, packet)).await),
-                Err(error) => break error,
-            }
-        };
-        tracing::debug!(node, %error, "peer connection closed");
-        if lane == Lane::Live {
-            let _ = self.events.send(Event::Disconnected(node)).await;
-        }
+        Ok((node, lane, frames))
     }
 }

@@ -84,6 +84,7 @@ One 8-core VM, with up to five runs at once.
 | Workload | Result |
 |---|---|
 | `short-sessions.toml`, its seed and 5203 | All met: no incomplete reconnect, worst excess 15 and 18 s, amplification 0.85 down, 0.61 and 0.63 up |
+| `hard-to-reach.toml` with no cohort exempt, seeds 4104, 5201 and 5202 | All met: worst excess 4.7, 2.3 and 2.4 s, worst decision 2.9, 3.6 and 2.4 s |
 | `storm-capacity.toml` at scale 0.5, server CPU per reconnect, one run each | 6.74 ms before and 6.64 ms with the first version. Behind one shared address 10.9 ms, and 8.5 ms with `routes_by_name` on a later build |
 
 The relay's cost was not reduced.

@@ -28,6 +28,10 @@ pub fn validate_key(key: &str) -> Result<()> {
 /// Checks a user prefix, which may be empty.
 pub fn validate_prefix(prefix: &str) -> Result<()> {
     validate_size("key", prefix.len(), MAX_KEY_BYTES)?;
+    // Without a branch for each byte, so that it compiles to vector instructions.
+    if prefix.bytes().fold(true, |is_printable, byte| is_printable & (b' '..=b'~').contains(&byte)) {
+        return Ok(());
+    }
     match prefix.chars().find(|character| character.is_control()) {
         Some(character) => {
             Err(Error::InvalidInput(format!("key {prefix:?} contains the control character {character:?}")))

@@ -9,6 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Error, Position, Result,
+    encoding::append_document,
     item::{Basis, Item, PreparedWrite},
     view::{ItemView, Transaction},
 };
@@ -50,7 +51,8 @@ pub fn is_system_key(key: &str) -> bool {
 pub fn encode_value<T: SystemValue>(value: &T) -> Result<Bytes> {
     let mut bytes = Vec::with_capacity(TYPICAL_VALUE_BYTES);
     bytes.push(T::FORMAT_VERSION);
-    Ok(postcard::to_io(value, bytes)?.into())
+    append_document(&mut bytes, value)?;
+    Ok(bytes.into())
 }
 
 pub fn decode_value<T: SystemValue>(bytes: &[u8]) -> Result<T> {
@@ -86,7 +88,20 @@ pub fn read_value<T: SystemValue>(
     key: &str,
     merge: impl Fn(T, T) -> T,
 ) -> Result<Option<T>> {
-    decode_item(&view.get_item(key)?, merge)
+    with_item(view, key, |_, item| decode_item(item, merge))
+}
+
+/// Calls `read` with the item at `key`, which it does not copy if the view has it cached.
+pub(crate) fn with_item<V: ItemView + ?Sized, T>(
+    view: &mut V,
+    key: &str,
+    read: impl FnOnce(&V, &Item) -> Result<T>,
+) -> Result<T> {
+    if let Some(item) = view.find_cached_item(key) {
+        return read(view, item);
+    }
+    let item = view.get_item(key)?;
+    read(view, &item)
 }
 
 /// Replaces every live version of the system item at `key`.
@@ -99,7 +114,8 @@ pub fn delete_value(transaction: &mut (impl Transaction + ?Sized), key: &str) ->
 }
 
 fn replace_item(transaction: &mut (impl Transaction + ?Sized), key: &str, value: Option<Bytes>) -> Result<()> {
-    let basis = Basis { supersedes: transaction.get_item(key)?.get_version_ids(), read_position: 0 };
+    let supersedes = with_item(transaction, key, |_, item| Ok(item.get_version_ids()))?;
+    let basis = Basis { supersedes, read_position: 0 };
     transaction.write(PreparedWrite { key: key.to_owned(), value, basis }).map(drop)
 }
 

@@ -25,6 +25,16 @@ pub trait ItemView {
     /// Returns the live versions of `key`, tombstones included.
     fn get_item(&mut self, key: &str) -> Result<Item>;
 
+    /// Returns what [`Self::get_item`] would, if the view has that in memory.
+    fn find_cached_item(&self, _key: &str) -> Option<&Item> {
+        None
+    }
+
+    /// Returns `false` only if every system item under `prefix` is absent. It spares lookups of rare kinds of items.
+    fn may_have_items(&mut self, _prefix: &'static str) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Returns, in key order, the first `limit` items under `prefix` that are not absent and whose
     /// key is greater than `after_key`. System keys match only a system prefix.
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>>;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
-use homestate_core::{HouseholdId, record::Append};
+use homestate_core::{HouseholdId, encoding::append_document, record::Append};
 use homestate_storage::{HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, ShardPhase, Storage};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,9 @@ impl Entry {
     pub fn encode(&self) -> Bytes {
         let document = (ENTRY_FORMAT_VERSION, self);
         let byte_count = postcard::experimental::serialized_size(&document).expect("an entry is serializable");
-        postcard::to_io(&document, Vec::with_capacity(byte_count)).expect("an entry is serializable").into()
+        let mut bytes = Vec::with_capacity(byte_count);
+        append_document(&mut bytes, &document).expect("an entry is serializable");
+        bytes.into()
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Self, StateMachineError> {

@@ -112,7 +112,7 @@ impl ReadLog {
                 let mut versions = get_versions(&item.token).to_vec();
                 versions.retain(|live| live == version || get_versions(&token).contains(live));
                 let is_flagged = token.read.is_flagged && versions.len() > 1;
-                let selector = Selector::Key { key: key.clone(), versions, is_absent: false };
+                let selector = Selector::Key { key: key.clone(), versions: versions.into(), is_absent: false };
                 token.read = Read { selector, is_flagged, coverage: Coverage::AllItems };
                 self.item_tokens.insert(key.clone(), token);
             }

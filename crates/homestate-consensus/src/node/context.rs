@@ -33,7 +33,7 @@ pub(super) struct WalQueue {
 impl WalQueue {
     /// Returns the sequence number of the write that will include `operation`.
     pub fn push_operation(&mut self, operation: WalOperation) -> u64 {
-        if let WalOperation::Update { entries, .. } = &operation {
+        if let WalOperation::Update { entries, .. } | WalOperation::Append { entries, .. } = &operation {
             self.queued_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
         }
         self.operations.push(operation);

@@ -69,6 +69,12 @@ pub enum WalOperation {
     SetMap(Arc<ClusterMap>),
     /// Cluster time, in Unix milliseconds.
     SetTime(u64),
+    /// An `Update` of a stored replica in whose record only `commit_index` has changed.
+    Append {
+        shard: ShardId,
+        commit_index: u64,
+        entries: Vec<LogEntry>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -39,6 +39,8 @@ pub(super) struct Replica {
     pub leadership: Option<Box<Leadership>>,
     /// The record must be written even if `raft` has no change.
     pub needs_write: bool,
+    /// The last whole record that this instance wrote.
+    written_record: Option<ReplicaRecord>,
     pub last_write_sequence: u64,
     /// The write that holds the current term and vote.
     vote_write_sequence: u64,
@@ -87,6 +89,7 @@ impl Replica {
             election: Election::default(),
             leadership: None,
             needs_write: false,
+            written_record: None,
             last_write_sequence: 0,
             vote_write_sequence: 0,
             membership_write_sequence: 0,
@@ -270,15 +273,20 @@ impl Replica {
     }
 
     fn write_update(&mut self, entries: Vec<LogEntry>, context: &mut Context) {
-        let record = ReplicaRecord {
-            replica: self.id,
-            term: self.raft.get_term(),
-            vote: self.raft.get_vote(),
-            commit_index: self.raft.get_commit_index(),
-            truncated: self.raft.get_log().truncated,
-            membership: self.membership.clone(),
+        let (shard, commit_index) = (self.shard, self.raft.get_commit_index());
+        let (term, vote, truncated) = (self.raft.get_term(), self.raft.get_vote(), self.raft.get_log().truncated);
+        let is_unchanged = |record: &ReplicaRecord| {
+            (record.term, record.vote, record.truncated) == (term, vote, truncated)
+                && record.membership == self.membership
         };
-        let operation = WalOperation::Update { shard: self.shard, is_reset: false, record, entries };
+        let operation = if self.written_record.as_ref().is_some_and(is_unchanged) {
+            WalOperation::Append { shard, commit_index, entries }
+        } else {
+            let membership = self.membership.clone();
+            let record = ReplicaRecord { replica: self.id, term, vote, commit_index, truncated, membership };
+            self.written_record = Some(record.clone());
+            WalOperation::Update { shard, is_reset: false, record, entries }
+        };
         self.last_write_sequence = context.wal.push_operation(operation);
         if self.raft.mark_state_written() {
             self.vote_write_sequence = self.last_write_sequence;

@@ -5,14 +5,17 @@
 //! (relative to the first row's) and the superseded versions.
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::{Entry, Operation, WriteHeader, varint};
+use super::{Entry, Operation, WriteHeader, actor_index::ActorIndex, varint};
 use crate::{ActorId, DeviceId, Position, Version, system::is_system_key};
 
 const OPERATION_MASK: u8 = 0b11;
 const CONTINUES_TRANSACTION: u8 = 0b100;
+/// These hold a gate decision without a reallocation.
+const INITIAL_ROW_BYTES: usize = 120;
+const INITIAL_DETAIL_BYTES: usize = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyColumn {
@@ -21,7 +24,7 @@ pub struct KeyColumn {
     base_read_position: Position,
     base_timestamp_ms: i64,
     /// The actors of the superseded versions.
-    actors: Vec<ActorId>,
+    actors: SmallVec<[ActorId; 2]>,
     #[serde(with = "crate::shared_bytes")]
     rows: Bytes,
 }
@@ -151,7 +154,7 @@ impl<'a> KeyDecoder<'a> {
 #[derive(Debug, Default)]
 pub(super) struct KeyEncoder {
     column: KeyColumn,
-    actor_indexes: FxHashMap<ActorId, u64>,
+    actor_indexes: ActorIndex,
     rows: Vec<u8>,
     detail: Vec<u8>,
     last_flags_offset: usize,
@@ -162,6 +165,8 @@ impl KeyEncoder {
         let column = &mut self.column;
         if column.row_count == 0 {
             (column.base_read_position, column.base_timestamp_ms) = (header.read_position, header.timestamp_ms);
+            self.rows.reserve(INITIAL_ROW_BYTES);
+            self.detail.reserve(INITIAL_DETAIL_BYTES);
         }
         column.row_count += 1;
         column.has_system_key |= is_system_key(header.key);
@@ -171,11 +176,8 @@ impl KeyEncoder {
         varint::write_delta(&mut self.detail, header.read_position, column.base_read_position);
         varint::write_delta(&mut self.detail, header.timestamp_ms as u64, column.base_timestamp_ms as u64);
         for version in &header.supersedes {
-            let actor_index = *self.actor_indexes.entry(version.actor).or_insert_with(|| {
-                column.actors.push(version.actor);
-                column.actors.len() as u64 - 1
-            });
-            varint::write_unsigned(&mut self.detail, actor_index);
+            let actor_index = self.actor_indexes.get_or_insert(version.actor, || column.actors.push(version.actor));
+            varint::write_unsigned(&mut self.detail, actor_index as u64);
             varint::write_unsigned(&mut self.detail, version.sequence);
         }
 

@@ -11,6 +11,7 @@
 //! Call [`Batch::validate`] on bytes from outside. On an invalid batch the iterators end early;
 //! they never panic.
 
+mod actor_index;
 mod builder;
 mod keys;
 mod values;

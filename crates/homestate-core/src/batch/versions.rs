@@ -1,11 +1,10 @@
 //! The version column: which actor and sequence each write of a batch has.
 
-use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::{build_error, varint};
+use super::{actor_index::ActorIndex, build_error, varint};
 use crate::{ActorId, DeviceId, Result, Version, limits::MAX_MESSAGE_BYTES};
 
 /// Keeps sequences within SQLite's signed integers and far from overflow.
@@ -29,9 +28,21 @@ impl ActorRange {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VersionColumn {
     write_count: u32,
-    actors: Vec<ActorRange>,
+    actors: SmallVec<[ActorRange; 1]>,
     /// For each run of consecutive sequences: actor index, skipped sequences, length.
-    runs: Bytes,
+    #[serde(serialize_with = "serialize_runs", deserialize_with = "deserialize_runs")]
+    runs: Runs,
+}
+
+/// A record of one actor, such as a gate decision, is decoded and copied without an allocation.
+type Runs = SmallVec<[u8; 16]>;
+
+fn serialize_runs<S: Serializer>(runs: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(runs)
+}
+
+fn deserialize_runs<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Runs, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(Runs::from_slice)
 }
 
 impl VersionColumn {
@@ -127,18 +138,17 @@ impl Iterator for VersionRun {
 #[derive(Debug, Default)]
 pub(super) struct VersionEncoder {
     write_count: u32,
-    actors: Vec<ActorRange>,
-    actor_indexes: FxHashMap<ActorId, usize>,
+    actors: SmallVec<[ActorRange; 1]>,
+    actor_indexes: ActorIndex,
     /// Actor index, skipped sequences, length.
-    runs: Vec<(usize, u64, u64)>,
+    runs: SmallVec<[(usize, u64, u64); 2]>,
 }
 
 impl VersionEncoder {
     pub fn push(&mut self, version: Version, device: DeviceId) {
         let Version { actor, sequence } = version;
-        let actor_index = *self.actor_indexes.entry(actor).or_insert_with(|| {
+        let actor_index = self.actor_indexes.get_or_insert(actor, || {
             self.actors.push(ActorRange { actor, device, first_sequence: sequence, last_sequence: sequence - 1 });
-            self.actors.len() - 1
         });
         let last_sequence = std::mem::replace(&mut self.actors[actor_index].last_sequence, sequence);
         assert!(sequence > last_sequence, "version {version} follows sequence {last_sequence} in a batch");
@@ -156,7 +166,7 @@ impl VersionEncoder {
                 varint::write_unsigned(&mut runs, field);
             }
         }
-        VersionColumn { write_count: self.write_count, actors: self.actors, runs: runs.into() }
+        VersionColumn { write_count: self.write_count, actors: self.actors, runs: Runs::from_slice(&runs) }
     }
 }
 

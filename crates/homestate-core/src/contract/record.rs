@@ -4,7 +4,7 @@
 //! The authority writes the record of a gated action and the device that of a local or escrow
 //! action. Either may add an outcome later, so concurrent versions merge field by field.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt::Write};
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ use crate::{
 pub const ACTION_PREFIX: &str = "\0action/";
 /// Separates the request id from the device in a key. No request id contains it.
 const KEY_SEPARATOR: char = '\u{1}';
+/// The separator and the device.
+const KEY_SUFFIX_BYTES: usize = 17;
 const PAGE_SIZE: usize = 1024;
 
 /// The identity of an action.
@@ -43,7 +45,11 @@ impl ActionId {
     }
 
     pub fn build_key(&self, prefix: &str) -> String {
-        format!("{prefix}{}{KEY_SEPARATOR}{}", self.request_id, self.device)
+        let mut key = String::with_capacity(prefix.len() + self.request_id.len() + KEY_SUFFIX_BYTES);
+        key.extend([prefix, &self.request_id]);
+        key.push(KEY_SEPARATOR);
+        write!(key, "{}", self.device).expect("writing to a string cannot fail");
+        key
     }
 
     pub fn parse_key(key: &str) -> Option<Self> {

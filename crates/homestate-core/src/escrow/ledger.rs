@@ -258,7 +258,7 @@ impl Ledger {
 }
 
 pub(crate) fn build_budget_key(name: &str) -> String {
-    format!("{BUDGET_PREFIX}{name}")
+    [BUDGET_PREFIX, name].concat()
 }
 
 pub(super) fn build_unknown_budget_error(name: &str) -> Error {
@@ -284,8 +284,7 @@ pub(super) struct StoredLedger {
 }
 
 pub(super) fn get_stored_ledger(view: &mut dyn ItemView, name: &str) -> Result<Option<StoredLedger>> {
-    let item = view.get_item(&build_budget_key(name))?;
-    decode_ledger(view, &item)
+    system::with_item(view, &build_budget_key(name), |view, item| decode_ledger(view, item))
 }
 
 pub(super) fn list_stored_ledgers(view: &mut dyn ItemView) -> Result<Vec<StoredLedger>> {

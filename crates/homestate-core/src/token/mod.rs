@@ -6,6 +6,7 @@ mod text;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub use self::{
     point::{JournalRange, Origin, ReadPoint},
@@ -26,7 +27,7 @@ pub enum Selector {
     Key {
         key: String,
         /// The live versions read, tombstones included, in order.
-        versions: Vec<Version>,
+        versions: SmallVec<[Version; 1]>,
         is_absent: bool,
     },
     Prefix(String),
@@ -75,8 +76,8 @@ pub struct ReadToken {
 
 impl ReadToken {
     pub fn for_item(item: &Item, point: impl Into<ReadPoint>) -> Self {
-        let selector =
-            Selector::Key { key: item.key.clone(), versions: item.get_version_ids(), is_absent: item.is_absent() };
+        let versions = item.versions.iter().map(|live| live.version).collect();
+        let selector = Selector::Key { key: item.key.clone(), versions, is_absent: item.is_absent() };
         Self {
             read: Read { selector, is_flagged: item.is_conflict(), coverage: Coverage::AllItems },
             point: point.into(),
@@ -162,7 +163,8 @@ pub struct SelectorSet<'a> {
 
 impl<'a> SelectorSet<'a> {
     pub fn for_reads(reads: impl IntoIterator<Item = &'a Read>) -> Self {
-        let mut selectors = Self::default();
+        let (mut selectors, reads) = (Self::default(), reads.into_iter());
+        selectors.keys.reserve(reads.size_hint().0);
         for read in reads {
             match &read.selector {
                 Selector::Key { key, .. } => selectors.keys.extend([key.as_bytes()]),

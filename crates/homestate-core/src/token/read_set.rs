@@ -66,11 +66,14 @@ impl ReadSet {
         if self.groups.is_empty() {
             return Ok(Vec::new());
         }
-        let purge_horizon = get_purge_horizon(view)?;
+        let (purge_horizon, current) = (get_purge_horizon(view)?, view.get_knowledge()?);
         for (knowledge, reads) in &self.groups {
             let is_scannable = knowledge.cursor.position >= purge_horizon && has_seen(view, knowledge)?;
-            let changed_keys =
-                if is_scannable { find_unseen_changes(view, knowledge, reads, ignored)? } else { BTreeSet::new() };
+            let changed_keys = if is_scannable && *knowledge != current {
+                find_unseen_changes(view, knowledge, reads, ignored)?
+            } else {
+                BTreeSet::new()
+            };
             // A reupload can bring back a write that the reader had already superseded and compacted.
             let precedes_reupload = !changed_keys.is_empty() && knowledge.cursor.position < get_repair_horizon(view)?;
             for read in reads {

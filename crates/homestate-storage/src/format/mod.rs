@@ -49,7 +49,7 @@ fn strip_versioned_header<'a>(expected_version: u32, path: &Path, bytes: &'a [u8
 }
 
 pub fn append_serialized(output: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, output).expect("serializing into a vector cannot fail");
+    homestate_core::encoding::append_document(output, value).expect("serializing into a vector cannot fail");
 }
 
 /// Encodes a whole file that holds one value.

@@ -162,7 +162,7 @@ impl Table {
         match self.keys.get(&xxh3_64(key.as_bytes())) {
             Some(read) if listing.is_none_or(|listing| listing.number < read.number) => {
                 let selector =
-                    Selector::Key { key: key.to_owned(), versions: read.versions.to_vec(), is_absent: false };
+                    Selector::Key { key: key.to_owned(), versions: read.versions[..].into(), is_absent: false };
                 let point = ReadPoint::from(Knowledge { cursor: read.cursor, ..Knowledge::default() });
                 Some(ReadToken { read: Read { selector, is_flagged: false, coverage: Coverage::AllItems }, point })
             }

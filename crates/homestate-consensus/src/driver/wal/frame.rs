@@ -49,6 +49,11 @@ pub(super) enum Record {
     Map(Arc<ClusterMap>),
     /// Since format 2.
     Time(u64),
+    /// Changes the latest `Replica` record. If that was in a freed segment, a later copy has the change. Since format 2.
+    Commit {
+        shard: ShardId,
+        index: u64,
+    },
 }
 
 pub(super) fn encode_record(record: &Record, output: &mut Vec<u8>) {
@@ -65,6 +70,10 @@ pub(super) fn encode_operation(operation: &WalOperation, output: &mut Vec<u8>) {
     match *operation {
         WalOperation::Update { shard, is_reset, ref record, ref entries } => {
             encode_record(&Record::Replica { shard, is_reset, record: record.clone() }, output);
+            entries.iter().for_each(|entry| encode_entry(shard, entry, false, output));
+        }
+        WalOperation::Append { shard, commit_index, ref entries } => {
+            encode_record(&Record::Commit { shard, index: commit_index }, output);
             entries.iter().for_each(|entry| encode_entry(shard, entry, false, output));
         }
         WalOperation::Remove { shard, ref tombstone } => {

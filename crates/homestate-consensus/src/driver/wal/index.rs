@@ -62,6 +62,13 @@ impl Index {
         let (shard, truncated_index) = match record {
             Record::Map(map) => return self.map = Some((file, map)),
             Record::Time(time_ms) => return self.time_ms = Some((file, time_ms)),
+            Record::Commit { shard, index } => {
+                let state = self.shards.get_mut(&shard).and_then(|contents| contents.state.as_mut());
+                if let Some((_, Record::Replica { record, .. })) = state {
+                    record.commit_index = index;
+                }
+                return;
+            }
             Record::Entry { shard, position, is_membership, is_relocated, length } => {
                 let entries = &mut self.shards.entry(shard).or_default().entries;
                 if entries.last_key_value().is_some_and(|(last_index, _)| *last_index >= position.index) {
@@ -127,7 +134,7 @@ impl Index {
                     stored.replicas.insert(shard, StoredReplica { record, entries });
                 }
                 Record::Tombstone { tombstone, .. } => drop(stored.tombstones.insert(shard, tombstone)),
-                Record::Entry { .. } | Record::Map(_) | Record::Time(_) => {
+                Record::Entry { .. } | Record::Map(_) | Record::Time(_) | Record::Commit { .. } => {
                     unreachable!("not stored as a shard's state")
                 }
             }

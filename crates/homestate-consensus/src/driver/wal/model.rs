@@ -39,6 +39,11 @@ impl MemoryWal {
                 while log.pop_front_if(|entry| entry.position.index <= record.truncated.index).is_some() {}
                 contents.replicas.insert(shard, (record, log));
             }
+            WalOperation::Append { shard, commit_index, entries } => {
+                let record = ReplicaRecord { commit_index, ..contents.replicas[&shard].0.clone() };
+                drop(contents);
+                self.apply_operation(WalOperation::Update { shard, is_reset: false, record, entries });
+            }
             WalOperation::Remove { shard, tombstone } => {
                 contents.replicas.remove(&shard);
                 contents.tombstones.insert(shard, tombstone);

@@ -1,0 +1,46 @@
+//! Appends `postcard` documents to a buffer.
+//!
+//! Most fields are integers of a few bytes, and the library's own outputs call `memcpy` for each.
+
+use postcard::ser_flavors::Flavor;
+use serde::Serialize;
+
+/// Longer slices are copied with `memcpy`.
+const MAX_INLINE_BYTES: usize = 4;
+
+/// As [`Vec::extend_from_slice`], for slices that are mostly short.
+#[inline]
+pub fn append_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    if bytes.len() <= MAX_INLINE_BYTES {
+        bytes.iter().for_each(|byte| output.push(*byte));
+    } else {
+        output.extend_from_slice(bytes);
+    }
+}
+
+/// After an error, `output` may hold a part of the document.
+pub fn append_document(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) -> postcard::Result<()> {
+    postcard::serialize_with_flavor(value, Output(output))
+}
+
+struct Output<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Output<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        append_bytes(self.0, bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

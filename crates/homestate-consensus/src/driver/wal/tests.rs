@@ -69,7 +69,12 @@ fn generate_operation(random: &mut SmallRng, model: &StoredState) -> WalOperatio
             }
             operation
         }
-        _ => build_update(shard, first, last + 1, payloads),
+        number => match build_update(shard, first, last + 1, payloads) {
+            WalOperation::Update { entries, .. } if replica.is_some() && number % 2 == 1 => {
+                WalOperation::Append { shard, commit_index: last, entries }
+            }
+            update => update,
+        },
     }
 }
 

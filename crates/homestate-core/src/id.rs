@@ -40,6 +40,12 @@ macro_rules! implement_serde {
     };
 }
 
+/// As `{:016x}`, at a fraction of its cost. Ids are part of the keys that each gate commit builds.
+fn write_hexadecimal(formatter: &mut fmt::Formatter<'_>, number: u64) -> fmt::Result {
+    let digits: [u8; 16] = std::array::from_fn(|index| b"0123456789abcdef"[(number >> (60 - 4 * index)) as usize % 16]);
+    formatter.write_str(std::str::from_utf8(&digits).expect("the digits are ASCII"))
+}
+
 macro_rules! define_random_id {
     ($(#[$attribute:meta])* $name:ident, $description:literal) => {
         $(#[$attribute])*
@@ -48,7 +54,7 @@ macro_rules! define_random_id {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, "{:016x}", self.0)
+                write_hexadecimal(formatter, self.0)
             }
         }
 

@@ -27,7 +27,7 @@ pub use device_verifier::ExpiryClock;
 pub use dial::{HttpProxy, MAX_DIAL_DURATION, connect_tcp, parse_host};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};
-pub use homestate_core::shared_bytes;
+pub use homestate_core::{encoding, shared_bytes};
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
 pub use protocol::{Priority, Protocol};

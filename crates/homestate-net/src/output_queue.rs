@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 
-use crate::{Error, Result, input_buffer::HEADER_BYTES, shared_bytes};
+use crate::{Error, Result, encoding::append_bytes, input_buffer::HEADER_BYTES, shared_bytes};
 
 /// A shorter payload is cheaper to copy than to track.
 const MIN_SHARED_BYTES: usize = 4 << 10;
@@ -97,7 +97,7 @@ impl Flavor for &mut OutputQueue {
                 self.shared_bytes += payload.len();
                 self.shared.push_back((self.copied.len(), payload));
             }
-            None => self.copied.extend_from_slice(bytes),
+            None => append_bytes(&mut self.copied, bytes),
         }
         Ok(())
     }

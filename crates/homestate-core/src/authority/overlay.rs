@@ -101,7 +101,11 @@ impl<'a> Overlay<'a> {
     /// Returns the cache for the round that follows this one. Call it after the last write.
     pub fn take_item_cache(&mut self) -> Result<ItemCache> {
         self.item_cache.head = self.get_knowledge()?.cursor;
-        Ok(std::mem::take(&mut self.item_cache))
+        let cache = std::mem::take(&mut self.item_cache);
+        for cached in cache.iter_items() {
+            debug_assert_eq!(*cached, self.load_item(&cached.key)?, "the cached item differs from the log's");
+        }
+        Ok(cache)
     }
 
     pub fn get_head_position(&self) -> Position {
@@ -193,7 +197,7 @@ impl<'a> Overlay<'a> {
         self.seal_writes();
         if batch.keys.has_system_key() {
             for entry in find_entries(&batch.versions, &batch.keys, |key| !is_under_prefix(key, "")) {
-                self.item_cache.take_item(entry.header.key);
+                self.item_cache.forget_key(entry.header.key);
             }
         }
         self.sequences.extend(batch.versions.iter_last_versions().map(|version| (version.actor, version.sequence)));
@@ -226,11 +230,7 @@ impl<'a> Overlay<'a> {
         let version = Version { actor, sequence: self.get_highest_sequence(actor)? + 1 };
         self.sequences.insert(actor, version.sequence);
         let write = PendingWrite { version, device, operation, key, value, basis, ends_transaction: false };
-        if let Some(Item { key, mut versions }) = self.item_cache.take_item(&write.key) {
-            let position = Some(self.get_head_position() + 1);
-            write.get_header(self.now_ms).apply_to(&mut versions, position, || Ok(write.value.clone()))?;
-            self.item_cache.insert_item(Item::new(key, versions));
-        }
+        self.item_cache.apply_write(&write.get_header(self.now_ms), self.get_head_position() + 1, &write.value)?;
         self.writes.push(write);
         Ok(version)
     }
@@ -307,6 +307,20 @@ impl ItemView for Overlay<'_> {
             self.item_cache.insert_item(item.clone());
         }
         Ok(item)
+    }
+
+    fn find_cached_item(&self, key: &str) -> Option<&Item> {
+        self.item_cache.get_item(key)
+    }
+
+    fn may_have_items(&mut self, prefix: &'static str) -> Result<bool> {
+        if let Some(is_present) = self.item_cache.get_presence(prefix) {
+            debug_assert_eq!(is_present, !self.list_items(prefix, None, 1)?.is_empty(), "the cache of {prefix:?}");
+            return Ok(is_present);
+        }
+        let is_present = !self.list_items(prefix, None, 1)?.is_empty();
+        self.item_cache.set_presence(prefix, is_present);
+        Ok(is_present)
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {

@@ -51,6 +51,9 @@ fn build_key(device: DeviceId, request_hash: [u8; 8]) -> String {
 }
 
 pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Fingerprint>> {
+    if !view.may_have_items(LOST_PREFIX)? {
+        return Ok(None);
+    }
     system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |left, _| left)
 }
 

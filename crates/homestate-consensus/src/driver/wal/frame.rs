@@ -57,7 +57,7 @@ pub(super) enum Record {
 }
 
 pub(super) fn encode_record(record: &Record, output: &mut Vec<u8>) {
-    postcard::to_io(record, output).expect("records are serializable");
+    homestate_net::encoding::append_document(output, record).expect("records are serializable");
 }
 
 pub(super) fn encode_entry(shard: ShardId, entry: &LogEntry, is_relocated: bool, output: &mut Vec<u8>) {

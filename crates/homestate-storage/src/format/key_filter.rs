@@ -14,7 +14,7 @@ pub struct KeyFilter(#[serde(with = "homestate_core::shared_bytes")] Bytes);
 pub struct KeyFilterBuilder(Vec<[u8; 8]>);
 
 /// The hash is part of the file format.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct KeyHash(u64);
 
 impl KeyHash {

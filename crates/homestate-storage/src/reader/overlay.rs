@@ -1,12 +1,13 @@
 //! Finds what the unindexed tail has done to a key or to the keys under a prefix.
 //!
-//! System keys are folded into a sorted map as records arrive, because every gate commit reads
-//! some. User keys are found by scanning the key columns, until the scans have cost as much as
-//! folding them would.
+//! System keys are folded into a sorted map when a lookup needs one of the new records. A gate commit only looks up a
+//! key that no record has, which a set of hashes shows. User keys are found by scanning the key columns, until the scans
+//! have cost as much as folding them would.
 
 use std::{borrow::Cow, collections::BTreeMap, ops::Bound};
 
 use homestate_core::token::is_under_prefix;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::LogCache;
@@ -21,6 +22,7 @@ const SCAN_COST_PER_RECORD: usize = 40;
 const SCAN_COST_PER_WRITE: usize = 3;
 const FOLD_COST_PER_WRITE: usize = 400;
 const ENTRY_MEMORY_BYTES: usize = 224;
+const HASH_MEMORY_BYTES: usize = 10;
 
 /// Most keys are inline, so that a search does not miss the processor's cache at each comparison.
 type Key = SmallVec<[u8; 64]>;
@@ -34,11 +36,14 @@ pub struct Overlay {
     key_bytes: usize,
     /// The cost of the scans since `changes` was last extended.
     scan_cost: usize,
+    /// Of the system keys in the `hashed_count` records that follow those of `changes`.
+    hashes: FxHashSet<KeyHash>,
+    hashed_count: usize,
 }
 
 impl Overlay {
     pub fn get_memory_bytes(&self) -> usize {
-        self.changes.len() * ENTRY_MEMORY_BYTES + self.key_bytes
+        self.changes.len() * ENTRY_MEMORY_BYTES + self.key_bytes + self.hashes.capacity() * HASH_MEMORY_BYTES
     }
 }
 
@@ -83,11 +88,17 @@ impl LogCache {
         }
         // A scan for a page would collect most of the keys, which is as much work as folding them.
         let is_page = matches!(filter, KeyRange::Prefix { prefix, start } if prefix.is_empty() || start != prefix);
-        self.update_overlay(kind, !is_page)?;
+        let is_unchanged = match hash {
+            Some(hash) if kind == TableKind::SystemKeys => !self.may_have_unfolded_key(hash)?,
+            _ => false,
+        };
+        if !is_unchanged {
+            self.update_overlay(kind, !is_page)?;
+        }
         let files = &mut self.files;
         let cursor = IndexCursor::open(files, &self.manifest.runs, kind, caching)?;
         let overlay = if kind == TableKind::SystemKeys { &mut self.system_overlay } else { &mut self.user_overlay };
-        if overlay.record_count == self.tail.len() {
+        if is_unchanged || overlay.record_count == self.tail.len() {
             return Ok((Cow::Borrowed(&overlay.changes), cursor, files));
         }
         let folded_changes = filter.iter_matches(&overlay.changes);
@@ -103,6 +114,18 @@ impl LogCache {
         Ok((Cow::Owned(changes), cursor, files))
     }
 
+    /// Returns `false` only if no record after those of the system overlay writes the key of `hash`.
+    fn may_have_unfolded_key(&mut self, hash: KeyHash) -> Result<bool> {
+        let overlay = &mut self.system_overlay;
+        for record in &mut self.tail[overlay.record_count + overlay.hashed_count..] {
+            record.load_writes(&mut self.files, KeyKinds::System)?;
+            let writes = record.iter_writes(KeyKinds::System);
+            overlay.hashes.extend(writes.map(|(_, entry)| KeyHash::new(entry.header.key.as_bytes())));
+            overlay.hashed_count += 1;
+        }
+        Ok(overlay.hashes.contains(&hash))
+    }
+
     /// Extends the overlay of `kind` over the whole tail, unless `may_scan` and a scan is cheaper.
     fn update_overlay(&mut self, kind: TableKind, may_scan: bool) -> Result<()> {
         let is_system = kind == TableKind::SystemKeys;
@@ -116,6 +139,7 @@ impl LogCache {
             }
             overlay.scan_cost = 0;
         }
+        (overlay.hashes, overlay.hashed_count) = Default::default();
         let kinds = if is_system { KeyKinds::System } else { KeyKinds::User };
         for record in records {
             record.load_writes(&mut self.files, kinds)?;

@@ -21,6 +21,9 @@ use crate::{
 
 /// Bounds the threads that wait for the disk. Past it, tasks wait for one of them.
 const MAX_THREAD_COUNT: usize = 512;
+/// After this many short waits the alarm stays enabled during a wait. That saves two system calls each time, and an
+/// expiry in a long wait costs as much as ten.
+const MIN_SHORT_WAIT_COUNT: u32 = 64;
 const PARKED_THREAD_LIFETIME: Duration = Duration::from_secs(10);
 
 thread_local! {
@@ -39,8 +42,8 @@ struct State {
     pause_waker: Option<Waker>,
     /// When the alarm was last enabled, unless it has been disabled since.
     alarm_start_time: Option<Instant>,
-    /// Of the last wait in the reactor.
-    is_wait_long: bool,
+    /// The consecutive waits in the reactor that were too short for the alarm to expire.
+    short_wait_count: u32,
     thread_count: usize,
     /// A thread was woken or started, and has not joined yet.
     is_thread_starting: bool,
@@ -50,7 +53,7 @@ pub(crate) struct Shared {
     pub reactor: Runtime,
     state: Mutex<State>,
     parked_threads: Condvar,
-    /// Wakes the monitor. It is enabled unless a thread waits in the reactor, and a thread that progresses postpones it.
+    /// Wakes the monitor. It is enabled while tasks run, and a thread that progresses postpones it.
     alarm: Alarm,
     on_thread_start: fn(),
 }
@@ -65,7 +68,7 @@ impl Shared {
                 reactor_waker: None,
                 pause_waker: None,
                 alarm_start_time: Some(Instant::now()),
-                is_wait_long: true,
+                short_wait_count: 0,
                 thread_count: 0,
                 is_thread_starting: false,
             }),
@@ -176,12 +179,12 @@ impl Shared {
                     Self::release_reactor(state);
                 }
                 Action::WaitInReactor => {
-                    // Setting the alarm is a system call, so it stays enabled if the wait is likely to be short.
-                    if state.is_wait_long {
+                    if state.short_wait_count < MIN_SHORT_WAIT_COUNT {
                         self.disable_alarm(state);
                     }
                     MutexGuard::unlocked(state, || self.reactor.block_on(self.wait_for_task()));
-                    state.is_wait_long = now.elapsed() > STALL_TIMEOUT;
+                    let is_short = now.elapsed() <= STALL_TIMEOUT;
+                    state.short_wait_count = if is_short { state.short_wait_count.saturating_add(1) } else { 0 };
                     Self::release_reactor(state);
                 }
                 Action::Park => return,

@@ -284,7 +284,7 @@ pub(super) struct StoredLedger {
 }
 
 pub(super) fn get_stored_ledger(view: &mut dyn ItemView, name: &str) -> Result<Option<StoredLedger>> {
-    system::with_item(view, &build_budget_key(name), |view, item| decode_ledger(view, item))
+    system::with_item(view, &build_budget_key(name), decode_ledger)
 }
 
 pub(super) fn list_stored_ledgers(view: &mut dyn ItemView) -> Result<Vec<StoredLedger>> {
@@ -292,7 +292,7 @@ pub(super) fn list_stored_ledgers(view: &mut dyn ItemView) -> Result<Vec<StoredL
     items.iter().filter_map(|item| decode_ledger(view, item).transpose()).collect()
 }
 
-fn decode_ledger(view: &dyn ItemView, item: &crate::item::Item) -> Result<Option<StoredLedger>> {
+fn decode_ledger<V: ItemView + ?Sized>(view: &V, item: &crate::item::Item) -> Result<Option<StoredLedger>> {
     if let Some(value) = view.find_early_ledger(&item.key).filter(|_| !item.is_absent()) {
         return Ok(Some(StoredLedger { ledger: system::decode_value(value)?, is_forked: false }));
     }

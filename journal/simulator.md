@@ -222,3 +222,63 @@ commit on which it fails, with print statements added.
 
 Wrong guesses: 113,839 was assumed to share the cause of 31,377,151, but its seed damages no store. An earlier attempt did not
 reproduce 4,000,805 because it ran on a later commit.
+
+## Overrides, shard restores and deletions
+
+The scenario gained overrides, an operator's removal during a hold, a device's restore in the same period as the cloud's,
+restores of one shard, deleted households, and a service that repeats its writes during the hold. A restore of one shard
+or household still moves to a new cluster, with the other households' logs whole. Recreating the group in place was
+considered and not built: Raft's checker would have to forget committed entries, and `recreation.rs` tests that step.
+
+| First seed | Finding | Cause | Fix and test |
+|---|---|---|---|
+| 1,083 | `not_run`, and a refund, although the webhook was sent | **Store.** After an override the action committed again. The late report merged the first commit's `not_run` over the second's `unknown` | Two commits merge to `unknown` unless one succeeded. `lost_commit_that_never_ran_does_not_void_…` |
+| 1,714 | A webhook stayed pending forever | **Store.** Its submitter reported the commit late, from the reply, so it had no outbox entry | It becomes `unknown`. `webhook_whose_commit_only_a_reply_reports_…` |
+| 24,779 | A device's effect stayed pending forever | **Store.** Only the end of a hold ended the pending effects of reported commits | A reupload ends them too. `reported_commit_of_a_removed_device_…` |
+| 11,690 | An action waited for a removed device | **Store.** A store reported a `fresh_from` wait from before the removal | Waits omit removed devices. `reported_action_does_not_wait_…` |
+| 13,199 | P2: a completed sync lacked the cloud's writes | **Store.** A peer delivered a longer, lost log after `Hello`, and the pong compared only positions. Inferred from the history, and reproduced by the test | Only what this session has confirmed counts. `cloud_sync_does_not_complete_with_a_lost_log_…` |
+| 24,771 | A repeated put stayed beside its overwrite | **Store.** The search for it began at the last restore, and it was older. Inferred from the history | It begins at the receipt. `repeated_put_is_dropped_if_…` |
+| 427 | The same, when another store had reported the original as live | A limit: the conflict is flagged | Documented |
+| 189, 1,709 | A write was required of a store that was not awaited | **Checker.** A backup has its clock before it is restored, and a second restore may await fewer stores than the first | Both are covered |
+| 26,859, 10,546, 19,810, 2,968, 50,017,624, 50,030,198 | Second versions, second decisions and a repeated key after an override | **Checker.** The waiver was too narrow. A hold may know a decision and still lack its writes or its key | The waiver covers those |
+| 50,030,629 | A refusal changed | **Simulator.** A repaired store refused a resubmitted action itself, and was then restored, which is a documented limit | Such a backup is discarded |
+
+Damage together with a cloud restore is left out, because it fails. A repair fetches positioned rows again, so it loses those
+that the cloud has lost, and reports no loss. One store that was damaged while rewound then uploaded a sequence with a gap.
+
+### Seeded restore bugs
+
+`seeded-restore-bugs.patch` adds twelve, selected by `SEEDED_BUG`. Each ran once on drawn kinds from seed 0: 2,000 seeds on
+2067a74, and 500 on the scenario of 7f4d456. The first control failed 2 seeds for another cause, which are subtracted.
+
+| `SEEDED_BUG` | Bug | Failed before, in % | After |
+|---|---|---|---|
+| `inactive` | A store is served before its activation is archived | 0 | 27.6 |
+| `webhook` | A webhook does not wait for the archive | 0.35 | 18.2 |
+| `removal` | A removal succeeds before it is archived | 0.1 | 13.8 |
+| `gate` | The gate decides during the hold | 2.1 | 9.8 |
+| `owner` | An owner removes a device during the hold | 0.05 | 4.4 |
+| `decisions` | A store does not report a decision that it knows from a reply | 1.5 | 3.8 |
+| `fence` | A replaced cluster is accepted. Before, only the server's half of the check was removed | 0.05 | 1.8 |
+| `repetition` | Both versions of a repeated put stay | 0 | 0.8 |
+| `ledger` | The ledger is not rebuilt | 0.4 | 0.4 |
+| `copies` | A copy shares its original's activation | 0.05 | 0 |
+| `grant` | A grant does not wait for the archive | 0.1 | 0 |
+| `pending` | The end of the hold leaves effects pending. Its start and each upload still end the webhooks | 0 | 0 |
+
+Wrong guess: more restores would be enough. With `restore-cycle` alone, `owner` and `fence` stayed at the control's rate.
+What helped was checking each rule where it applies, instead of waiting for its rare consequence. `copies` and `grant` have
+no such check that works, so the tests in `restore_rules` remain their only evidence.
+
+### The stall after a node's removal, on release 0.1.0
+
+`node-replacement-0.1.0.patch` applies to 0f8d324 and changes only its simulator. After the faults it adds a node, drains and
+removes another as that release's `cluster remove-node` does, and cuts all power once the status is healthy.
+
+```sh
+git checkout 0f8d324 && git apply node-replacement-0.1.0.patch
+cargo run --release -p homestate-sim -- simulate --seed 0 --count 200
+```
+
+172 of the 200 seeds fail. In the status dumps that were read, every voter of a shard is recovering, with its last entry not
+applied. With `REMOVED_NODE_RETURNS=1` the removed node restarts too, and none fails.

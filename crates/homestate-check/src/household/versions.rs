@@ -122,7 +122,13 @@ impl<'a> VersionResolver<'a> {
         {
             return Ok(write);
         }
-        let candidates = self.by_value.get(&(key, value)).map_or(&[][..], |writes| writes);
+        let mut candidates = self.by_value.get(&(key, value)).cloned().unwrap_or_default();
+        // A delete has no value to tell it from a marker, so a second commit cannot claim one from before it.
+        candidates.retain(|&mut write| {
+            value.is_some()
+                || !household.repetitions.is_waived(write)
+                || household.get_transaction(write).start_ns <= time_ns
+        });
         let is_rejected = |write: usize| household.get_transaction(write).status == Status::Rejected;
         let unresolved =
             candidates.iter().find(|&&write| !is_rejected(write) && household.writes[write].version.is_none());

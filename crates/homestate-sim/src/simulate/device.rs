@@ -205,6 +205,10 @@ impl SimulatedDevice {
         Ok(())
     }
 
+    pub fn discard_backup_holding(&mut self, action: ActionId) {
+        self.backup.take_if(|backup| backup.held.contains_key(&action));
+    }
+
     pub fn has_backup(&self) -> bool {
         self.backup.is_some()
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context as _, Result, ensure};
 use homestate::{DeviceId, Role};
 use homestate_check::history::{ActionId, DeviceIndex, Operation};
-use homestate_core::{log::LogSource as _, request::Request, restore};
+use homestate_core::{log::LogSource as _, memory_log::MemoryLog, request::Request, restore};
 use rand::Rng as _;
 
 use super::{
@@ -45,6 +45,16 @@ pub struct Holds {
     override_request: Option<(u64, OperatorRequest)>,
     /// When each device last lost data.
     loss_times_ms: BTreeMap<(DeviceId, DataLoss), u64>,
+}
+
+/// Omits the decisions of an awaited submitter. A peer may have relayed their records without their idempotency keys.
+fn list_known_decisions(log: &mut MemoryLog) -> Result<BTreeSet<DecisionId>> {
+    let awaited = restore::get_awaited_devices(log)?.unwrap_or_default();
+    Ok(list_decisions(log)?
+        .into_iter()
+        .filter(|(_, status)| !awaited.contains(&status.device))
+        .map(|(id, _)| id)
+        .collect())
 }
 
 impl Household {
@@ -104,7 +114,7 @@ impl Household {
         for store in self.devices.iter().filter(|store| device.is_none_or(|device| store.get_id() == device)) {
             self.history.record_since(start_ns, Operation::ReportWaived { device: store.history_index });
         }
-        let known_decisions = list_decisions(cloud.cluster.reference.get_log(self.id))?.into_keys().collect();
+        let known_decisions = list_known_decisions(cloud.cluster.reference.get_log(self.id))?;
         let waiver = Waiver { known_decisions, is_held: self.is_held(cloud)? };
         self.holds.waivers.entry(cloud.cluster.generation).or_insert(waiver);
         Ok(())
@@ -119,8 +129,7 @@ impl Household {
         if let Some(waiver) = self.holds.waivers.get_mut(&generation) {
             waiver.is_held &= is_held;
             if waiver.is_held {
-                waiver.known_decisions =
-                    list_decisions(cloud.cluster.reference.get_log(self.id))?.into_keys().collect();
+                waiver.known_decisions = list_known_decisions(cloud.cluster.reference.get_log(self.id))?;
             }
         }
         self.holds.is_first_hold &= is_held;

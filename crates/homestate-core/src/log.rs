@@ -15,7 +15,9 @@ use crate::{
     wire::{CatchUpEnd, EarlyLedger, LogChunk, ReuploadActor, StagedCatchUp},
 };
 
-const SCAN_BYTES: usize = 256 << 10;
+const SCAN_STEP_BYTES: usize = 256 << 10;
+/// Bounds the time for which one scan holds a household.
+const MAX_SCAN_STEP_COUNT: usize = 16;
 
 /// An actor's highest sequence among the writes that have a position. It is never compacted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,7 +49,8 @@ pub trait LogSource: ItemView {
 
     /// Calls `visit`, in causal order, with the key of each put or delete under `prefix` that `seen` does not cover.
     /// Superseded writes may be omitted. If `visit` breaks, which it may from its call number `min_count + 1` on, returns
-    /// the knowledge that resumes at that write. The cost follows the writes up to there.
+    /// the knowledge that resumes at that write. The cost follows the writes up to there. A long scan may also stop
+    /// by itself.
     fn scan_unseen_keys(
         &mut self,
         seen: &Knowledge,
@@ -64,8 +67,8 @@ pub trait LogSource: ItemView {
             })?;
             return Ok(None);
         }
-        loop {
-            let records = self.read_records(after, SCAN_BYTES)?;
+        for _ in 0..MAX_SCAN_STEP_COUNT {
+            let records = self.read_records(after, SCAN_STEP_BYTES)?;
             let Some(last_record) = records.last() else { return Ok(None) };
             for (position, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
                 if position > after
@@ -79,6 +82,7 @@ pub trait LogSource: ItemView {
             }
             after = last_record.positions.get_last();
         }
+        Ok((after < head).then_some(Knowledge { cursor: self.get_epochs()?.get_cursor(after), ..seen.clone() }))
     }
 
     /// Returns exactly the positions of the puts and deletes that no write with a position

@@ -134,3 +134,20 @@ fn pages_of_changes_deliver_each_key_of_the_log_and_of_the_unsynced_writes() {
         check_pages(&cloud);
     }
 }
+
+#[test]
+fn a_node_scans_a_long_log_for_a_narrow_prefix_in_several_pages() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let cloud = service_api::build_client(&fixture, 0, &fixture.household);
+    let cursor = cloud.post("changes", json!({ "prefix": "item/" }))["cursor"].take();
+    let build_line = |index: usize| {
+        let value: String = (0..500).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
+        json!({ "key": format!("other/{index}"), "value": value }).to_string() + "\n"
+    };
+    laptop.run_with_input(&["import", "-"], (0..ITEM_COUNT).map(build_line).collect::<String>()).expect_json(0);
+    laptop.call(&["put", "item/last", "value"]);
+    laptop.call(&["sync"]);
+    let (pages, _) = read_change_pages(&cloud, &cursor);
+    assert!(pages.len() > 1 && pages.concat() == ["item/last"], "{pages:?}");
+}

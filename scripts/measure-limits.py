@@ -109,7 +109,8 @@ def measure_gate_during_paging(household: Household) -> str:
     def measure_gate() -> str:
         actions = [{"request_id": generate_name(), "kind": "book"} for _ in range(2000)]
         times_ms = [time_call(lambda action=action: client.post("action/submit", action=action)) for action in actions]
-        return f"p50 {statistics.median(times_ms):.1f} ms, p99 {statistics.quantiles(times_ms, n=100)[-1]:.1f} ms"
+        percentiles = statistics.quantiles(times_ms, n=100)
+        return f"p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms, longest {max(times_ms):.0f} ms"
 
     results = [f"quiet: {measure_gate()}"]
     for limit in [1000, 10_000]:

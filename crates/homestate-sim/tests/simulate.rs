@@ -16,6 +16,7 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         "checked.ledger_count",
         "checked.linearized_commit_count",
         "checked.offline_spend_count",
+        "checked.summarized_action_count",
         "cloud.damaged_file",
         "cloud.deletion",
         "cloud.directive",

@@ -8,12 +8,12 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, ActionWrite, Cause, JsonText, Outcome, Transition,
+    ActionId, ActionRecord, ActionWrite, Cause, Commit, JsonText, Outcome, Transition,
     action::{prepare_writes, validate_name},
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
-    record::apply_writes,
-    summary::update_summary,
+    record::{apply_writes, find_records},
+    summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
     version_1::hash_report,
 };
 use crate::{DeviceId, Error, Principal, Result, Role, escrow, request::Context, view::Transaction};
@@ -127,12 +127,37 @@ fn check_settlement_permission(principal: &Principal, id: &ActionId) -> Result<(
 pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let Some(record) = get_record(context.transaction, id)? else { return Ok(()) };
     update_summary(context.transaction, id, &record)?;
-    let Some(commit) = record.get_commit() else { return Ok(()) };
-    let (Some(due), Some(charge)) = (commit.find_due_credit(), &commit.charge) else { return Ok(()) };
+    match apply_credit(context, &record)? {
+        Some(credit) => apply_transition(context.transaction, id, record, credit).map(drop),
+        None => Ok(()),
+    }
+}
+
+/// As [`credit_action`], for the actions that have no item. The summaries from two logs may merge into an unsettled one.
+pub(super) fn credit_summarized_actions(context: &mut Context<'_>) -> Result<()> {
+    let mut unsettled = find_summarized_commits(context.transaction, |commit| commit.charge.is_some())?;
+    unsettled.retain(|_, record| record.get_commit().and_then(Commit::find_due_credit).is_some());
+    if !unsettled.is_empty() {
+        let stored = find_records(context.transaction, |id, _| unsettled.contains_key(&ActionHash::new(id)))?;
+        stored.iter().for_each(|(id, _)| _ = unsettled.remove(&ActionHash::new(id)));
+    }
+    for (action, mut record) in unsettled {
+        if let Some(credit) = apply_credit(context, &record)? {
+            record.decision.apply(credit)?;
+            store_summary(context.transaction, action, record)?;
+        }
+    }
+    Ok(())
+}
+
+/// Credits what is due to the ledger, and returns the transition that notes it in `record`.
+fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> Result<Option<Transition>> {
+    let Some(commit) = record.get_commit() else { return Ok(None) };
+    let (Some(due), Some(charge)) = (commit.find_due_credit(), &commit.charge) else { return Ok(None) };
     if crate::restore::get_awaited_devices(context.transaction)?.is_some() {
-        return Ok(());
+        return Ok(None);
     }
     let credit = i128::from(due) - i128::from(charge.credited);
     escrow::credit_budget(context, &charge.spend.budget, charge.funding, credit)?;
-    apply_transition(context.transaction, id, record, Transition::Credit(due)).map(drop)
+    Ok(Some(Transition::Credit(due)))
 }

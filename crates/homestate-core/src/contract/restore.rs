@@ -9,7 +9,7 @@ use super::{
     get_record,
     idempotency::build_idempotency_key,
     outbox,
-    outcome::{credit_action, record_outcome},
+    outcome::{credit_action, credit_summarized_actions, record_outcome},
     record::{apply_submitted_writes, find_records},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
@@ -51,9 +51,11 @@ pub(super) fn merge_reports(context: &mut Context<'_>) -> Result<()> {
     escrow::rebuild_ledgers(context)?;
     let reduced = find_records(context.transaction, |_, commit| {
         commit.is_void()
+            || commit.find_due_credit().is_some()
             || commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
     })?;
-    reduced.iter().try_for_each(|(id, _)| credit_action(context, id))
+    reduced.iter().try_for_each(|(id, _)| credit_action(context, id))?;
+    credit_summarized_actions(context)
 }
 
 fn has_lost_writes(transaction: &mut dyn Transaction, commit: &Commit) -> Result<bool> {

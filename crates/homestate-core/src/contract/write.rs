@@ -8,12 +8,15 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ContentHash,
     action::{compute_hash, validate_name},
-    check_write_permission,
-    summary::find_summarized_receipt,
+    check_write_permission, is_same_content,
+    summary::{
+        parse_key_hash,
+        receipts::{find_service_receipts, find_summarized_receipt, list_changed_receipts, mark_receipts_dropped},
+    },
 };
 use crate::{
     DeviceId, Error, Position, Result, Version,
-    item::{Item, PreparedWrite},
+    item::PreparedWrite,
     limits,
     request::Context,
     system,
@@ -31,16 +34,10 @@ pub struct WriteId {
 }
 
 /// The duplicate record of a transaction. It never expires.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Receipt {
     pub content_hash: ContentHash,
     pub versions: Vec<Version>,
-}
-
-impl Receipt {
-    pub fn decode(item: &Item) -> Result<Option<Self>> {
-        system::decode_item(item, |left, _| left)
-    }
 }
 
 impl system::SystemValue for Receipt {}
@@ -61,7 +58,7 @@ impl WriteId {
     ) -> Result<Vec<Version>, E> {
         let id = ActionId::new(&self.request_id, device);
         let key = format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(compute_hash(&id)?));
-        let known = match Receipt::decode(&transaction.get_item(&key)?)? {
+        let known = match system::read_value(transaction, &key, |left: Receipt, _| left)? {
             None => find_summarized_receipt(transaction, &key)?,
             stored => stored,
         };
@@ -95,39 +92,77 @@ pub(crate) fn save_writes(
 
 /// A transaction that the authority stored twice, because a restore had lost its receipt.
 pub(crate) struct RepeatedTransaction {
-    pub receipt_key: String,
-    pub uploaded_receipt: Version,
+    /// The key and the version of the original's receipt, unless that is a summary.
+    pub uploaded_receipt: Option<(String, Version)>,
+    /// The writes of the repetition follow this position.
+    pub start_position: Position,
     /// Each write's original version, and that of its repetition.
     pub version_pairs: Vec<(Version, Version)>,
 }
 
+/// A receipt of the cloud service, in an item or in a summary.
+struct StoredReceipt {
+    receipt: Receipt,
+    position: Option<Position>,
+    item: Option<(String, Version)>,
+}
+
+/// Returns the receipts whose key has `hash`, without the dropped ones.
+fn list_service_receipts(view: &mut dyn ItemView, hash: u64) -> Result<Vec<StoredReceipt>> {
+    let summarized = find_service_receipts(view, hash)?;
+    let locate_summary = |(receipt, position)| StoredReceipt { receipt, position, item: None };
+    let mut receipts: Vec<_> = summarized.stored.into_iter().map(locate_summary).collect();
+    for item in view.list_items(&format!("{RECEIPT_PREFIX}{hash:016x}"), None, 1)? {
+        for live in item.versions.iter().filter(|live| live.device == DeviceId::CLOUD) {
+            let (position, item) = (live.position, Some((item.key.clone(), live.version)));
+            let receipt = live.value.as_deref().map(system::decode_value).transpose()?;
+            receipts.extend(receipt.map(|receipt| StoredReceipt { receipt, position, item }));
+        }
+    }
+    receipts.retain(|stored| summarized.dropped.iter().all(|dropped| dropped.versions != stored.receipt.versions));
+    Ok(receipts)
+}
+
 impl WriteId {
-    /// Returns the transactions whose receipt was uploaded after `position`, and that had another by then.
-    pub(crate) fn find_repeated_transactions(
-        view: &mut dyn ItemView,
+    /// Returns the transactions whose receipt was uploaded after `position`, and that had another by then. It marks the
+    /// uploaded receipts as dropped, so no transaction is returned twice.
+    pub(crate) fn take_repeated_transactions(
+        transaction: &mut dyn Transaction,
         position: Position,
+        is_seen_by_uploader: impl Fn(Version) -> bool,
     ) -> Result<Vec<RepeatedTransaction>> {
-        let (selectors, mut uploads) =
-            (SelectorSet { prefixes: vec![RECEIPT_PREFIX], ..Default::default() }, Vec::new());
-        view.scan_changes(position, &selectors, &mut |key, version| uploads.push((key.to_owned(), version)))?;
-        let mut transactions = Vec::new();
-        for (receipt_key, uploaded_receipt) in uploads {
-            let (mut original, mut repetition) = (None, None);
-            for live in view.get_item(&receipt_key)?.versions.iter().filter(|live| live.device == DeviceId::CLOUD) {
-                let receipt = live.value.as_deref().map(system::decode_value::<Receipt>).transpose()?;
-                if live.version == uploaded_receipt {
-                    original = receipt;
-                } else if live.position <= Some(position) {
-                    repetition = receipt;
+        let selectors = SelectorSet { prefixes: vec![RECEIPT_PREFIX], ..Default::default() };
+        let mut hashes = list_changed_receipts(transaction, position)?;
+        transaction.scan_changes(position, &selectors, &mut |key, _| hashes.extend(parse_key_hash(key)))?;
+        let (mut transactions, mut dropped) = (Vec::new(), Vec::new());
+        // The upload may have made the authority rewrite the node of an earlier summary.
+        let is_earlier = |stored: &StoredReceipt| {
+            stored.position <= Some(position)
+                || !stored.receipt.versions.iter().all(|version| is_seen_by_uploader(*version))
+        };
+        for hash in hashes {
+            let (earlier, uploaded): (Vec<_>, Vec<_>) =
+                list_service_receipts(transaction, hash)?.into_iter().partition(is_earlier);
+            let Some(repetition) = earlier.last() else { continue };
+            let mut known: Vec<_> = earlier.iter().map(|stored| stored.receipt.versions.clone()).collect();
+            // Items come last, and only they need a retirement.
+            for StoredReceipt { receipt, item, .. } in uploaded.into_iter().rev() {
+                if known.contains(&receipt.versions)
+                    || !is_same_content(&receipt.content_hash, &repetition.receipt.content_hash)
+                {
+                    continue;
                 }
-            }
-            if let Some((original, repetition)) = original.zip(repetition)
-                && original.content_hash == repetition.content_hash
-            {
-                let version_pairs = original.versions.into_iter().zip(repetition.versions).collect();
-                transactions.push(RepeatedTransaction { receipt_key, uploaded_receipt, version_pairs });
+                let version_pairs: Vec<_> =
+                    receipt.versions.iter().copied().zip(repetition.receipt.versions.iter().copied()).collect();
+                // A repetition directly precedes its receipt. Where a summary's was is unknown.
+                let end_position = repetition.position.filter(|_| repetition.item.is_some()).unwrap_or(0);
+                let start_position = end_position.saturating_sub(version_pairs.len() as Position + 1);
+                transactions.push(RepeatedTransaction { uploaded_receipt: item, start_position, version_pairs });
+                known.push(receipt.versions.clone());
+                dropped.push((hash, receipt));
             }
         }
+        mark_receipts_dropped(transaction, dropped.iter().map(|(hash, receipt)| (*hash, receipt)))?;
         Ok(transactions)
     }
 }

@@ -72,7 +72,7 @@ impl Cloud {
         Self {
             now_ms,
             clock_step_ms: 0,
-            settings: HostSettings::draw(&mut random),
+            settings: HostSettings::draw(&mut random, kinds.contains(Kind::Summaries)),
             archive: kinds
                 .contains(Kind::CloudRestore)
                 .then(|| Archive::new(Reference::new(&households), now_ms, max_upload_duration_ms)),

@@ -14,6 +14,7 @@ use super::{
     kinds::Kind,
     lost_logs::{DecisionId, list_decisions},
     operator::OperatorRequest,
+    outcomes::OutcomeChecker,
 };
 
 /// A cluster's hold that may end without some report.
@@ -48,9 +49,9 @@ pub struct Holds {
 }
 
 /// Omits the decisions of an awaited submitter. A peer may have relayed their records without their idempotency keys.
-fn list_known_decisions(log: &mut MemoryLog) -> Result<BTreeSet<DecisionId>> {
+fn list_known_decisions(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<BTreeSet<DecisionId>> {
     let awaited = restore::get_awaited_devices(log)?.unwrap_or_default();
-    Ok(list_decisions(log)?
+    Ok(list_decisions(outcomes, log)?
         .into_iter()
         .filter(|(_, status)| !awaited.contains(&status.device))
         .map(|(id, _)| id)
@@ -114,7 +115,7 @@ impl Household {
         for store in self.devices.iter().filter(|store| device.is_none_or(|device| store.get_id() == device)) {
             self.history.record_since(start_ns, Operation::ReportWaived { device: store.history_index });
         }
-        let known_decisions = list_known_decisions(cloud.cluster.reference.get_log(self.id))?;
+        let known_decisions = list_known_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
         let waiver = Waiver { known_decisions, is_held: self.is_held(cloud)? };
         self.holds.waivers.entry(cloud.cluster.generation).or_insert(waiver);
         Ok(())
@@ -129,7 +130,8 @@ impl Household {
         if let Some(waiver) = self.holds.waivers.get_mut(&generation) {
             waiver.is_held &= is_held;
             if waiver.is_held {
-                waiver.known_decisions = list_known_decisions(cloud.cluster.reference.get_log(self.id))?;
+                waiver.known_decisions =
+                    list_known_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
             }
         }
         self.holds.is_first_hold &= is_held;

@@ -65,7 +65,7 @@ pub struct HostSettings {
 
 impl HostSettings {
     /// Shrinks some limits, so that a small household reaches them.
-    pub fn draw(random: &mut SmallRng) -> Self {
+    pub fn draw(random: &mut SmallRng, has_summaries: bool) -> Self {
         let production = Limits::PRODUCTION;
         let limits = Limits {
             idle_timeout_ms: choose(random, &[50, production.idle_timeout_ms]),
@@ -74,6 +74,7 @@ impl HostSettings {
             max_live_backlog_bytes: choose(random, &[200, production.max_live_backlog_bytes]),
             max_inbox_bytes: choose(random, &[1, 1_000, production.max_inbox_bytes]),
             max_live_write_count: choose(random, &[4, production.max_live_write_count]),
+            summary_age_ms: if has_summaries { choose(random, &[30, 300, 1_500]) } else { production.summary_age_ms },
             ..production
         };
         let store_idle_timeout_ms = choose(random, &[200, 2_000, DEFAULT_STORE_IDLE_TIMEOUT_MS]);
@@ -311,7 +312,8 @@ mod tests {
 
     #[test]
     fn failed_assertion_ends_the_sessions_and_calls_of_its_household_and_does_not_unwind() {
-        let (settings, household) = (HostSettings::draw(&mut SmallRng::seed_from_u64(0)), HouseholdId::default());
+        let (settings, household) =
+            (HostSettings::draw(&mut SmallRng::seed_from_u64(0), false), HouseholdId::default());
         let archive_progress = ArchiveProgress::Disabled;
         let io =
             SimulatedIo { settings: &settings, household, storage: None, shard_time_ms: Some(0), archive_progress };

@@ -313,7 +313,8 @@ impl Household {
 
     fn check_outcomes(&mut self) -> Result<()> {
         let store = &self.devices[0].store;
-        let statuses = store.list_actions()?;
+        let (statuses, summarized_count) = self.history.outcomes.list_statuses(store)?;
+        (0..summarized_count).for_each(|_| self.history.count_event("checked.summarized_action_count"));
         for status in &statuses {
             self.history.log(format_args!("{status:?}"));
             self.history.outcomes.check_final_status(status).with_context(|| {

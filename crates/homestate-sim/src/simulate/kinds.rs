@@ -51,6 +51,8 @@ pub enum Kind {
     ShardAddition,
     /// After the faults a running, dead or stolen node is replaced, and all nodes lose power as soon as that is done.
     NodeReplacement,
+    /// Duplicate records become summaries within about a second.
+    Summaries,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -84,7 +86,10 @@ impl Kinds {
             (RollingRestart, 0.08),
             (ShardAddition, 0.05),
         ];
-        Self(shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect())
+        let mut kinds: BTreeSet<_> =
+            shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect();
+        kinds.extend(random.clone().random_bool(0.25).then_some(Summaries));
+        Self(kinds)
     }
 
     pub fn contains(&self, kind: Kind) -> bool {

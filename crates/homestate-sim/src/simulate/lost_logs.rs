@@ -7,7 +7,7 @@ use homestate::action::{ActionState, ActionStatus, Outcome};
 use homestate_check::history::{ActionId, Operation};
 use homestate_core::{Position, contract, memory_log::MemoryLog};
 
-use super::{cloud::Cloud, household::Household, reference::Reference};
+use super::{cloud::Cloud, household::Household, outcomes::OutcomeChecker, reference::Reference};
 use crate::fleet::household::parse_action_id;
 
 /// The logs of one replaced cluster.
@@ -21,9 +21,10 @@ pub struct LostLogs {
 /// An action with the time and position of a decision. A second decision on the action differs in them.
 pub type DecisionId = (ActionId, Option<i64>, Option<Position>);
 
-pub fn list_decisions(log: &mut MemoryLog) -> Result<BTreeMap<DecisionId, ActionStatus>> {
-    let decided = contract::list_actions(log, None, usize::MAX)?.into_iter();
-    let decided = decided.filter(|status| status.state != ActionState::Held);
+pub fn list_decisions(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<BTreeMap<DecisionId, ActionStatus>> {
+    let mut statuses = contract::list_actions(log, None, usize::MAX)?;
+    outcomes.add_summarized(log, &mut statuses)?;
+    let decided = statuses.into_iter().filter(|status| status.state != ActionState::Held);
     let get_id =
         |status: &ActionStatus| (parse_action_id(&status.request_id), status.decided_at_ms, status.decided_at_position);
     Ok(decided.map(|status| (get_id(&status), status)).collect())
@@ -32,10 +33,10 @@ pub fn list_decisions(log: &mut MemoryLog) -> Result<BTreeMap<DecisionId, Action
 impl Household {
     /// Tells the history and the outcome checks which decisions, outcomes and refunds the restores have lost.
     pub(super) fn record_lost_records(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let final_statuses = list_decisions(cloud.cluster.reference.get_log(self.id))?;
+        let final_statuses = list_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
         for (generation, logs) in &mut cloud.lost_logs {
-            let kept = list_decisions(logs.kept.get_log(self.id))?;
-            for (id @ (action, ..), status) in list_decisions(logs.replaced.get_log(self.id))? {
+            let kept = list_decisions(&self.history.outcomes, logs.kept.get_log(self.id))?;
+            for (id @ (action, ..), status) in list_decisions(&self.history.outcomes, logs.replaced.get_log(self.id))? {
                 let kept = kept.get(&id);
                 let is_void = |status: &ActionStatus| status.outcome.is_some_and(Outcome::is_void);
                 let kept_charge = kept.map_or(status.spend.as_ref().map(|spend| spend.amount), |kept| kept.charged);

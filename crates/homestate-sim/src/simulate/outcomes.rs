@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result, ensure};
 use homestate::{
-    DeviceId,
+    DeviceId, Store,
     action::{Action, ActionState, ActionStatus, Executor, Outcome, Reason},
 };
 use homestate_check::history::{self, ActionId, Version};
+use homestate_core::{contract, view::ItemView};
 
 use super::time_lag::TimeLag;
 use crate::fleet::household::{convert_version, parse_action_id};
@@ -78,6 +79,28 @@ impl OutcomeChecker {
             write_versions: Vec::new(),
         };
         self.actions.insert(parse_action_id(&action.request_id), tracked);
+    }
+
+    /// Adds to `listed` the actions that `view` has only as summaries, which no listing shows. Returns their number.
+    pub fn add_summarized(
+        &self,
+        view: &mut dyn ItemView,
+        listed: &mut Vec<ActionStatus>,
+    ) -> homestate_core::Result<usize> {
+        let listed_ids: BTreeSet<_> = listed.iter().map(|status| parse_action_id(&status.request_id)).collect();
+        let listed_count = listed.len();
+        for (id, action) in self.actions.iter().filter(|(id, _)| !listed_ids.contains(id)) {
+            let id = contract::ActionId::new(&id.to_string(), action.device);
+            listed.extend(contract::get_record(view, &id)?.map(|record| record.get_status(&id)));
+        }
+        Ok(listed.len() - listed_count)
+    }
+
+    /// Returns every action that `store` knows, and the number of summarized ones.
+    pub fn list_statuses(&self, store: &Store) -> Result<(Vec<ActionStatus>, usize)> {
+        let mut statuses = store.list_actions()?;
+        let summarized_count = store.read(|view| Ok(self.add_summarized(view, &mut statuses)?))?;
+        Ok((statuses, summarized_count))
     }
 
     pub fn record_shard_times(&mut self, earliest_ms: i64, latest_ms: i64) {

@@ -165,7 +165,7 @@ impl Household {
 
     /// Refunds a part of a spend that the device knows, at most once per action.
     pub fn request_refund(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
-        let mut statuses = self.devices[index].store.list_actions()?;
+        let (mut statuses, _) = self.history.outcomes.list_statuses(&self.devices[index].store)?;
         statuses.retain(|status| status.state == ActionState::Committed && status.charged > Some(0));
         let Some(status) = statuses.choose(&mut self.random) else { return Ok(()) };
         let (action, amount) =

@@ -213,3 +213,30 @@ fn summaries_take_under_30_bytes_an_action() {
     world.sync(PHONE);
     (0..ACTION_COUNT).for_each(|number| assert_committed(&world.get_status(PHONE, &format!("{number:036}"))));
 }
+
+#[test]
+fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a_summary() {
+    let mut world = World::create();
+    let send_write = |world: &mut World| {
+        let write = PreparedWrite { key: "note".into(), value: Some("value".into()), basis: Default::default() };
+        world.send_as_operator(Request::WriteOnce(WriteId::new("once".into(), &()).unwrap(), vec![write])).unwrap()
+    };
+    let backup = world.log.clone();
+    send_write(&mut world);
+    world.sync(WATCH);
+    summarize_records(&mut world);
+    world.sync(LAPTOP);
+    // The phone has a later version of the node, and so uploads the receipt's summary once more.
+    world.submit_and_sync(PHONE, Action::new("timer", "timer"));
+    summarize_records(&mut world);
+    world.sync(PHONE);
+    world.restore_snapshot(backup);
+    let repeated = send_write(&mut world);
+    for index in [LAPTOP, PHONE, WATCH, LAPTOP] {
+        world.sync(index);
+        let versions = world.get_store(index).get("note").unwrap().item.get_version_ids();
+        assert_eq!(Response::Written(versions), repeated);
+    }
+    summarize_records(&mut world);
+    assert_eq!(send_write(&mut world), repeated);
+}

@@ -1,7 +1,7 @@
 //! Removes one copy of each transaction that the cloud service repeated after a restore, before a store reported the
 //! original. Refusing such requests instead would stop the service's writes for as long as a store is awaited.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Repair;
 use crate::{
@@ -19,23 +19,22 @@ pub(super) fn retire_duplicate_writes(
     restore_position: Position,
     upload_position: Position,
 ) -> Result<()> {
-    let transactions = WriteId::find_repeated_transactions(overlay, upload_position)?;
+    let transactions =
+        WriteId::take_repeated_transactions(overlay, upload_position, |version| repair.is_seen_on_device(version))?;
     if transactions.is_empty() {
         return Ok(());
     }
     let (user_keys, mut keys) = (SelectorSet { prefixes: vec![""], ..Default::default() }, BTreeMap::new());
-    // A repetition precedes its receipt, and may precede the last restore if an earlier hold was overridden.
-    let mut scan_position = restore_position.min(upload_position);
-    for RepeatedTransaction { receipt_key, version_pairs, .. } in &transactions {
-        for position in overlay.get_item(receipt_key)?.versions.iter().filter_map(|live| live.position) {
-            scan_position = scan_position.min(position.saturating_sub(version_pairs.len() as Position + 1));
-        }
-    }
+    // A repetition may precede the last restore if an earlier hold was overridden.
+    let start_positions = transactions.iter().map(|transaction| transaction.start_position);
+    let scan_position = start_positions.fold(restore_position.min(upload_position), Position::min);
+    let pairs = transactions.iter().flat_map(|transaction| &transaction.version_pairs);
+    let versions: BTreeSet<_> = pairs.flat_map(|(original, repetition)| [*original, *repetition]).collect();
     overlay.scan_changes(scan_position, &user_keys, &mut |key, version| {
-        keys.insert(version, key.to_owned());
+        keys.extend(versions.contains(&version).then(|| (version, key.to_owned())));
     })?;
-    for RepeatedTransaction { receipt_key, uploaded_receipt, version_pairs } in transactions {
-        overlay.retire(&receipt_key, uploaded_receipt)?;
+    for RepeatedTransaction { uploaded_receipt, version_pairs, .. } in transactions {
+        uploaded_receipt.into_iter().try_for_each(|(key, version)| overlay.retire(&key, version))?;
         for (original, repetition) in version_pairs {
             let Some(key) = keys.get(&original).or(keys.get(&repetition)) else { continue };
             let item = overlay.get_item(key)?;

@@ -186,6 +186,10 @@ impl Repair {
         self.actors.get(&version.actor).filter(|actor| version.sequence <= actor.sequence)
     }
 
+    pub(super) fn is_seen_on_device(&self, version: Version) -> bool {
+        self.find_seen(version).is_some()
+    }
+
     pub(super) fn is_superseded_on_device(&self, version: Version) -> bool {
         self.find_seen(version).is_some_and(|actor| !actor.live_sequences.contains(version.sequence))
     }

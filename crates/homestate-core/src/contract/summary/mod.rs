@@ -7,6 +7,7 @@
 
 mod columns;
 mod pass;
+pub(super) mod receipts;
 mod trie;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,6 @@ use sha2::{Digest, Sha256};
 pub(crate) use self::pass::SummaryPass;
 use super::{
     ActionId, ActionRecord, Cause, Commit, Consistency, ContentHash, Decision, Outcome, content_hash::shorten_hash,
-    write::Receipt,
 };
 use crate::{
     DeviceId, Result, Version,
@@ -50,7 +50,7 @@ enum Summary {
     /// By the hash in the key of its item.
     IdempotencyKey(ActionHash),
     /// By the hash in the key of its item. The versions are `count` consecutive ones that end with `last`.
-    Receipt { content_hash: ContentHash, last: Version, count: u32 },
+    Receipt { content_hash: ContentHash, last: Version, count: u32, kind: receipts::ReceiptKind },
 }
 
 impl Summary {
@@ -157,14 +157,18 @@ pub(super) fn update_summary(transaction: &mut dyn Transaction, id: &ActionId, r
     let Some(commit) = record.get_commit().filter(|commit| commit.class == Consistency::Gated) else { return Ok(()) };
     let summarized = merge_summary(transaction, id, None)?;
     if summarized.is_some_and(|known| known.get_commit().map(Commit::is_void) != Some(commit.is_void())) {
-        let hash = u64::from_be_bytes(hash_request_id(&id.request_id));
-        trie::insert_entries(transaction, vec![(hash, Summary::for_action(id.device, record.clone()))])?;
+        store_summary(transaction, ActionHash::new(id), record.clone())?;
     }
     Ok(())
 }
 
+pub(super) fn store_summary(transaction: &mut dyn Transaction, action: ActionHash, record: ActionRecord) -> Result<()> {
+    let entry = (u64::from_be_bytes(action.request_hash), Summary::for_action(action.device, record));
+    trie::insert_entries(transaction, vec![entry])
+}
+
 /// Returns the hash in the key of an idempotency key's item or of a receipt, which ends with 32 hexadecimal digits.
-fn parse_key_hash(key: &str) -> Option<u64> {
+pub(super) fn parse_key_hash(key: &str) -> Option<u64> {
     u64::from_str_radix(key.rsplit('/').next()?.get(..16)?, 16).ok()
 }
 
@@ -176,14 +180,4 @@ fn find_key_summaries(view: &mut (impl ItemView + ?Sized), key: &str) -> Result<
 pub(super) fn list_idempotency_key_holders(view: &mut dyn ItemView, key: &str) -> Result<Vec<ActionHash>> {
     let select_action = |summary| if let Summary::IdempotencyKey(action) = summary { Some(action) } else { None };
     Ok(find_key_summaries(view, key)?.into_iter().filter_map(select_action).collect())
-}
-
-/// Returns the summarized receipt whose item was at `key`.
-pub(super) fn find_summarized_receipt(view: &mut (impl ItemView + ?Sized), key: &str) -> Result<Option<Receipt>> {
-    Ok(find_key_summaries(view, key)?.into_iter().find_map(|summary| match summary {
-        Summary::Receipt { content_hash, last, count } => {
-            Some(Receipt { content_hash, versions: last.list_through(count) })
-        }
-        _ => None,
-    }))
 }

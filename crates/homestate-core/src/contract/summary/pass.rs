@@ -2,17 +2,12 @@
 
 use super::{
     ActionHash, Summary, get_summarized_record, is_settled, merge_summary, parse_key_hash,
+    receipts::ReceiptKind,
     trie::{self, Entry},
 };
 use crate::{
-    Error, Position, Result,
-    contract::{
-        ACTION_PREFIX, ActionId,
-        content_hash::shorten_hash,
-        idempotency::IDEMPOTENCY_PREFIX,
-        record::decode_entry,
-        write::{RECEIPT_PREFIX, Receipt},
-    },
+    DeviceId, Error, Position, Result,
+    contract::{ACTION_PREFIX, ActionId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX},
     item::Item,
     system,
     view::{ItemView, Transaction},
@@ -93,11 +88,11 @@ fn summarize_idempotency_key(view: &mut dyn ItemView, item: &Item) -> Result<Opt
 }
 
 fn summarize_receipt(_view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
-    let (Some(hash), Some(Receipt { content_hash, versions })) = (parse_key_hash(&item.key), Receipt::decode(item)?)
-    else {
-        return Ok(None);
-    };
-    let (last, count) = (versions.last().copied().unwrap_or_default(), versions.len() as u32);
-    let summary = Summary::Receipt { content_hash: shorten_hash(content_hash), last, count };
-    Ok((last.list_through(count) == versions).then(|| vec![(hash, summary)]))
+    let (Some(hash), mut entries) = (parse_key_hash(&item.key), Vec::new()) else { return Ok(None) };
+    for live in &item.versions {
+        let kind = if live.device == DeviceId::CLOUD { ReceiptKind::Service } else { ReceiptKind::Device };
+        let receipt = live.value.as_deref().map(system::decode_value).transpose()?;
+        entries.extend(receipt.map(|receipt| Some((hash, Summary::for_receipt(&receipt, kind)?))));
+    }
+    Ok(entries.into_iter().collect())
 }

@@ -4,7 +4,7 @@
 //! entries to its children. No node is ever deleted, and a lookup reads every node on its hash's path. So concurrent
 //! versions of a node, which a restore can leave, merge by union however differently the two logs had split it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,10 +14,11 @@ use super::{
     columns::{decode_summaries, encode_summaries},
 };
 use crate::{
-    Error, Result,
+    Error, Position, Result,
     batch::ValueColumn,
     item::Item,
     system,
+    token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
@@ -91,16 +92,26 @@ pub(super) fn find_summaries(
     view: &mut (impl ItemView + ?Sized),
     compute_hash: impl FnOnce() -> u64,
 ) -> Result<Vec<Summary>> {
+    Ok(locate_summaries(view, compute_hash)?.into_iter().map(|(summary, _)| summary).collect())
+}
+
+/// As [`find_summaries`], each with the position of the node's version that has it.
+pub(super) fn locate_summaries(
+    view: &mut (impl ItemView + ?Sized),
+    compute_hash: impl FnOnce() -> u64,
+) -> Result<Vec<(Summary, Option<Position>)>> {
     let (mut item, mut summaries) = (view.get_item(ROOT_KEY)?, Vec::new());
     if item.is_absent() {
         return Ok(summaries);
     }
     let hash = compute_hash();
     for depth in 1.. {
-        for value in item.iter_values() {
+        for (value, position) in item.versions.iter().filter_map(|live| Some((live.value.as_ref()?, live.position))) {
             let node: Node = system::decode_value(value)?;
             if node.get_hashes().binary_search(&hash.to_be_bytes()).is_ok() {
-                summaries.extend(node.decode()?.into_iter().filter(|entry| entry.0 == hash).map(|entry| entry.1));
+                summaries.extend(
+                    node.decode()?.into_iter().filter(|entry| entry.0 == hash).map(|entry| (entry.1, position)),
+                );
             }
         }
         if item.is_absent() || depth > MAX_DEPTH {
@@ -122,6 +133,20 @@ pub(super) fn visit_entries(view: &mut dyn ItemView, mut visit: impl FnMut(Entry
         let Some(last) = items.pop() else { return Ok(()) };
         after_key = Some(last.key);
     }
+}
+
+/// Calls `visit` for the entries of the nodes that have changed after `position`.
+pub(super) fn visit_changed_entries(
+    view: &mut dyn ItemView,
+    position: Position,
+    mut visit: impl FnMut(Entry),
+) -> Result<()> {
+    let (selectors, mut keys) = (SelectorSet { prefixes: vec![ROOT_KEY], ..Default::default() }, BTreeSet::new());
+    view.scan_changes(position, &selectors, &mut |key, _| _ = keys.insert(key.to_owned()))?;
+    for key in keys {
+        decode_entries(&view.get_item(&key)?)?.into_iter().for_each(&mut visit);
+    }
+    Ok(())
 }
 
 /// Adds `entries`. It empties at most one node of each depth, the largest, which bounds the size of the transaction.

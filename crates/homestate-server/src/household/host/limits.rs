@@ -31,11 +31,14 @@ pub struct Limits {
     /// A download of at most this many writes is a live push.
     pub max_live_write_count: u64,
     pub max_small_catch_up_write_count: u64,
+    /// An older duplicate record is replaced by its summary.
+    pub summary_age_ms: i64,
 }
 
 impl Limits {
     pub const PRODUCTION: Self = Self {
         idle_timeout_ms: 2_000,
+        summary_age_ms: homestate_core::authority::DEFAULT_SUMMARY_AGE_MS,
         max_deadline_wait_ms: 3_600_000,
         release_batch_delay_ms: 50,
         first_keepalive_delay_ms: 40,

@@ -67,9 +67,9 @@ impl Household {
                 ensure!(!losses.is_empty(), "the repair lost action {id}, and reported no loss");
                 self.history.count_event("device.lost_action");
                 self.build_client(cloud, index, None).resubmit_action(id)?;
-                let status = self.devices[index].store.get_action_status(&id.to_string())?;
+                let status = self.devices[index].store.get_action_status(&id.to_string());
                 // A restore would lose this refusal of the store's own, and decide the action again.
-                if status.state == Refused && status.decided_at_ms.is_none() {
+                if status.is_ok_and(|status| status.state == Refused && status.decided_at_ms.is_none()) {
                     self.devices[index].discard_backup_holding(id);
                 }
             }

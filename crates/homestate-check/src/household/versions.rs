@@ -123,11 +123,9 @@ impl<'a> VersionResolver<'a> {
             return Ok(write);
         }
         let mut candidates = self.by_value.get(&(key, value)).cloned().unwrap_or_default();
-        // A delete has no value to tell it from a marker, so a second commit cannot claim one from before it.
+        // A delete has no value to tell it from a marker, so a second commit claims none that may be one.
         candidates.retain(|&mut write| {
-            value.is_some()
-                || !household.repetitions.is_waived(write)
-                || household.get_transaction(write).start_ns <= time_ns
+            value.is_some() || !household.repetitions.is_waived(write) || !household.may_have_marker(key)
         });
         let is_rejected = |write: usize| household.get_transaction(write).status == Status::Rejected;
         let unresolved =

@@ -1,8 +1,18 @@
 //! The stream against another TLS client: key updates, closing and damaged input.
 
+#![allow(deprecated, reason = "the product uses the provider of ring too")]
+
 use std::{io::ErrorKind, sync::Arc};
 
 use homestate_net::*;
+use rustls::{
+    ClientConfig, RootCertStore, SupportedCipherSuite,
+    crypto::{
+        CryptoProvider,
+        ring::{cipher_suite, default_provider},
+    },
+    pki_types::{CertificateDer, pem::PemObject},
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
 type Client = tokio_rustls::client::TlsStream<DuplexStream>;
@@ -15,8 +25,16 @@ fn create_node() -> (CertificateAuthority, Acceptor) {
 
 /// The client sends records of 32 bytes, so each handshake message spans several.
 async fn connect_client() -> (Client, TlsStream<DuplexStream>) {
+    connect_with_suite(cipher_suite::TLS13_AES_128_GCM_SHA256).await
+}
+
+async fn connect_with_suite(suite: SupportedCipherSuite) -> (Client, TlsStream<DuplexStream>) {
     let ((authority, acceptor), (client, server)) = (create_node(), tokio::io::duplex(64 << 10));
-    let mut config = build_https_client_config(Some(authority.certificate_pem())).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.certificate_pem().as_bytes()).unwrap()).unwrap();
+    let provider = Arc::new(CryptoProvider { cipher_suites: vec![suite], ..default_provider() });
+    let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(&[&rustls::version::TLS13]);
+    let mut config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
     config.alpn_protocols = vec![format!("homestate-enroll/{}", Protocol::Enroll.get_versions().end()).into_bytes()];
     config.max_fragment_size = Some(32);
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
@@ -43,6 +61,16 @@ async fn data_flows_across_key_updates_and_after_the_client_has_closed() {
     client.read_to_end(&mut rest).await.unwrap();
     assert_eq!(rest, b"last");
     assert_eq!(server.write(b"late").await.unwrap_err().kind(), ErrorKind::BrokenPipe);
+}
+
+#[tokio::test]
+async fn a_client_that_offers_only_chacha20_exchanges_data() {
+    let (mut client, mut server) = connect_with_suite(cipher_suite::TLS13_CHACHA20_POLY1305_SHA256).await;
+    client.get_mut().1.refresh_traffic_keys().unwrap();
+    client.write_u64(1).await.unwrap();
+    assert_eq!(server.read_u64().await.unwrap(), 1);
+    server.write_u64(2).await.unwrap();
+    assert_eq!(client.read_u64().await.unwrap(), 2);
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ const RECORD_GROWTH_DIVISOR: usize = 8;
 /// An input that fits one record may be a slow link's whole window of fragments. In one record they would all be
 /// acknowledged at once, and the link would then be idle for a round trip. So it is split into this many.
 const SMALL_INPUT_RECORD_COUNT: usize = 4;
-/// A reader with a smaller buffer gets a copy, from a read of this size.
+/// A reader whose buffer has fewer initialized bytes gets a copy, from a read of this size.
 const MIN_READ_BYTES: usize = 64 << 10;
 /// This much unsent output, such as a session ticket, goes into one system call with the next write.
 const MAX_COMBINED_OUTPUT_BYTES: usize = 4 << 10;
@@ -173,12 +173,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for TlsStream<S> {
             if this.session.is_peer_closed {
                 return Poll::Ready(Ok(()));
             }
-            if target.remaining() < MIN_READ_BYTES {
+            let (filled_bytes, initialized_bytes) = (target.filled().len(), target.initialized().len());
+            if initialized_bytes - filled_bytes < MIN_READ_BYTES {
                 this.plaintext = ready!(with_thread_buffer(|buffer| {
                     let buffer = &mut buffer[..MIN_READ_BYTES];
                     this.poll_records(context, buffer).map_ok(|byte_count| buffer[..byte_count].into())
                 }))?;
-            } else if let byte_count @ 1.. = ready!(this.poll_records(context, target.initialize_unfilled()))? {
+            } else if let byte_count @ 1.. =
+                ready!(this.poll_records(context, &mut target.initialized_mut()[filled_bytes..]))?
+            {
                 target.advance(byte_count);
                 return Poll::Ready(Ok(()));
             }
@@ -250,9 +253,11 @@ impl<S> fmt::Debug for TlsStream<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::ErrorKind;
+
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-    use super::TlsStream;
+    use super::{super::cipher::OVERHEAD_BYTES, TlsStream};
     use crate::{Acceptor, CertificateAuthority, Connector, Protocol};
 
     async fn connect_pair(pipe_bytes: usize) -> (TlsStream<DuplexStream>, TlsStream<DuplexStream>) {
@@ -277,6 +282,47 @@ mod tests {
             receiver.read_exact(&mut actual).await.unwrap();
             assert!(actual == expected && !sender.session.sending.is_exhausted());
             streams.reverse();
+        }
+    }
+
+    #[tokio::test]
+    async fn an_invalid_sequence_of_authentic_records_ends_the_connection_after_the_data_before_it() {
+        use rustls::ContentType::{Alert, ApplicationData, ChangeCipherSpec, Handshake, Unknown};
+        let cases: [&[(_, &[u8])]; 10] = [
+            &[(ChangeCipherSpec, &[1])],
+            &[(Unknown(0), &[0, 0])],
+            &[(Alert, &[2])],
+            &[(Alert, &[2, 40])],
+            &[(Handshake, &[])],
+            &[(Handshake, &[24, 0, 0, 1, 2])],
+            &[(Handshake, &[24, 0, 0, 1, 0, 24])],
+            &[(Handshake, &[24, 0]), (ApplicationData, &[1])],
+            &[(Handshake, &[4, 255, 0, 0])],
+            &[(Handshake, &[4, 0, 0, 0])],
+        ];
+        for records in cases {
+            let (mut client, mut server) = connect_pair(1 << 20).await;
+            for (content_type, content) in [&[(ApplicationData, &[][..]), (ApplicationData, &[7])], records].concat() {
+                let mut record = vec![0; content.len() + OVERHEAD_BYTES];
+                client.session.sending.seal_record(content_type, content, &mut record);
+                client.stream.write_all(&record).await.unwrap();
+            }
+            client.write_u8(8).await.unwrap();
+            assert_eq!(server.read_u8().await.unwrap(), 7);
+            assert_eq!(server.read_u8().await.unwrap_err().kind(), ErrorKind::InvalidData, "{records:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_replayed_or_oversized_record_is_refused() {
+        let mut record = [0; 1 + OVERHEAD_BYTES];
+        for is_replayed in [true, false] {
+            let (mut client, mut server) = connect_pair(1 << 20).await;
+            client.session.sending.seal_record(rustls::ContentType::ApplicationData, &[7], &mut record);
+            let following = if is_replayed { &record[..] } else { &[23, 3, 3, 255, 255] };
+            client.stream.write_all(&[&record, following].concat()).await.unwrap();
+            assert_eq!(server.read_u8().await.unwrap(), 7);
+            assert_eq!(server.read_u8().await.unwrap_err().kind(), ErrorKind::InvalidData);
         }
     }
 

@@ -22,6 +22,9 @@ boundaries, so `ChunkWriter` drops the boundary of an assigned write inside an o
 a protocol violation, in 1 of 500 simulator seeds. It is a takeover, as between any two senders that stage at once: nothing
 becomes visible, and the next session restarts the catch-up.
 
+**Also missed:** the required writes are a document, which a repair keeps while it drops the staged catch-up. The next
+catch-up inherited them and failed once at its end (seed 50009334). A new catch-up now starts with none.
+
 **What still reaches a new device.** A pending put that *another* device superseded: if the authority finds that device
 removed, it keeps the put's value beside its write, and the new device may be the first to upload both. Losing a value is
 worse than keeping it. Also whatever lies beyond the first 8 MiB of live pending writes, because the receiver has to upload

@@ -73,7 +73,12 @@ impl LogSource for StoreTransaction<'_> {
     }
 
     fn get_required_writes(&mut self) -> core::Result<VersionVector> {
-        Ok(self.read_required_writes()?.visible)
+        // A repair may have lost some.
+        let limit_version = |Version { actor, sequence }| Version {
+            actor,
+            sequence: sequence.min(self.state.unpositioned.get_sequence(actor)),
+        };
+        Ok(self.read_required_writes()?.visible.iter().map(limit_version).filter(|held| held.sequence > 0).collect())
     }
 
     fn plan_withholding(&mut self, held: &VersionVector) -> core::Result<Withholding> {
@@ -172,8 +177,11 @@ impl Replica for StoreTransaction<'_> {
             if chunk.through.position > start {
                 ChunkWriter::store_chunk(this, chunk, start)?;
             }
+            // A repair keeps the document, but not the catch-up that it describes.
+            let mut required_writes = this.get_staged_required_writes()?;
+            required_writes.extend(chunk.required_writes.iter());
             this.state.staged = Some(staged);
-            this.update_required_writes(|required| required.staged.extend(chunk.required_writes.iter()))
+            this.update_required_writes(|required| required.staged = required_writes)
         })?)
     }
 

@@ -162,6 +162,19 @@ fn a_cloud_session_that_a_withholding_peer_overtakes_shows_nothing_and_the_next_
 }
 
 #[test]
+fn a_repair_forgets_the_required_writes_of_the_catch_up_that_it_drops() {
+    let mut network = Network::new(2);
+    network.stores[LAPTOP].put("note/0", "superseded in the cloud too").unwrap();
+    supersede_offline(&mut network, 40);
+    stage_peer_chunk(&mut network);
+    let options = network.build_options();
+    let salvaged = network.stores[PHONE].salvage_to_memory(&options, |_| {}).unwrap();
+    network.replace_store(PHONE, salvaged);
+    network.sync_cloud(PHONE);
+    assert_eq!(list_values(&network.stores[PHONE]).len(), 40);
+}
+
+#[test]
 fn the_cloud_restarts_a_catch_up_from_which_a_peer_withheld_live_values() {
     let mut network = Network::new(2);
     supersede_offline(&mut network, 40);

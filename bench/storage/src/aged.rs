@@ -5,6 +5,7 @@
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use homestate_core::record::Append;
 use homestate_storage::Storage;
 use rand::seq::SliceRandom;
 
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Uploads of 1,000 writes a week, of which 30% insert, 20% delete and 50% update.
     #[arg(long, default_value_t = 10)]
     upload_count: usize,
+    /// Makes each of those writes a record of its own, as from a device that is online.
+    #[arg(long)]
+    live: bool,
 }
 
 /// Prints the cost of `operation` for each of `household_count` households.
@@ -41,19 +45,31 @@ fn measure_step(name: &str, household_count: u64, operation: impl FnOnce() -> Re
     Ok(())
 }
 
-pub fn run_benchmark(&Arguments { household_count, item_count, week_count, upload_count }: &Arguments) -> Result<()> {
+fn copy_shard(source: &Storage) -> Result<()> {
+    let (directory, export) = (tempfile::tempdir()?, source.export_shard(0)?);
+    let mut import = open_storage(directory.path())?.import_shard(0);
+    while import.get_offset() < export.get_length() {
+        import.write_chunk(import.get_offset(), &export.read_chunk(import.get_offset(), 256 << 10)?)?;
+    }
+    Ok(import.finish().map(drop)?)
+}
+
+pub fn run_benchmark(
+    &Arguments { household_count, item_count, week_count, upload_count, live }: &Arguments,
+) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let mut storage = open_storage(directory.path())?;
     let (mut generator, mut class) = (Generator::new(0), ItemClass::new("memory", 246, 0.42, 0.3, 0.2));
-    let apply_upload = |storage: &mut Storage, generator: &mut Generator| {
-        let append = generator.finish_append();
-        (0..household_count).try_for_each(|household| Engine::apply(storage, household, append.clone()))?;
+    let apply_upload = |storage: &mut Storage, appends: &[Append]| {
+        for household in 0..household_count {
+            appends.iter().try_for_each(|append| Engine::apply(storage, household, append.clone()))?;
+        }
         storage.settle()
     };
     let erase_all = |storage: &mut Storage| (0..household_count).try_for_each(|index| storage.erase_superseded(index));
     while class.items.len() < item_count {
         (0..UPLOAD_WRITE_COUNT).for_each(|_| generator.push_insert(&mut class));
-        apply_upload(&mut storage, &mut generator)?;
+        apply_upload(&mut storage, &[generator.finish_append()])?;
     }
     // Otherwise the oldest records would hold all the popular items.
     class.items.shuffle(&mut generator.rng);
@@ -66,12 +82,23 @@ pub fn run_benchmark(&Arguments { household_count, item_count, week_count, uploa
         if week == week_count {
             println!("stored {} KB", get_directory_bytes(directory.path())? / household_count / 1000);
         }
-        for _ in 0..upload_count {
+        let record_write_count = if live { 1 } else { UPLOAD_WRITE_COUNT };
+        let mut generate_upload = || {
             generator.start_actor();
-            (0..UPLOAD_WRITE_COUNT).for_each(|_| generator.push_random_write(&mut class));
-            apply_upload(&mut storage, &mut generator)?;
+            let generate_append = |_| {
+                (0..record_write_count).for_each(|_| generator.push_random_write(&mut class));
+                generator.finish_append()
+            };
+            (0..UPLOAD_WRITE_COUNT / record_write_count).map(generate_append).collect::<Vec<_>>()
+        };
+        let uploads: Vec<_> = (0..upload_count).map(|_| generate_upload()).collect();
+        let mut apply_all = || uploads.iter().try_for_each(|appends| apply_upload(&mut storage, appends));
+        match week == week_count {
+            true => measure_step(&format!("writes and indexing {week}"), household_count, apply_all)?,
+            false => apply_all()?,
         }
     }
+    measure_step("copy to another replica, without the network", household_count, || copy_shard(&storage))?;
     drop(storage);
 
     let read_cold = |name: &str, read: &dyn Fn(&mut Storage, u64) -> Result<()>| {

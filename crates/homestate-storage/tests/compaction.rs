@@ -214,6 +214,30 @@ fn user_keys_are_indexed_only_after_a_read_or_beyond_eight_tails() {
 }
 
 #[test]
+fn tiny_records_are_merged_without_indexing_their_user_keys() {
+    let options = StorageOptions { max_tail_records: 64, ..build_manual_options() };
+    let (fixture, mut expected) = (Fixture::new(options), MemoryLog::default());
+    let keys: Vec<_> =
+        (0..192).map(|number| format!("{}{}/suffix", if number % 20 == 0 { "\0" } else { "" }, number % 170)).collect();
+    for (index, key) in (0..).zip(&keys) {
+        let append = build_append(
+            &mut expected,
+            1 + index / 50,
+            &[vec![Write { actor: index % 3, ..Write::put(key, "value") }]],
+        );
+        expected.apply(&append).unwrap();
+        fixture.apply_append(HOUSEHOLD, append);
+        fixture.storage.run_maintenance().unwrap();
+    }
+    let mut paths = list_files(fixture.directory.path());
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "index"));
+    assert!(paths.iter().all(|path| !fs::read(path).unwrap().windows(8).any(|run| run == b"1/suffix")));
+    let household = fixture.get_household();
+    assert!(household.lock().unwrap().read_records(0, usize::MAX).unwrap().len() < 10);
+    assert_logs_match(&mut household.lock().unwrap(), &mut expected, &keys);
+}
+
+#[test]
 fn overwrites_that_nothing_reads_are_compacted() {
     let (fixture, mut expected) = (Fixture::new(build_manual_options()), MemoryLog::default());
     for seed in 0..12 {

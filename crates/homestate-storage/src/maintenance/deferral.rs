@@ -4,22 +4,38 @@
 //! positions or of the surplus tombstones needs the result, and a compaction. So a replica on which none of these is
 //! due indexes only the actors and the system keys, which are what the gate reads.
 
-use super::policy::{MAX_SUPERSEDED_SHARE, get_allowed_bytes};
+use roaring::RoaringTreemap;
+
+use super::{
+    compaction::compact_segments,
+    policy::{MAX_SUPERSEDED_SHARE, get_allowed_bytes, is_fragmented},
+};
 use crate::{
     Result, StorageOptions,
-    format::{file::FileSet, lazy_record::LazyRecord, manifest::Deferred},
+    format::{
+        FILE_HEADER_BYTES,
+        catalog::{LogState, TailFile},
+        compression::Compression,
+        file::FileSet,
+        frame_reader::FrameReader,
+        lazy_record::LazyRecord,
+        manifest::{Deferred, Segment},
+    },
     reader::LogCache,
 };
 
 /// The deferred writes and bytes are bounded by this many tails, because the first read of a user key scans them.
 const MAX_DEFERRED_TAIL_COUNT: u64 = 8;
+/// Each is a file.
+const MAX_DEFERRED_SEGMENT_COUNT: usize = 32;
 
 /// Returns the deferred part of the manifest with the tail added, or `None` if the user keys must be indexed now.
-pub fn defer_tail(cache: &mut LogCache, options: &StorageOptions) -> Result<Option<Deferred>> {
+pub fn defer_tail(cache: &mut LogCache, log: &LogState, options: &StorageOptions) -> Result<Option<Deferred>> {
     let LogCache { manifest, tail, files, .. } = cache;
     let (indexed_segments, deferred_segments) = manifest.split_segments();
-    let record_count = deferred_segments.iter().map(|segment| segment.record_count).sum::<u64>() + tail.len() as u64;
-    if record_count >= options.max_tail_records {
+    let tail_count = if is_tail_fragmented(log, options) { 0 } else { tail.len() as u64 };
+    let record_count = deferred_segments.iter().map(|segment| segment.record_count).sum::<u64>() + tail_count;
+    if record_count >= options.max_tail_records || deferred_segments.len() >= MAX_DEFERRED_SEGMENT_COUNT {
         return Ok(None);
     }
     let indexed_live_bytes: u64 = indexed_segments.iter().map(|segment| segment.live_bytes).sum();
@@ -37,6 +53,25 @@ pub fn defer_tail(cache: &mut LogCache, options: &StorageOptions) -> Result<Opti
     let may_need_purge = manifest.tombstone_count + deferred.delete_count
         > options.retained_tombstone_count.min(options.max_tombstone_count);
     Ok((is_bounded && !may_need_compaction && !may_need_purge).then_some(deferred))
+}
+
+fn is_tail_fragmented(log: &LogState, options: &StorageOptions) -> bool {
+    is_fragmented(log.get_tail_frame_count(), log.get_tail_bytes(), options)
+}
+
+/// Rewrites a tail of tiny records as a file of larger ones, which drops no write and so needs no index. Returns `log`
+/// with that file as its tail, which `cache` then has too, or `None` if the tail stays as it is.
+pub fn merge_tiny_records(cache: &mut LogCache, log: &LogState, options: &StorageOptions) -> Result<Option<LogState>> {
+    let Some(first) = cache.tail.first().filter(|_| is_tail_fragmented(log, options)) else { return Ok(None) };
+    let mut positions = RoaringTreemap::new();
+    positions.insert_range(first.positions.get_first()..=log.head.position);
+    let segments: Vec<_> = log.iter_tail_files().map(Segment::new).collect();
+    let compaction = compact_segments(&mut cache.files, &segments, &positions, options, Compression::Disabled)?;
+    let Segment { file, record_count, .. } = compaction.segment.expect("every write is retained");
+    cache.tail =
+        FrameReader::new(file.id, FILE_HEADER_BYTES..file.length).with_full_read().read_records(&mut cache.files)?;
+    let write_count = log.tail.iter().map(|tail| tail.write_count).sum();
+    Ok(Some(LogState { tail: [TailFile { file, frame_count: record_count, write_count }].into(), ..log.clone() }))
 }
 
 /// The size of a superseded write is unknown without a lookup. It is taken to be at least that of an average item, and

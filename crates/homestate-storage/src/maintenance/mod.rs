@@ -82,11 +82,14 @@ impl Node {
         let mut cache = LogCache::load(directory, log)?;
         if !household.are_user_keys_read.swap(false, Relaxed)
             && job == Job::Index
-            && let Some(deferred) = deferral::defer_tail(&mut cache, &self.options)?
+            && let Some(deferred) = deferral::defer_tail(&mut cache, log, &self.options)?
         {
-            let manifest = indexing::index_system_keys(&mut cache, log, &self.options, deferred)?;
-            let new_file = manifest.runs.last().map(|run| run.file);
-            return self.install_manifest(household, &manifest, new_file.as_slice(), log.tail.len());
+            let merged = deferral::merge_tiny_records(&mut cache, log, &self.options)?;
+            let manifest =
+                indexing::index_system_keys(&mut cache, merged.as_ref().unwrap_or(log), &self.options, deferred)?;
+            let new_files =
+                merged.iter().flat_map(LogState::iter_tail_files).chain(manifest.runs.last().map(|run| run.file));
+            return self.install_manifest(household, &manifest, &new_files.collect::<Vec<_>>(), log.tail.len());
         }
         let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
         let mut files = cache.files;

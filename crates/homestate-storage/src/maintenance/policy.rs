@@ -49,15 +49,18 @@ fn has_reached_tail_limit(log: &LogState, options: &StorageOptions, factor: u64)
         || superseded_bytes >= max_bytes * factor
 }
 
+/// Reports whether `record_count` records in `byte_count` bytes are many and tiny.
+pub fn is_fragmented(record_count: u64, byte_count: u64, options: &StorageOptions) -> bool {
+    record_count >= (options.max_tail_records / 4).max(1) && byte_count / record_count < options.record_bytes as u64 / 8
+}
+
 /// Returns the ranges of segments to rewrite, in order. Each is one step of bounded size.
 pub fn select_segments(manifest: &Manifest, options: &StorageOptions, erases_all: bool) -> Vec<Range<usize>> {
     let segments = &manifest.segments;
     let mut is_selected: Vec<bool> = segments
         .iter()
         .map(|segment| {
-            let is_fragmented = segment.record_count >= options.max_tail_records / 4
-                && segment.file.length / segment.record_count < options.record_bytes as u64 / 8;
-            is_fragmented
+            is_fragmented(segment.record_count, segment.file.length, options)
                 || segment.get_superseded_share() > MAX_SUPERSEDED_SHARE
                 || (erases_all && segment.live_bytes < segment.raw_bytes)
         })

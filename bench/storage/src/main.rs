@@ -14,6 +14,14 @@ mod year;
 use clap::Parser;
 
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    variant: engines::Variant,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Storage's share of a heavy reconnect, cold, on this engine or another.
     Reconnect(reconnect::Arguments),
@@ -32,7 +40,9 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
-    match Command::parse() {
+    let Arguments { command, variant } = Arguments::parse();
+    engines::VARIANT.get_or_init(|| variant);
+    match command {
         Command::Reconnect(arguments) => reconnect::run_benchmark(&arguments),
         Command::Aged(arguments) => aged::run_benchmark(&arguments),
         Command::Checkpoint => checkpoint::run_benchmark(),

@@ -41,7 +41,7 @@ pub struct ShardExport {
     node: Arc<Node>,
     applied_index: u64,
     households: Vec<PinnedFiles>,
-    /// Each household is verified when the stream reaches it, so that its files are read from the disk once.
+    /// Each household is verified when the stream reaches it, so that no step reads the whole shard.
     verified_count: Cell<usize>,
     header: Bytes,
     /// For each file: the stream offset of its end, its household's index, and its extent.

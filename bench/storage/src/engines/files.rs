@@ -1,6 +1,9 @@
 //! The product's engine, with its background work run on the calling thread.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+};
 
 use anyhow::{Context, Result, ensure};
 use homestate_core::{
@@ -10,12 +13,34 @@ use homestate_core::{
     token::SelectorSet,
     view::ItemView,
 };
+use homestate_fs::SystemFileSystem;
 use homestate_storage::{HouseholdHandle, Storage, StorageOptions};
 
 use super::{CACHE_BYTES, Engine};
 
+/// Options of the product's engine, for comparing designs.
+#[derive(clap::Args)]
+pub struct Variant {
+    #[arg(long, global = true)]
+    without_direct_io: bool,
+    /// The uncompressed size of compacted records.
+    #[arg(long, global = true, default_value_t = StorageOptions::default().record_bytes)]
+    record_bytes: usize,
+}
+
+pub static VARIANT: OnceLock<Variant> = OnceLock::new();
+
 pub fn open_storage(directory: &Path) -> Result<Storage> {
-    let options = StorageOptions { checkpoint_interval: None, cache_bytes: CACHE_BYTES, ..StorageOptions::default() };
+    let &Variant { without_direct_io, record_bytes } = VARIANT.get().context("the arguments are not parsed")?;
+    let file_system =
+        if without_direct_io { SystemFileSystem::without_direct_io() } else { SystemFileSystem::default() };
+    let options = StorageOptions {
+        checkpoint_interval: None,
+        cache_bytes: CACHE_BYTES,
+        record_bytes,
+        file_system: Arc::new(file_system),
+        ..StorageOptions::default()
+    };
     Ok(Storage::open(directory, options)?)
 }
 

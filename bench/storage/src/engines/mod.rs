@@ -14,7 +14,7 @@ use homestate_core::{
     token::SelectorSet,
 };
 
-pub use self::files::{build_household_id, open_storage};
+pub use self::files::{VARIANT, Variant, build_household_id, open_storage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum EngineKind {

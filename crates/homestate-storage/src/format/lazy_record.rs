@@ -128,6 +128,11 @@ impl LazyRecord {
         Ok(())
     }
 
+    pub fn locate_unloaded_keys(&self) -> Option<(FileId, std::ops::Range<u64>)> {
+        let location = self.location.filter(|_| self.keys.is_none())?;
+        Some((location.file, location.keys.offset..location.values.offset))
+    }
+
     pub fn has_summary(&self) -> bool {
         self.user_keys.is_some()
     }

@@ -29,6 +29,7 @@ impl LogCache {
     /// before and after the tail. Returns the live positions after the tail.
     pub fn resolve_tail(&mut self, mut visit: impl FnMut(&str, &[StoredVersion], Versions)) -> Result<RoaringTreemap> {
         self.load_deferred_records()?;
+        self.load_tail_keys()?;
         let (mut removed_positions, mut added_positions) = (Vec::new(), Vec::new());
         self.resolve_keys(KeyKinds::All, |key, old_versions, new_versions| {
             removed_positions.extend(old_versions.iter().map(|stored| stored.position));

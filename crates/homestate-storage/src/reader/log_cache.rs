@@ -240,6 +240,7 @@ impl LogCache {
     }
 
     pub fn load_tail_keys(&mut self) -> Result<()> {
+        self.files.prefetch_ranges(&Vec::from_iter(self.tail.iter().filter_map(LazyRecord::locate_unloaded_keys)))?;
         self.tail.iter_mut().try_for_each(|record| record.load_keys(&mut self.files).map(drop))
     }
 

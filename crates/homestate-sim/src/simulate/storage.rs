@@ -22,6 +22,7 @@ pub fn draw_storage_options(random: &mut SmallRng) -> StorageOptions {
         checkpoint_interval: None,
         cache_bytes: choose(random, &[2_000, production.cache_bytes, production.cache_bytes]),
         max_tail_writes: choose(random, &[16, 64, production.max_tail_writes]),
+        max_tail_records: choose(random, &[8, 32, production.max_tail_records]),
         segment_bytes: choose(random, &[8 << 10, production.segment_bytes]),
         record_bytes: choose(random, &[100, production.record_bytes]),
         block_bytes: choose(random, &[100, production.block_bytes]),

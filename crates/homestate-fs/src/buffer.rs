@@ -4,9 +4,6 @@ use std::ops::{Deref, DerefMut};
 
 /// Direct I/O needs its address, offset and length to be multiples of this.
 pub const PAGE_BYTES: usize = 4 << 10;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A smaller buffer has no huge pages.
-const MIN_HUGE_BYTES: usize = 128 << 10;
 const MAX_RETAINED_BYTES: usize = 4 << 20;
 
 /// Bytes that start at a multiple of [`PAGE_BYTES`] in memory.
@@ -15,16 +12,9 @@ pub struct AlignedBuffer {
     /// Padding up to `start`, and then the contents.
     storage: Vec<u8>,
     start: usize,
-    has_huge_pages: bool,
 }
 
 impl AlignedBuffer {
-    /// The kernel then pins one page for a large write and not hundreds. Clearing that page costs as much as many
-    /// writes save, so the buffer must be long-lived.
-    pub fn with_huge_pages() -> Self {
-        Self { has_huge_pages: true, ..Self::default() }
-    }
-
     /// `write` may only add bytes to the vector, whose existing bytes are not the buffer's contents alone.
     pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let capacity = self.storage.capacity();
@@ -50,18 +40,11 @@ impl AlignedBuffer {
     }
 
     fn reallocate(&mut self) {
-        let alignment = if self.has_huge_pages && self.len() >= MIN_HUGE_BYTES { HUGE_PAGE_BYTES } else { PAGE_BYTES };
-        let capacity = (self.len() + self.len() / 2 + PAGE_BYTES).next_multiple_of(alignment);
-        let mut storage = Vec::<u8>::with_capacity(capacity + alignment);
-        let start = storage.as_ptr().addr().wrapping_neg() % alignment;
-        #[cfg(target_os = "linux")]
-        if alignment == HUGE_PAGE_BYTES {
-            // SAFETY: the range is within the capacity of `storage`, and the advice changes no contents. A failure costs only speed.
-            unsafe { libc::madvise(storage.as_mut_ptr().add(start).cast(), capacity, libc::MADV_HUGEPAGE) };
-        }
+        let mut storage = Vec::<u8>::with_capacity(self.len() + self.len() / 2 + 2 * PAGE_BYTES);
+        let start = storage.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
         storage.resize(start, 0);
         storage.extend_from_slice(self);
-        (self.storage, self.start) = (storage, start);
+        *self = Self { storage, start };
     }
 }
 
@@ -85,8 +68,8 @@ mod tests {
 
     #[test]
     fn contents_stay_aligned_while_the_buffer_grows_and_shrinks() {
-        let (mut buffer, mut expected) = (AlignedBuffer::with_huge_pages(), Vec::new());
-        for (byte, length) in (1..).zip([1, 5_000, MIN_HUGE_BYTES, MAX_RETAINED_BYTES + 1, 3]) {
+        let (mut buffer, mut expected) = (AlignedBuffer::default(), Vec::new());
+        for (byte, length) in (1..).zip([1, 5_000, 128 << 10, MAX_RETAINED_BYTES + 1, 3]) {
             buffer.append(|output| output.extend(vec![byte; length]));
             expected.extend(vec![byte; length]);
             let removed_bytes = expected.len().saturating_sub(100);
@@ -94,6 +77,6 @@ mod tests {
             buffer.remove_prefix(removed_bytes);
             expected.drain(..removed_bytes);
         }
-        assert!(buffer.storage.capacity() < MIN_HUGE_BYTES);
+        assert!(buffer.storage.capacity() < 128 << 10);
     }
 }

@@ -38,10 +38,6 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new() -> Self {
-        Self { buffer: AlignedBuffer::with_huge_pages(), ..Self::default() }
-    }
-
     pub fn schedule_cleanup(&mut self, household: &Arc<Household>) {
         self.cleanup_queue.push(household.clone());
     }

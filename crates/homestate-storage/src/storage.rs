@@ -128,7 +128,7 @@ impl Storage {
             directory: directory.to_owned(),
             households_directory,
             shards: RwLock::new(shards.collect()),
-            writer: Mutex::new(Writer::new()),
+            writer: Mutex::default(),
             removed_households: Mutex::default(),
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),

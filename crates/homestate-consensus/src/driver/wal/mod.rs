@@ -131,7 +131,7 @@ impl Wal {
             segments,
             active: None,
             file_length: 0,
-            buffer: AlignedBuffer::with_huge_pages(),
+            buffer: AlignedBuffer::default(),
             next_number,
             pool,
             erased_number: 0,

@@ -33,8 +33,8 @@ pub(super) struct FilePool {
     /// The files that are kept written, in use or not.
     target_count: usize,
     used_count: usize,
-    /// The spare file that is being filled, and its filled length.
-    partial_file: Option<(FileId, u64)>,
+    /// The spare file that is being filled, its filled length, and the zeros of one write.
+    partial_file: Option<(FileId, u64, AlignedBuffer)>,
     /// When a file was last filled or taken.
     change_time: SystemTime,
 }
@@ -135,13 +135,12 @@ impl FilePool {
 
     fn fill_spare_file(&mut self, now: SystemTime) -> io::Result<()> {
         self.change_time = now;
-        let (id, length) = self.partial_file.get_or_insert_with(|| {
+        let (id, length, zeros) = self.partial_file.get_or_insert_with(|| {
             self.next_file += 1;
-            (self.next_file - 1, 0)
+            (self.next_file - 1, 0, AlignedBuffer::default())
         });
-        let mut zeros = AlignedBuffer::default();
         zeros.resize(((self.segment_bytes / FILL_STEP_COUNT) as usize).max(1).next_multiple_of(PAGE_BYTES));
-        get_file_path(&self.directory, *id).open_file(OpenMode::Durable)?.write_durably_at(&zeros, *length)?;
+        get_file_path(&self.directory, *id).open_file(OpenMode::Durable)?.write_durably_at(zeros, *length)?;
         *length += zeros.len() as u64;
         if *length >= self.segment_bytes {
             self.directory.sync_directory()?;

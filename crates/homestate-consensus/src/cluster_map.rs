@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId, placement};
+use crate::{Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId, map_records::LAYOUT_RECORD};
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 10;
@@ -90,6 +90,8 @@ pub enum ClusterChange {
         key: String,
         value: Vec<u8>,
     },
+    /// The zones whose nodes should lead. An empty list stands for all.
+    SetLeaderZones(Vec<String>),
 }
 
 impl ClusterMap {
@@ -111,10 +113,10 @@ impl ClusterMap {
             records: BTreeMap::new(),
         };
         for info in nodes {
-            map.apply_change(&ClusterChange::AddNode(info))?;
+            map.change_fields(&ClusterChange::AddNode(info))?;
         }
         map.apply_change(&ClusterChange::SetShardCount(shard_count))?;
-        map.new_shards.insert(METADATA_SHARD, placement::select_nodes(&map, METADATA_SHARD));
+        map.new_shards.insert(METADATA_SHARD, map.get_layout().get_targets(METADATA_SHARD).to_vec());
         Ok(map)
     }
 
@@ -131,7 +133,23 @@ impl ClusterMap {
     }
 
     /// Leaves `version` alone, and the whole map on an error.
-    pub(crate) fn apply_change(&mut self, change: &ClusterChange) -> Result<()> {
+    pub fn apply_change(&mut self, change: &ClusterChange) -> Result<()> {
+        let previous = self.clone();
+        self.change_fields(change).map(|()| self.update_layout(&previous))
+    }
+
+    /// Completes any number of [`Self::change_fields`] since `previous`. Its cost follows the nodes and the shards.
+    pub(crate) fn update_layout(&mut self, previous: &Self) {
+        let get_inputs = |map: &Self| (map.shard_count, map.get_leader_zones());
+        if self.nodes != previous.nodes || get_inputs(self) != get_inputs(previous) {
+            let layout = previous.get_layout().adapt(self);
+            let added_shards = previous.shard_count..self.shard_count;
+            self.new_shards.extend(added_shards.map(|shard| (shard, layout.get_targets(shard).to_vec())));
+            self.set_layout(&layout);
+        }
+    }
+
+    pub(crate) fn change_fields(&mut self, change: &ClusterChange) -> Result<()> {
         let reject = |reason: String| Err(Error::InvalidChange(reason));
         match *change {
             ClusterChange::AddNode(ref info) => {
@@ -172,23 +190,28 @@ impl ClusterMap {
                 }
             }
             ClusterChange::ReportSettings(node, digest) => self.report_settings(node, digest),
+            ClusterChange::SetLeaderZones(ref zones) => {
+                let is_known = |zone: &&String| self.nodes.values().any(|record| record.info.zone == **zone);
+                if let Some(zone) = zones.iter().find(|zone| !is_known(zone)) {
+                    return reject(format!("no node is in zone {zone:?}"));
+                }
+                self.set_leader_zones(zones);
+            }
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
             ClusterChange::InsertRecord { ref key, ref value } => {
-                return self.apply_change(&ClusterChange::SetRecord { key: key.clone(), value: Some(value.clone()) });
+                return self.change_fields(&ClusterChange::SetRecord { key: key.clone(), value: Some(value.clone()) });
             }
             ClusterChange::SetShardCount(count) => {
                 let minimum = self.shard_count.max(1);
                 if !(minimum..=MAX_SHARD_COUNT).contains(&count) {
                     return reject(format!("shard count {count} is not in the range {minimum} to {MAX_SHARD_COUNT}"));
                 }
-                for shard in self.shard_count..count {
-                    self.new_shards.insert(shard, placement::select_nodes(self, shard));
-                }
                 self.shard_count = count;
             }
             ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
-                let others = self.records.iter().filter(|(other_key, _)| *other_key != key);
+                let others =
+                    self.records.iter().filter(|(other_key, _)| *other_key != key && *other_key != LAYOUT_RECORD);
                 let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
                 if total_bytes > MAX_RECORD_BYTES {
                     return reject(format!("records would total {total_bytes} bytes; the limit is {MAX_RECORD_BYTES}"));

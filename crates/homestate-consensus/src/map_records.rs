@@ -1,4 +1,4 @@
-//! The records of the cluster map that this crate interprets: revoked nodes, and the agreement on settings.
+//! The records of the cluster map that this crate interprets: placement, revoked nodes, and the agreement on settings.
 //!
 //! Some settings are in each node's own configuration and must be equal on all nodes. A node reports a digest of
 //! them, and takes no leadership while it differs from the cluster's. The cluster's digest changes when a majority
@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, NodeId};
+use crate::{ClusterMap, NodeId, placement::Layout};
 
+pub(crate) const LAYOUT_RECORD: &str = "layout";
+const LEADER_ZONES_RECORD: &str = "leader_zones";
 const REVOKED_NODES_RECORD: &str = "revoked_nodes";
 const AGREEMENT_RECORD: &str = "settings_agreement";
 /// The digest of each node that differs from the agreement.
@@ -26,6 +28,28 @@ struct Agreement {
 }
 
 impl ClusterMap {
+    /// A map of release 0.1.0 has none until its nodes or shards change, and stands for the layout of a new cluster.
+    pub fn get_layout(&self) -> Layout {
+        let stored: Layout = self.read_record(LAYOUT_RECORD);
+        if self.records.contains_key(LAYOUT_RECORD) || self.shard_count == 0 { stored } else { stored.adapt(self) }
+    }
+
+    pub(crate) fn set_layout(&mut self, layout: &Layout) {
+        self.write_record(LAYOUT_RECORD, layout);
+    }
+
+    pub(crate) fn has_same_layout(&self, other: &Self) -> bool {
+        self.records.get(LAYOUT_RECORD) == other.records.get(LAYOUT_RECORD)
+    }
+
+    pub fn get_leader_zones(&self) -> Vec<String> {
+        self.read_record(LEADER_ZONES_RECORD)
+    }
+
+    pub(crate) fn set_leader_zones(&mut self, zones: &[String]) {
+        self.write_record(LEADER_ZONES_RECORD, &zones.iter().cloned().collect::<BTreeSet<_>>());
+    }
+
     /// The nodes that every other node refuses. Their ids are never used again.
     pub fn list_revoked_nodes(&self) -> BTreeSet<NodeId> {
         self.read_record(REVOKED_NODES_RECORD)

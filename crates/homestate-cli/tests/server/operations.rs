@@ -169,3 +169,18 @@ async fn node_without_a_replica_finds_the_leader() {
     let (leader, _) = cluster.find_leader_and_follower(household).await;
     assert_eq!(cluster.list_keys(leader, household).await.unwrap().len(), 6);
 }
+
+#[tokio::test]
+async fn leaders_move_to_the_preferred_zone_and_back() {
+    let cluster = Cluster::start().await;
+    let (exit_code, refusal) = cluster.run_command("cluster prefer-leaders --zone mars").await;
+    assert!(exit_code == 1 && refusal["error"].as_str().unwrap().contains("mars"), "{refusal}");
+    for (arguments, expected_counts) in [(" --zone zone-2", [0, 6, 0]), ("", [2, 2, 2])] {
+        assert_eq!(cluster.run_command(&format!("cluster prefer-leaders{arguments}")).await.0, 0);
+        wait_until("the leaders have moved", async || {
+            let status = cluster.admin.get_cluster_status().await.unwrap();
+            status.nodes.iter().map(|node| node.leader_count).eq(expected_counts)
+        })
+        .await;
+    }
+}

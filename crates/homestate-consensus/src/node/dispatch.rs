@@ -71,11 +71,8 @@ impl Node {
             Message::Map(map) => self.adopt_map(map),
             Message::ChangeRequest { change_id, change } => self.receive_change_request(from, change_id, change),
             Message::ChangeReply { change_id, result } => self.receive_change_reply(change_id, result),
-            Message::ReportRequest { nonce } => {
-                let report = self.build_report();
-                self.context.send(from, Message::Report { nonce, report });
-            }
-            Message::Report { nonce, report } => self.receive_report(from, nonce, report),
+            Message::ReportRequest { nonce, nodes } => self.receive_report_request(from, nonce, &nodes),
+            Message::Report { nonce, report } => self.receive_report(nonce, report),
         }
     }
 

@@ -116,8 +116,10 @@ pub enum Message {
         change_id: u64,
         result: Result<Arc<ClusterMap>>,
     },
+    /// The recipient passes it on to its peers if `nodes` is not empty, and then reports only if it is among them.
     ReportRequest {
         nonce: u64,
+        nodes: Vec<NodeId>,
     },
     Report {
         nonce: u64,

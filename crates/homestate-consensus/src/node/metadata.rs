@@ -54,7 +54,7 @@ impl Node {
         if map.version <= context.map.version {
             return;
         }
-        if (&map.nodes, map.shard_count) != (&context.map.nodes, context.map.shard_count) {
+        if map.nodes != context.map.nodes || !map.has_same_layout(&context.map) {
             context.placement.clear();
             self.active_shards.extend(self.replicas.keys().copied());
         }
@@ -149,11 +149,12 @@ impl Node {
         }
         let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
         for (node, change_id, change) in self.metadata.queued.drain(..) {
-            match map.apply_change(&change) {
+            match map.change_fields(&change) {
                 Ok(()) => requesters.push((node, change_id)),
                 Err(error) => context.send(node, Message::ChangeReply { change_id, result: Err(error) }),
             }
         }
+        map.update_layout(&context.map);
         // An unchanged map is proposed too: its commit proves that this node still leads.
         map.version += u64::from(map != *context.map);
         if !requesters.is_empty()

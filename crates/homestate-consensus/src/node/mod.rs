@@ -34,7 +34,6 @@ mod truncation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound,
     sync::Arc,
 };
 
@@ -56,8 +55,6 @@ use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, Result, Shar
 
 /// Leader lists, truncation and automatic map changes run once in this many ticks.
 const MAINTENANCE_TICK_COUNT: u64 = 5;
-/// Each node also monitors this many successors by id, so that a node with no replicas gets the map.
-const RING_NEIGHBOR_COUNT: usize = 2;
 
 pub struct NodeConfig {
     pub node: NodeId,
@@ -90,7 +87,7 @@ pub struct Node {
     lookups: BTreeMap<ShardId, routing::Lookup>,
     /// When each node's replacement as a leader was last passed on.
     replacements_ms: BTreeMap<NodeId, u64>,
-    collections: BTreeMap<u64, report::Collection>,
+    collections: report::Collections,
     /// `Resign` requests with their deadlines.
     resignations: Vec<(RequestId, u64)>,
     is_checkpointing: bool,
@@ -150,7 +147,7 @@ impl Node {
             metadata: Default::default(),
             lookups: BTreeMap::new(),
             replacements_ms: BTreeMap::new(),
-            collections: BTreeMap::new(),
+            collections: Default::default(),
             resignations: Vec::new(),
             is_checkpointing: false,
             published_clock: ClusterClock::default(),
@@ -372,8 +369,7 @@ impl Node {
             }
         }
         needed.extend(self.bootstraps.values().flat_map(|bootstrap| &bootstrap.unanswered));
-        let successors = context.map.nodes.range((Bound::Excluded(context.node), Bound::Unbounded));
-        needed.extend(successors.chain(&context.map.nodes).take(RING_NEIGHBOR_COUNT).map(|(node, _)| node));
+        needed.extend(context.placement.get_ring_successors(&context.map, context.node));
         needed.remove(&context.node);
         context.peers.set_needed(&needed);
     }

@@ -76,6 +76,10 @@ impl Peers {
         Some(now_ms - peer.reachable_since_ms)
     }
 
+    pub fn list_monitored(&self) -> Vec<NodeId> {
+        self.table.iter().filter(|(_, peer)| peer.is_monitored()).map(|(node, _)| *node).collect()
+    }
+
     pub fn get_header(&self, node: NodeId) -> Header {
         self.table.get(&node).map(|peer| peer.header).unwrap_or_default()
     }

@@ -1,14 +1,27 @@
 //! Status reports, collected from all nodes on request. They cause no background traffic.
+//!
+//! A request for many nodes is flooded from peer to peer, and each report returns along its path, so that it opens no
+//! connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use super::{Message, Node, Reply, RequestId, context::Context, replica::Replica};
 use crate::{ClusterStatus, NodeId, NodeReport, ReplicaId, ReplicaRole, ReplicaStatus};
 
 const COLLECTION_TIMEOUT_MS: u64 = 1_000;
+const MAX_DIRECT_REQUEST_COUNT: usize = 16;
 
-pub(super) struct Collection {
+#[derive(Default)]
+pub(super) struct Collections {
+    own: Vec<Collection>,
+    /// By nonce of a flooded request: the node from which it first arrived, and when that is forgotten.
+    routes: BTreeMap<u64, (NodeId, u64)>,
+}
+
+struct Collection {
     request_id: RequestId,
+    /// One for each attempt.
+    nonces: Vec<u64>,
     reports: BTreeMap<NodeId, NodeReport>,
     next_attempt_ms: u64,
     deadline_ms: u64,
@@ -64,33 +77,63 @@ impl Node {
 
     pub(super) fn start_collection(&mut self, request_id: RequestId) {
         let deadline_ms = self.context.get_now_ms() + COLLECTION_TIMEOUT_MS;
-        let collection = Collection { request_id, reports: BTreeMap::new(), next_attempt_ms: 0, deadline_ms };
-        self.collections.insert(self.context.generate_nonce(), collection);
+        let collection =
+            Collection { request_id, nonces: Vec::new(), reports: BTreeMap::new(), next_attempt_ms: 0, deadline_ms };
+        self.collections.own.push(collection);
         self.advance_collections();
     }
 
-    pub(super) fn receive_report(&mut self, from: NodeId, nonce: u64, report: NodeReport) {
-        if let Some(collection) = self.collections.get_mut(&nonce) {
-            collection.reports.insert(from, report);
-            self.advance_collections();
+    pub(super) fn receive_report_request(&mut self, from: NodeId, nonce: u64, nodes: &[NodeId]) {
+        if !nodes.is_empty() {
+            let Entry::Vacant(route) = self.collections.routes.entry(nonce) else { return };
+            route.insert((from, self.context.get_now_ms() + COLLECTION_TIMEOUT_MS));
+            for peer in self.context.peers.list_monitored().into_iter().filter(|peer| *peer != from) {
+                self.context.send(peer, Message::ReportRequest { nonce, nodes: nodes.to_vec() });
+            }
+        }
+        if nodes.is_empty() || nodes.binary_search(&self.context.node).is_ok() {
+            let report = self.build_report();
+            self.context.send(from, Message::Report { nonce, report });
+        }
+    }
+
+    pub(super) fn receive_report(&mut self, nonce: u64, report: NodeReport) {
+        let Collections { own, routes } = &mut self.collections;
+        if let Some(collection) = own.iter_mut().find(|collection| collection.nonces.contains(&nonce)) {
+            collection.reports.insert(report.node, report);
+            if collection.reports.len() + MAX_DIRECT_REQUEST_COUNT >= self.context.map.nodes.len() {
+                self.advance_collections();
+            }
+        } else if let Some(&(parent, _)) = routes.get(&nonce).filter(|(parent, _)| *parent != self.context.node) {
+            self.context.send(parent, Message::Report { nonce, report });
         }
     }
 
     /// A node that the failure detector already knows to be unreachable is not waited for.
     pub(super) fn advance_collections(&mut self) {
-        let context = &mut self.context;
-        self.collections.retain(|&nonce, collection| {
+        let (context, now_ms) = (&mut self.context, self.last_tick_ms);
+        self.collections.routes.retain(|_, (_, expiry_ms)| now_ms < *expiry_ms);
+        self.collections.own.retain_mut(|collection| {
             let (now_ms, map) = (context.get_now_ms(), context.map.clone());
-            let missing = || map.nodes.keys().copied().filter(|node| !collection.reports.contains_key(node));
-            if now_ms >= collection.deadline_ms || !missing().any(|node| context.peers.is_reachable(node)) {
+            let nodes: Vec<_> =
+                map.nodes.keys().copied().filter(|node| !collection.reports.contains_key(node)).collect();
+            if now_ms >= collection.deadline_ms || !nodes.iter().any(|node| context.peers.is_reachable(*node)) {
                 let reports: Vec<_> = std::mem::take(&mut collection.reports).into_values().collect();
                 let status = ClusterStatus::from_reports(&map, &reports);
                 context.reply(collection.request_id, Ok(Reply::ClusterStatus(status)));
                 return false;
             }
             if now_ms >= collection.next_attempt_ms {
-                missing().for_each(|node| context.send(node, Message::ReportRequest { nonce }));
+                let nonce = context.generate_nonce();
+                collection.nonces.push(nonce);
                 collection.next_attempt_ms = now_ms + COLLECTION_TIMEOUT_MS / 4;
+                if nodes.len() > MAX_DIRECT_REQUEST_COUNT {
+                    context.send(context.node, Message::ReportRequest { nonce, nodes });
+                } else {
+                    nodes
+                        .iter()
+                        .for_each(|node| context.send(*node, Message::ReportRequest { nonce, nodes: Vec::new() }));
+                }
             }
             true
         });

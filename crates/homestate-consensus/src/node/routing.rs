@@ -2,7 +2,7 @@
 //!
 //! Every node sends its peers the list of groups that it leads, at each change and periodically. The list keeps
 //! followers of idle groups informed, and gives other nodes their hints. A node with no hint asks the shard's
-//! targets, and widens the search along the placement ranking, where the shard's former holders are.
+//! targets, and widens the search from their neighbors, which are likely former holders, to all nodes.
 //!
 //! A node does not monitor the leaders of shards that it does not hold. So when a group replaces an unreachable leader,
 //! that is flooded from peer to peer, and every node checks its hints that name it.
@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::{LedShard, Membership, Message, Node, Reply, RequestId};
-use crate::{Error, Leader, NodeId, ReplicaId, ShardId, placement};
+use crate::{Error, Leader, NodeId, ReplicaId, ShardId};
 
 const LOOKUP_TIMEOUT_MS: u64 = 5_000;
 /// One node's replacement is passed on at most once in this time. Its groups elect within a fraction of it.
@@ -37,8 +37,7 @@ impl Node {
                 is_ready: replica.is_ready_leader(),
             })
             .collect();
-        let monitored = self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored());
-        for node in monitored.map(|(node, _)| *node).collect::<Vec<_>>() {
+        for node in self.context.peers.list_monitored() {
             self.context.send(node, Message::LeaderList(list.clone()));
         }
     }
@@ -76,8 +75,7 @@ impl Node {
             return;
         }
         self.replacements_ms.insert(node, now_ms);
-        let monitored = context.peers.table.iter().filter(|(_, peer)| peer.is_monitored());
-        for peer in monitored.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+        for peer in context.peers.list_monitored() {
             context.send(peer, Message::LeaderReplaced(node));
         }
         // The node's other groups may still be electing, so the lookups go on until the interval ends.
@@ -153,7 +151,7 @@ impl Node {
             nodes.insert(context.node);
         } else if lookup.members.is_none() && lookup.attempt_count > 0 {
             let count = usize::from(context.map.replication_factor) << lookup.attempt_count.min(10);
-            nodes.extend(placement::rank_nodes(&context.map, shard).into_iter().take(count));
+            nodes.extend(context.placement.list_candidates(&context.map, shard, count));
         }
         for node in nodes {
             context.send(node, Message::Query { shard, nonce: 1 });

@@ -4,7 +4,6 @@ use homestate_consensus::simulation::{Disk, World, build_node_info};
 use homestate_consensus::{
     ClusterChange, Error, METADATA_SHARD, NodeId, NodeState, Options,
     node::{Message, RaftMessageKind, Reply, Request},
-    placement,
 };
 
 fn change_cluster(world: &mut World, node: NodeId, change: ClusterChange) {
@@ -43,7 +42,7 @@ fn one_broken_link_marks_no_node_down() {
 #[test]
 fn data_shards_commit_while_the_metadata_group_is_down() {
     let mut world = World::start(1, 12, 24, Options::default());
-    let dead = placement::select_nodes(&world.map, METADATA_SHARD)[..2].to_vec();
+    let dead = world.map.get_layout().get_targets(METADATA_SHARD)[..2].to_vec();
     dead.iter().for_each(|node| world.kill_node(*node));
     let live = (1..=12).find(|node| !dead.contains(node)).unwrap();
     let result = world.call(live, Request::ChangeCluster(ClusterChange::SetShardCount(25)));

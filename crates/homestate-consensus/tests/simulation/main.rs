@@ -5,6 +5,7 @@ mod damage;
 mod elasticity;
 mod failover;
 mod network_health;
+mod placement;
 mod randomized;
 mod recovery;
 mod recreation;

@@ -1,9 +1,12 @@
-//! A node's background traffic levels off as the cluster grows, and an added node moves only its share.
+//! A node's background traffic levels off as the cluster grows, and an added node moves at most twice its share.
 
 use std::collections::BTreeSet;
 
 use homestate_consensus::simulation::{World, build_node_info};
-use homestate_consensus::{ClusterChange, ClusterMap, NodeId, NodeInfo, Options, ShardId, node::Request, placement};
+use homestate_consensus::{
+    ClusterChange, NodeId, Options, ShardId,
+    node::{Message, Reply, Request},
+};
 
 const SHARDS_PER_NODE: u64 = 8;
 
@@ -33,10 +36,24 @@ fn check_cluster(node_count: u64) {
         moved.len(),
         after.len()
     );
-    // Each of a node's replicas has 2 peers, and it has 4 ring neighbors. Each peer gets 10 packets a second.
-    assert!(mean_count <= 10 * (2 * 3 * SHARDS_PER_NODE + 4));
-    assert!(moved.iter().all(|(node, _)| *node == added));
+    // Each of 4 layers gives a node up to 4 peers, and it has 4 ring neighbors. Each peer gets 10 packets a second.
+    assert!(max_count <= 10 * (4 * 4 + 4));
     assert!((1..=2 * 3 * SHARDS_PER_NODE as usize).contains(&moved.len()));
+}
+
+#[test]
+fn status_of_a_large_cluster_is_complete_and_needs_no_new_connection() {
+    let mut world = World::start(1, 90, 180, Options::default());
+    world.run_for(4_000);
+    let dead_nodes = [7, 50];
+    dead_nodes.iter().for_each(|node| world.cut_power(*node));
+    world.run_for(2_000);
+    (world.network.loss_share, world.captured) = (0.01, Some(Vec::new()));
+    let Ok(Reply::ClusterStatus(status)) = world.call(1, Request::GetClusterStatus) else { panic!("no status") };
+    assert!(status.nodes.iter().filter(|node| !node.up).map(|node| node.id).eq(dead_nodes));
+    assert!(status.stalled_shards.is_empty());
+    let is_direct = |message: &Message| matches!(message, Message::ReportRequest { nodes, .. } if nodes.is_empty());
+    assert!(world.captured.unwrap().iter().filter(|(_, _, message)| is_direct(message)).count() < 30);
 }
 
 #[test]
@@ -50,26 +67,25 @@ fn clusters_of_100_to_1000_nodes() {
     [100, 300, 1_000].into_iter().for_each(check_cluster);
 }
 
+/// Each node holds 24 replicas of 256 KiB and sends 64 KiB a second, so one sender would need 96 s.
 #[test]
-fn placement_separates_zones_and_follows_weights() {
-    let nodes = (1..=12).map(|id| NodeInfo { weight: if id <= 3 { 3 } else { 1 }, ..build_node_info(id) });
-    let map = ClusterMap::new(nodes.collect(), 6_000, 3).unwrap();
-    let (mut cache, mut replica_counts, mut leader_counts) = (placement::Placement::default(), [0u32; 13], [0u32; 13]);
-    for shard in 0..map.shard_count {
-        let targets = cache.get_targets(&map, shard);
-        assert_eq!(targets.iter().map(|node| node % 3).collect::<BTreeSet<_>>().len(), 3);
-        targets.iter().for_each(|node| replica_counts[*node as usize] += 1);
-        leader_counts[targets[0] as usize] += 1;
+#[ignore = "a measurement"]
+fn measure_rebuild() {
+    let options = Options { repair_delay_ms: 2_000, snapshot_bytes_per_second: 64 << 10, ..Options::default() };
+    let mut world = World::start(1, 96, 768, Options { max_message_bytes: 16 << 10, ..options });
+    for shard in 0..world.map.shard_count {
+        world.propose(shard, world.get_leader(shard), 256 << 10, homestate_consensus::Priority::Bulk);
     }
-    for (node, record) in &map.nodes {
-        let expected = 1_000 * record.info.weight;
-        assert!(replica_counts[*node as usize].abs_diff(expected) < expected / 10, "{replica_counts:?}");
-        assert!(leader_counts[*node as usize].abs_diff(expected / 3) < expected / 100, "{leader_counts:?}");
+    world.run_for(2_000);
+    for dead in 1..=3 {
+        let (started_ms, started_bytes) = (world.now_ms + 2_000, world.snapshot_bytes);
+        world.cut_power(dead);
+        world.wait_until("three copies", 500, |world| {
+            let mut replicas = world.build_reports().into_iter().flat_map(|report| report.replicas);
+            replicas.all(|replica| !replica.voters.contains(&dead))
+        });
+        let rebuild_ms = world.now_ms - started_ms;
+        world.wait_until("the placement", 500, |world| world.get_status().degraded_shards.is_empty());
+        println!("rebuilt in {rebuild_ms} ms; {} replicas moved", (world.snapshot_bytes - started_bytes) >> 18);
     }
-}
-
-#[test]
-fn placement_is_stable_across_releases() {
-    let map = ClusterMap::new((1..=12).map(build_node_info).collect(), 2, 3).unwrap();
-    assert_eq!([0, 1].map(|shard| placement::select_nodes(&map, shard)), [[4, 9, 5], [3, 7, 5]]);
 }

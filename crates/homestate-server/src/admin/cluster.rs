@@ -36,6 +36,7 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         nodes: status.nodes.into_iter().map(summarize).collect(),
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,
+        leader_zones: map.get_leader_zones(),
         escrow_revoked: node.get_directive().is_some_and(|directive| directive.is_escrow_revoked),
         outbox_paused: node.is_outbox_paused_by_operator(),
         stalled_shards: status.stalled_shards,

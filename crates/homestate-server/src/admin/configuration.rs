@@ -13,7 +13,7 @@ use homestate_net::{DeviceIssuer, TrustRoot};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::types::{Done, ShardCount};
+use super::types::{Done, LeaderZones, ShardCount};
 use crate::{
     Node, NodeError, NodeId, NodeResult,
     config::{NodeAddresses, WebhookConfig},
@@ -180,6 +180,13 @@ pub async fn set_shard_count(
         )));
     }
     change_nodes(&node, ClusterChange::SetShardCount(shard_count)).await
+}
+
+pub async fn set_leader_zones(
+    State(node): State<Arc<Node>>,
+    JsonBody(LeaderZones { zones }): JsonBody<LeaderZones>,
+) -> NodeResult<Json<Done>> {
+    change_nodes(&node, ClusterChange::SetLeaderZones(zones)).await
 }
 
 pub async fn set_tokens(

@@ -65,6 +65,8 @@ fn build_routes() -> Routes {
             "Make every node refuse this one now, before its replicas have moved.")
         .add::<ShardCount, Done, _>(Method::PUT, "/cluster/shards", set_shard_count,
             "Raise the shard count. Refused while an active node is down.")
+        .add::<LeaderZones, Done, _>(Method::PUT, "/cluster/leader-zones", set_leader_zones,
+            "Prefer zones for the shards' leaders.")
         .add::<EscrowSetting, Done, _>(Method::PUT, "/cluster/escrow", set_escrow,
             "Revoke or resume escrow in every household.")
         .add::<OutboxSetting, Done, _>(Method::PUT, "/cluster/outbox", set_outbox,

@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     /// No leader is about to move to its preferred node.
     pub leaders_settled: bool,
     pub shard_count: u32,
+    /// The zones that are preferred for leaders. Empty if there is no preference.
+    pub leader_zones: Vec<String>,
     pub escrow_revoked: bool,
     pub outbox_paused: bool,
     /// The shards that have no leader, so that their households cannot commit.
@@ -102,6 +104,13 @@ pub struct DiskConfirmed {
 pub struct EscrowSetting {
     /// Every share is recalled and none is granted.
     pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LeaderZones {
+    /// An empty list ends the preference. Another zone leads a shard only while these have no healthy replica of it.
+    pub zones: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

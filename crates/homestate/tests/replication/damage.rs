@@ -328,3 +328,17 @@ fn writes_after_a_lost_one_still_supersede_each_other() {
         [vec!["window"], vec![]]
     );
 }
+
+#[test]
+fn repair_from_a_restored_cloud_reports_that_confirmed_writes_are_lost() {
+    let mut network = Network::new(1);
+    network.sync_all();
+    let backup = network.log.clone();
+    network.stores[LAPTOP].put("limit", "max=1000").unwrap();
+    network.sync_all();
+    damage_text(&mut network, LAPTOP, "max=1000");
+    network.restart_cloud(Some(backup));
+    network.sync_all();
+    assert!(read_values(&network.stores[LAPTOP], "limit").is_empty());
+    assert!(network.stores[LAPTOP].get_losses().unwrap().is_incomplete);
+}

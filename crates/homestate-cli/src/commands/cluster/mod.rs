@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use homestate_server::{
     NodeId,
-    admin::{AdminClient, Done, EscrowSetting, Method, OutboxSetting},
+    admin::{AdminClient, Done, EscrowSetting, LeaderZones, Method, OutboxSetting},
     launcher::ClusterDirectory,
 };
 
@@ -55,6 +55,14 @@ pub enum Command {
         /// The new total
         #[arg(long)]
         total: u32,
+    },
+    /// Move the shards' leaders to the zones of one region, and keep them there while those are healthy
+    PreferLeaders {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// A preferred zone. Repeat it for several, or omit it to spread the leaders over all
+        #[arg(long = "zone", value_name = "ZONE")]
+        zones: Vec<String>,
     },
     /// Assert that a restarted node's disk is current, so that it votes while a peer is dead.
     /// A wrong assertion can lose confirmed data
@@ -135,6 +143,10 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::ReplaceDeviceIssuer(cluster) => maintenance::replace_device_issuer(cluster).await,
             Command::ConfirmClock(cluster) => maintenance::confirm_clock(cluster).await,
             Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
+            Command::PreferLeaders { cluster, zones } => {
+                let text = "The leaders are moving. `cluster status` shows the progress.";
+                cluster.put_setting("leader-zones", &LeaderZones { zones }, text).await
+            }
             Command::ConfirmDisk(args) => maintenance::confirm_disk(args).await,
             Command::Backup(args) => backup::back_up_cluster(args, false).await,
             Command::MoveArchive(args) => backup::back_up_cluster(args, true).await,

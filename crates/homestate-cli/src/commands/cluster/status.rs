@@ -48,6 +48,8 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     lines.extend(format_shards("stalled (no leader)", &status.stalled_shards));
     lines.extend(format_shards("degraded", &status.degraded_shards));
     lines.extend(describe_restore(&status));
+    let leader_zones = Some(&status.leader_zones).filter(|zones| !zones.is_empty());
+    lines.extend(leader_zones.map(|zones| format!("preferred for leaders: {}", zones.join(", "))));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
     for node in &status.nodes {

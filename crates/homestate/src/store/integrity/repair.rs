@@ -163,12 +163,13 @@ impl Store {
     /// lack a part of the log. Returns whether the repair has ended.
     pub(crate) fn finish_repair(&self, is_cloud_session: bool) -> Result<bool> {
         let losses = self.write_without_maintenance(|transaction| {
-            match transaction.read_document::<Salvage>(salvage::DOCUMENT_NAME)? {
-                Some(salvage) if is_cloud_session || transaction.has_former_log(&salvage)? => {
-                    transaction.restore_writes(salvage).map(Some)
-                }
-                _ => Ok(None),
-            }
+            let Some(mut salvage) = transaction.read_document::<Salvage>(salvage::DOCUMENT_NAME)? else {
+                return Ok(None);
+            };
+            let has_former_log = transaction.has_former_log(&salvage)?;
+            // A cloud that was restored meanwhile lacks writes of which this store may have had the last copy.
+            salvage.is_incomplete |= !has_former_log;
+            (is_cloud_session || has_former_log).then(|| transaction.restore_writes(salvage)).transpose()
         })?;
         let Some(losses) = losses else { return Ok(false) };
         self.is_repairing.store(false, SeqCst);
@@ -203,7 +204,7 @@ impl StoreTransaction<'_> {
         if is_marked { self.delete_document(MARKER_DOCUMENT).map(|()| true) } else { Ok(false) }
     }
 
-    /// Reports whether a peer has delivered everything that the damaged store had from the cloud.
+    /// Reports whether the session has delivered everything that the damaged store had from the cloud.
     fn has_former_log(&mut self, salvage: &Salvage) -> Result<bool> {
         for version in salvage.confirmed.iter() {
             if self.get_highest_sequence(version.actor)? < version.sequence {

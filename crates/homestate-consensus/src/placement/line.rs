@@ -1,0 +1,164 @@
+//! The replicas of one layer, as a line of slots.
+//!
+//! The line lists the layer's shards once for each replica. Zones are consecutive intervals of it, and nodes are
+//! consecutive intervals of their zone. An interval that is no longer than the list has no shard twice, and it shares
+//! shards only with the few that lie a whole list before or after it.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    mix_bits,
+    shares::{Zone, get_allowed_counts},
+};
+use crate::{NodeId, ShardId};
+
+/// Each node with the end of its interval, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Line(Vec<(NodeId, usize)>);
+
+/// What the earlier layers have placed. A node's deviations from its share add up over the layers.
+pub(super) struct Totals {
+    cluster_shard_count: f64,
+    shard_count: usize,
+    replica_counts: BTreeMap<NodeId, usize>,
+}
+
+struct Interval {
+    length: usize,
+    balanced_lengths: RangeInclusive<usize>,
+    valid_lengths: RangeInclusive<usize>,
+}
+
+/// Lists the shards of `layer` in an order that spreads added ones evenly between the others.
+pub(super) fn list_shards(layer: u32, layer_count: u32, shard_count: u32) -> Vec<ShardId> {
+    let mut shards: Vec<_> = (layer..shard_count).step_by(layer_count as usize).collect();
+    shards.sort_unstable_by_key(|shard| (shard / layer_count).reverse_bits());
+    shards
+}
+
+impl Totals {
+    pub fn new(shard_count: u32) -> Self {
+        Self { cluster_shard_count: f64::from(shard_count), shard_count: 0, replica_counts: BTreeMap::new() }
+    }
+
+    fn get_balanced_lengths(&self, node: NodeId, share: f64) -> RangeInclusive<usize> {
+        let counts = get_allowed_counts(share * self.shard_count as f64, share * self.cluster_shard_count);
+        let placed_count = self.replica_counts.get(&node).copied().unwrap_or(0);
+        counts.start().saturating_sub(placed_count)..=counts.end().saturating_sub(placed_count)
+    }
+}
+
+impl Interval {
+    fn new(length: usize, balanced: RangeInclusive<usize>, valid_lengths: RangeInclusive<usize>) -> Self {
+        let clamp = |length: &usize| *length.clamp(valid_lengths.start(), valid_lengths.end());
+        Self { length, balanced_lengths: clamp(balanced.start())..=clamp(balanced.end()), valid_lengths }
+    }
+}
+
+/// Moves slots between the nearest intervals until every length is valid and, where possible, balanced.
+fn balance_lengths(intervals: &mut [Interval]) {
+    type GetBounds = fn(&Interval) -> &RangeInclusive<usize>;
+    let (balanced, valid): (GetBounds, GetBounds) = (|own| &own.balanced_lengths, |own| &own.valid_lengths);
+    for get_bounds in [balanced, valid] {
+        for index in 0..intervals.len() {
+            let distances = 1..intervals.len();
+            for other in distances.flat_map(|distance| [index + distance, index.wrapping_sub(distance)]) {
+                let Ok([own, other]) = intervals.get_disjoint_mut([index, other]) else { continue };
+                let (needed_count, donor, recipient) = match get_bounds(own).clone().into_inner() {
+                    (_, maximum) if own.length > maximum => (own.length - maximum, own, other),
+                    (minimum, _) if own.length < minimum => (minimum - own.length, other, own),
+                    _ => break,
+                };
+                let count = needed_count
+                    .min(donor.length.saturating_sub(*get_bounds(donor).start()))
+                    .min(get_bounds(recipient).end().saturating_sub(recipient.length));
+                (donor.length, recipient.length) = (donor.length - count, recipient.length + count);
+            }
+        }
+    }
+}
+
+/// Returns the lengths of consecutive intervals that fill `range` and end as near to `ends` as their order allows.
+fn convert_to_lengths(ends: &[usize], range: RangeInclusive<usize>) -> Vec<usize> {
+    let (mut start, last_end) = range.into_inner();
+    let get_length = |(index, end): (usize, &usize)| {
+        let end = if index + 1 == ends.len() { last_end } else { (*end).clamp(start, last_end) };
+        end - std::mem::replace(&mut start, end)
+    };
+    ends.iter().enumerate().map(get_length).collect()
+}
+
+impl Line {
+    /// Returns the line for `shard_count` shards whose intervals are closest to those of `previous`. `salt` orders
+    /// the nodes of a zone.
+    pub fn fit(salt: u64, zones: &[Zone], shard_count: usize, previous: Option<&Line>, totals: &mut Totals) -> Self {
+        totals.shard_count += shard_count;
+        let previous_ends = previous.map(|line| line.0.iter().copied().collect::<BTreeMap<_, _>>());
+        // By zone: each node with its balanced lengths, and where its interval would end without them.
+        let (mut rows, mut end, mut exact_end) = (Vec::new(), 0, 0.0);
+        for zone in zones {
+            let mut nodes = zone.nodes.clone();
+            nodes.sort_unstable_by_key(|(node, _)| mix_bits(mix_bits(*node) ^ salt));
+            let describe_node = |(node, share): (NodeId, f64)| {
+                let placed_count = totals.replica_counts.get(&node).copied().unwrap_or(0);
+                exact_end += share * totals.shard_count as f64 - placed_count as f64;
+                end = match &previous_ends {
+                    Some(ends) => ends.get(&node).copied().unwrap_or(end),
+                    None => exact_end.round() as usize,
+                };
+                ((node, totals.get_balanced_lengths(node, share)), end)
+            };
+            rows.push(nodes.into_iter().map(describe_node).unzip::<_, _, Vec<_>, Vec<_>>());
+        }
+        let replica_count = zones.iter().flat_map(|zone| &zone.nodes).map(|(_, share)| share).sum::<f64>().round();
+        let zone_ends: Vec<_> = rows.iter().filter_map(|(_, ends)| ends.last().copied()).collect();
+        let zone_lengths = convert_to_lengths(&zone_ends, 0..=replica_count as usize * shard_count);
+        let build_interval = |((zone, (nodes, _)), length): ((&Zone, &(Vec<(_, RangeInclusive<usize>)>, _)), _)| {
+            let sum_bounds =
+                |get: fn(&RangeInclusive<usize>) -> &usize| nodes.iter().map(|(_, lengths)| get(lengths)).sum();
+            let valid = zone.replica_counts.start() * shard_count..=zone.replica_counts.end() * shard_count;
+            Interval::new(length, sum_bounds(RangeInclusive::start)..=sum_bounds(RangeInclusive::end), valid)
+        };
+        let mut zone_intervals: Vec<_> = zones.iter().zip(&rows).zip(zone_lengths).map(build_interval).collect();
+        balance_lengths(&mut zone_intervals);
+
+        let (mut line, mut end) = (Self::default(), 0);
+        for ((nodes, ends), zone) in rows.iter().zip(zone_intervals) {
+            let lengths = nodes.iter().zip(convert_to_lengths(ends, end..=end + zone.length));
+            let mut intervals: Vec<_> = lengths
+                .map(|((_, balanced), length)| Interval::new(length, balanced.clone(), 0..=shard_count))
+                .collect();
+            balance_lengths(&mut intervals);
+            for ((node, _), interval) in nodes.iter().zip(intervals) {
+                *totals.replica_counts.entry(*node).or_default() += interval.length;
+                end += interval.length;
+                line.0.push((*node, end));
+            }
+        }
+        line
+    }
+
+    /// Returns the line for `shards` on which those below `previous_shard_count` keep their nodes, if there are any.
+    pub fn extend(&self, shards: &[ShardId], previous_shard_count: usize) -> Option<Self> {
+        let indexes: Vec<_> =
+            (0..shards.len()).filter(|index| (shards[*index] as usize) < previous_shard_count).collect();
+        let convert_end = |end: usize| end / indexes.len() * shards.len() + indexes[end % indexes.len()];
+        (!indexes.is_empty()).then(|| Self(self.0.iter().map(|(node, end)| (*node, convert_end(*end))).collect()))
+    }
+
+    /// Iterates over the node of each slot.
+    pub fn iter_slots(&self) -> impl Iterator<Item = NodeId> {
+        let starts = [0].into_iter().chain(self.0.iter().map(|(_, end)| *end));
+        self.0.iter().zip(starts).flat_map(|((node, end), start)| std::iter::repeat_n(*node, end - start))
+    }
+
+    /// Lists the nodes within two intervals of one of `nodes`, nearest first.
+    pub fn list_neighbors(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let indexes = || (0..self.0.len()).filter(|index| nodes.contains(&self.0[*index].0));
+        let neighbors =
+            [1, -1, 2, -2].into_iter().flat_map(|step| indexes().map(move |index| index.wrapping_add_signed(step)));
+        neighbors.filter_map(|index| Some(self.0.get(index)?.0)).collect()
+    }
+}

@@ -1,0 +1,128 @@
+//! Target placement: which nodes should hold each shard, and which of them should lead it.
+//!
+//! It is a record of the cluster map. Each change starts from the previous placement, and moves only what the zone
+//! constraint and the balance require. The shards are dealt into [`LAYER_COUNT`] layers. In each, a node holds one
+//! interval of a [`line`], so its number of peers does not grow with the cluster.
+
+mod leaders;
+mod line;
+mod shares;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use self::line::Line;
+use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeInfo, NodeState, ShardId};
+
+/// A layer gives a node two to four peers. More layers rebuild a node faster, but cost heartbeats, and let more pairs
+/// of failures stall a shard. `journal/placement.md` compares them.
+const LAYER_COUNT: u32 = LAYER_SALTS.len() as u32;
+/// With these, no two of 6, 9 or 12 consecutively numbered nodes in three zones meet in more than two layers.
+const LAYER_SALTS: [u64; 4] = [280, 479, 201, 221];
+
+/// The finalizer of SplitMix64. The order of a stored line depends on it, so it must never change.
+fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    lines: Vec<Line>,
+    /// By shard: its nodes, in the order in which they should lead.
+    targets: Vec<Vec<NodeId>>,
+}
+
+impl Layout {
+    /// Returns the layout for the active nodes and the shards of `map` that is closest to this one.
+    pub(crate) fn adapt(&self, map: &ClusterMap) -> Self {
+        let active = map.nodes.values().filter(|record| record.state == NodeState::Active);
+        let nodes: Vec<&NodeInfo> = active.map(|record| &record.info).collect();
+        let zones = shares::divide_replicas(&nodes, usize::from(map.replication_factor));
+        let mut targets = vec![Vec::new(); map.shard_count as usize];
+        let (mut lines, mut totals) = (Vec::new(), line::Totals::new(map.shard_count));
+        for layer in 0..LAYER_COUNT {
+            let shards = line::list_shards(layer, LAYER_COUNT, map.shard_count);
+            let previous = self.lines.get(layer as usize).and_then(|line| line.extend(&shards, self.targets.len()));
+            let line = Line::fit(LAYER_SALTS[layer as usize], &zones, shards.len(), previous.as_ref(), &mut totals);
+            for (index, node) in line.iter_slots().enumerate() {
+                targets[shards[index % shards.len()] as usize].push(node);
+            }
+            lines.push(line);
+        }
+        leaders::order_targets(&mut targets, &self.targets, &nodes, &map.get_leader_zones());
+        Self { lines, targets }
+    }
+
+    /// The nodes that should hold `shard`, with the preferred leader first. The metadata group shares those of shard 0.
+    pub fn get_targets(&self, shard: ShardId) -> &[NodeId] {
+        let index = if shard == METADATA_SHARD { 0 } else { shard as usize };
+        self.targets.get(index).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// The decoded layout of a node's map. Call [`clear`](Self::clear) when the map's layout or nodes change.
+#[derive(Debug, Default)]
+pub(crate) struct Placement {
+    layout: Option<Layout>,
+    /// By node: the shards that it should lead.
+    led_shards: BTreeMap<NodeId, Vec<ShardId>>,
+    ring_successors: Option<[NodeId; 2]>,
+}
+
+impl Placement {
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+
+    fn get_layout(&mut self, map: &ClusterMap) -> &Layout {
+        self.layout.get_or_insert_with(|| {
+            let layout = map.get_layout();
+            for (shard, leader) in (0..).zip(&layout.targets).filter_map(|(shard, nodes)| Some((shard, nodes.first()?)))
+            {
+                self.led_shards.entry(*leader).or_default().push(shard);
+            }
+            layout
+        })
+    }
+
+    pub fn get_targets(&mut self, map: &ClusterMap, shard: ShardId) -> &[NodeId] {
+        self.get_layout(map).get_targets(shard)
+    }
+
+    /// Orders the shards that prefer `node`: returns the index of `shard` and their number, or `None` if it is not one
+    /// of them.
+    pub fn find_turn(&mut self, map: &ClusterMap, shard: ShardId, node: NodeId) -> Option<(u64, u64)> {
+        self.get_layout(map);
+        let shards = self.led_shards.get(&node)?;
+        Some((shards.binary_search(&shard).ok()? as u64, shards.len() as u64))
+    }
+
+    /// Returns the successors of `node`, the caller, on a ring of all nodes by id and on one by hash. They connect the
+    /// nodes that have no replicas too, and keep every node a few hops from every other.
+    pub fn get_ring_successors(&mut self, map: &ClusterMap, node: NodeId) -> [NodeId; 2] {
+        let find_successor = |get_key: fn(u64) -> u64| {
+            let others = map.nodes.keys().copied().filter(|other| *other != node);
+            others.min_by_key(|other| get_key(*other).wrapping_sub(get_key(node))).unwrap_or(node)
+        };
+        *self.ring_successors.get_or_insert_with(|| [|id| id, mix_bits].map(find_successor))
+    }
+
+    /// Returns up to `count` nodes that may hold `shard`: the neighbors of its targets on their line, from which it
+    /// usually moves, and then all others.
+    pub fn list_candidates(&mut self, map: &ClusterMap, shard: ShardId, count: usize) -> BTreeSet<NodeId> {
+        let layout = self.get_layout(map);
+        let layer = if shard == METADATA_SHARD { 0 } else { shard % LAYER_COUNT };
+        let neighbors = layout.lines[layer as usize].list_neighbors(layout.get_targets(shard));
+        let inactive = map.nodes.iter().filter(|(_, record)| record.state != NodeState::Active);
+        let mut candidates = BTreeSet::new();
+        for node in neighbors.into_iter().chain(inactive.chain(&map.nodes).map(|(node, _)| *node)) {
+            if candidates.len() < count {
+                candidates.insert(node);
+            }
+        }
+        candidates
+    }
+}

@@ -1,0 +1,57 @@
+# Placement
+
+## Problem
+
+Rendezvous hashing gave a node of 990 between 11 and 40 replicas and between 1 and 18 leaders, for a mean of 24 and 8. Its
+peers grew with its replicas: 126 of 300 at production's shard count. Heartbeats to them were most of a large cluster's idle
+CPU time, and 42% of all pairs of failures stalled a shard.
+
+## Designs
+
+| Design | Result |
+|---|---|
+| Rendezvous hashing (86d276d) | Replaced |
+| Cells of six nodes | Not built. One added node cannot take its share from a cell of six without leaving that a seventh under its own |
+| A greedy search with a cost for each new pair of nodes | Not built. It gives no bound, and costs nodes times shards |
+| Intervals of one line, as a pure function of the nodes | Not built. An added node shifts every interval of its zone by a quarter on average: 80 shares at 1,000 nodes |
+| Stored intervals, changed only as far as a tolerance of 10% requires, in several layers | Kept |
+
+The line lists the shards three times, and a zone is an interval no longer than one list, as in wrap-around scheduling. So the
+zone constraint holds for any number of zones with no search.
+
+## Layers
+
+`measure_layouts` and `measure_rebuild` in the consensus simulation, with 8 shards for each node. The rebuild is of one of 96
+nodes, in simulated seconds, for three nodes in turn. One sender would need 96 s, and a node's share is 24 replicas.
+
+| | Peers at 1,000 nodes | Pairs that share a shard, of 300 nodes | Rebuild, s | Replicas that it moves | Moved by an added node |
+|---|---|---|---|---|---|
+| Rendezvous hashing | 50 on average | 15% | 6.5, 10.5, 14 | 11, 21, 22 | 22 |
+| 1 layer | 2 to 4 | 0.8% | 50, 54, 50 | 63, 66, 64 | 71 |
+| 2 layers | 4 to 8 | 1.9% | 38, 38, 34 | 47, 50, 46 | 43 |
+| **4 layers** | 10 to 17 | 4.1% | 25, 26, 30 | 31, 37, 40 | 28 |
+| 8 layers | 18 to 31 | 7.6% | 17, 18, 22 | 29, 30, 30 | 22 |
+
+Four layers rebuild 2.5 times more slowly than hashing, and a second failure is 3.7 times less likely to stall a shard, or 10
+times at production's shard count. Eight would exceed twice the idle cost of six nodes: a peer costs about 0.05% of a core,
+on a base of 0.6%. One layer cannot balance the leaders either.
+
+- **Wrong guess: one layer moves least.** Its neighbors can each give up only a tenth of their share, so the shift spreads far.
+- **Small clusters got worse at first.** Two of six nodes could meet in every layer and share half of all shards, which stalled
+  a majority of an external id's directories in two tests. The layers' salts are now chosen so that new clusters of 6, 9 and
+  12 nodes avoid that. A cluster that grew to such a size may still have such a pair.
+- Adapting the layout takes about 30 ms at 1,000 nodes on a loaded machine, once for each batch of changes, on the metadata
+  leader's executor.
+
+## Gossip and status
+
+Shared shards no longer connect the cluster in few hops, so the two ring successors by id became one by id and one by hash.
+Two unrelated rings have a logarithmic diameter, and a new node changes only its neighbors' links.
+
+`cluster status` opened a connection to every node within 1 s, and reported half of 990 as down. The request is now flooded over
+the existing connections, and the reports return along its paths.
+
+## Not built
+
+- Refusing a removal that leaves too few zones. The documented `add-node`, then `remove-node`, does that in a cluster of three.
+- A rejoin on the word of one peer after a clean stop, and its model check.

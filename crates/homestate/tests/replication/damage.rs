@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
     network::{Network, build_principal},
+    restores::run_exchange,
     scenarios::{HUB, LAPTOP, PHONE, generate_value, read_values},
 };
 
@@ -341,4 +342,26 @@ fn repair_from_a_restored_cloud_reports_that_confirmed_writes_are_lost() {
     network.sync_all();
     assert!(read_values(&network.stores[LAPTOP], "limit").is_empty());
     assert!(network.stores[LAPTOP].get_losses().unwrap().is_incomplete);
+}
+
+#[test]
+fn store_that_is_damaged_during_its_upload_to_a_restored_cloud_syncs_again() {
+    let mut network = Network::new(2);
+    network.sync_all();
+    let backup = network.log.clone();
+    network.stores[LAPTOP].save_transaction(&["a", "b", "c"].map(|key| Write::put(key, "first"))).unwrap();
+    network.stores[LAPTOP].put("b", "max=1000").unwrap();
+    network.sync_cloud(LAPTOP);
+    network.restart_cloud(Some(backup));
+    let connection = network.connect(LAPTOP, None);
+    while network.stores[LAPTOP].get_status().unwrap().unsynced_writes == 0 {
+        run_exchange(&mut network, connection);
+    }
+    network.disconnect(connection);
+    damage_text(&mut network, LAPTOP, "max=1000");
+    network.sync_all();
+    assert_eq!(
+        ["a", "b", "c"].map(|key| read_values(&network.stores[PHONE], key)),
+        [vec!["first"], vec![], vec!["first"]]
+    );
 }

@@ -37,7 +37,7 @@ fn is_loss_visible(store: &Store) -> bool {
     is_present("count")
 }
 
-fn run_exchange(network: &mut Network, connection: usize) {
+pub fn run_exchange(network: &mut Network, connection: usize) {
     (0..2).for_each(|side| _ = network.run_step(connection, side, 1).unwrap());
 }
 

@@ -106,20 +106,32 @@ fn visit_intact_transactions(
         let writes = (rows.iter().filter(|row| !held.contains(row.version)))
             .map(|row| Ok(SalvagedWrite { header: row.decode_header()?, value: &row.value }))
             .collect::<Result<Vec<_>>>()?;
-        let Some(first) = writes.first().map(|write| &write.header) else { return Ok(()) };
         let versions = || writes.iter().map(|write| write.header.version);
-        let mut superseded = writes.iter().flat_map(|write| &write.header.supersedes);
-        if first.version.sequence == held.get_sequence(first.version.actor) + 1
-            && superseded.all(|old| held.contains(*old) || versions().any(|version| version == *old))
-        {
+        if has_predecessors(&writes, &held) {
             held.extend(versions());
-        } else if first.device != device {
+        } else if writes.iter().any(|write| write.header.device != device) {
             return Ok(());
         }
-        add_losses(&seen, &keys, first.version);
-        seen.extend(versions().inspect(|version| drop(keys.remove(version))));
+        for version in versions() {
+            add_losses(&seen, &keys, version);
+            seen.insert(version);
+            keys.remove(&version);
+        }
         visit(&writes, &held)
     })?;
     pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
     Ok(losses)
+}
+
+/// After a cloud restore a transaction may have only its live writes, and so gaps and several actors.
+fn has_predecessors(writes: &[SalvagedWrite<'_>], held: &VersionVector) -> bool {
+    let mut added = VersionVector::default();
+    writes.iter().all(|SalvagedWrite { header, .. }| {
+        let (Version { actor, sequence }, is_held) =
+            (header.version, |old: &Version| held.contains(*old) || added.contains(*old));
+        let is_next = sequence == held.get_sequence(actor).max(added.get_sequence(actor)) + 1
+            && header.supersedes.iter().all(is_held);
+        added.insert(header.version);
+        is_next
+    })
 }

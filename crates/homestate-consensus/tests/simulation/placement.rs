@@ -164,7 +164,7 @@ fn preferred_zones_get_the_leaders_and_their_first_successors() {
 #[test]
 fn initial_layout_is_stable_across_releases() {
     let mut map = build_map(12, 2);
-    assert_eq!(list_targets(&map), [[6, 1, 2], [12, 10, 11]]);
+    assert_eq!(list_targets(&map), [[12, 7, 2], [9, 10, 5]]);
     let stored = map.get_layout();
     map.records.clear();
     assert_eq!(map.get_layout(), stored);

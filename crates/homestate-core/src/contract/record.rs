@@ -244,6 +244,13 @@ pub(super) fn apply_submitted_writes(
     if !writes.is_empty() && !transaction.contains_cursor(cursor)? {
         writes.iter_mut().for_each(|write| write.basis.read_position = 0);
     }
+    // The submitter may have lost a write that it read. If another replica uploads it later, it must be live everywhere.
+    for write in &mut writes {
+        for version in std::mem::take(&mut write.basis.supersedes) {
+            let is_seen = version.sequence <= transaction.get_highest_sequence(version.actor)?;
+            write.basis.supersedes.extend(is_seen.then_some(version));
+        }
+    }
     apply_writes(transaction, writes)
 }
 

@@ -203,3 +203,25 @@ fn charge_above_the_declared_amount_is_recorded_flagged_and_refundable() {
     send_as_service(&mut world, Request::Refund { request_id: "trip".into(), refund_id: "r".into(), amount: 800 });
     assert_eq!(world.get_budget().spent, 100);
 }
+
+#[test]
+fn write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.get_store(LAPTOP).put("seat", "max=1000").unwrap();
+    world.sync_peers(LAPTOP, PHONE);
+    let write = contract::ActionWrite { key: "seat".into(), value: Some("aisle".into()) };
+    world.submit(LAPTOP, Action { writes: vec![write], ..build_booking("booking", 1) });
+    world.damage_device(LAPTOP, |bytes| {
+        let offset = bytes.windows(8).position(|window| window == b"max=1000").unwrap();
+        bytes[offset..offset + 8].fill(0);
+    });
+    world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "booking"));
+    world.sync_all();
+    let expected = world.log.get_item("seat").unwrap().get_version_ids();
+    assert_eq!(expected.len(), 2);
+    assert_eq!(
+        [LAPTOP, PHONE].map(|index| world.get_store(index).get("seat").unwrap().item.get_version_ids()),
+        [expected.clone(), expected]
+    );
+}

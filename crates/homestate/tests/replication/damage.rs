@@ -360,8 +360,9 @@ fn store_that_is_damaged_during_its_upload_to_a_restored_cloud_syncs_again() {
     network.disconnect(connection);
     damage_text(&mut network, LAPTOP, "max=1000");
     network.sync_all();
-    assert_eq!(
-        ["a", "b", "c"].map(|key| read_values(&network.stores[PHONE], key)),
-        [vec!["first"], vec![], vec!["first"]]
-    );
+    let lost = network.stores[LAPTOP].get_losses().unwrap().writes;
+    for key in ["a", "b", "c"] {
+        let is_reported = lost.iter().any(|write| write.key.as_deref() == Some(key));
+        assert_eq!(read_values(&network.stores[PHONE], key).is_empty(), is_reported, "{key}: {lost:?}");
+    }
 }

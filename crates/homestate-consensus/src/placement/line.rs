@@ -115,13 +115,13 @@ impl Line {
         let replica_count = zones.iter().flat_map(|zone| &zone.nodes).map(|(_, share)| share).sum::<f64>().round();
         let zone_ends: Vec<_> = rows.iter().filter_map(|(_, ends)| ends.last().copied()).collect();
         let zone_lengths = convert_to_lengths(&zone_ends, 0..=replica_count as usize * shard_count);
-        let build_interval = |((zone, (nodes, _)), length): ((&Zone, &(Vec<(_, RangeInclusive<usize>)>, _)), _)| {
-            let sum_bounds =
-                |get: fn(&RangeInclusive<usize>) -> &usize| nodes.iter().map(|(_, lengths)| get(lengths)).sum();
+        let mut zone_intervals = Vec::new();
+        for ((zone, (nodes, _)), length) in zones.iter().zip(&rows).zip(zone_lengths) {
+            let bounds = || nodes.iter().map(|(_, lengths)| lengths);
+            let balanced = bounds().map(RangeInclusive::start).sum()..=bounds().map(RangeInclusive::end).sum();
             let valid = zone.replica_counts.start() * shard_count..=zone.replica_counts.end() * shard_count;
-            Interval::new(length, sum_bounds(RangeInclusive::start)..=sum_bounds(RangeInclusive::end), valid)
-        };
-        let mut zone_intervals: Vec<_> = zones.iter().zip(&rows).zip(zone_lengths).map(build_interval).collect();
+            zone_intervals.push(Interval::new(length, balanced, valid));
+        }
         balance_lengths(&mut zone_intervals);
 
         let (mut line, mut end) = (Self::default(), 0);

@@ -217,7 +217,7 @@ fn write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost(
     });
     world.sync(LAPTOP);
     assert_committed(&world.get_status(LAPTOP, "booking"));
-    world.sync_all();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
     let expected = world.log.get_item("seat").unwrap().get_version_ids();
     assert_eq!(expected.len(), 2);
     assert_eq!(

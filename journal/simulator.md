@@ -238,13 +238,19 @@ considered and not built: Raft's checker would have to forget committed entries,
 | 11,690 | An action waited for a removed device | **Store.** A store reported a `fresh_from` wait from before the removal | Waits omit removed devices. `reported_action_does_not_wait_…` |
 | 13,199 | P2: a completed sync lacked the cloud's writes | **Store.** A peer delivered a longer, lost log after `Hello`, and the pong compared only positions. Inferred from the history, and reproduced by the test | Only what this session has confirmed counts. `cloud_sync_does_not_complete_with_a_lost_log_…` |
 | 24,771 | A repeated put stayed beside its overwrite | **Store.** The search for it began at the last restore, and it was older. Inferred from the history | It begins at the receipt. `repeated_put_is_dropped_if_…` |
-| 427 | The same, when another store had reported the original as live | A limit: the conflict is flagged | Documented |
+| 11,894, 1,083 | The ledger lacked a charge | **Store.** The fix for 1,083 left the first commit's credit in the merged record, and the end of a hold settled only records whose charge was reduced | It settles every record with a due credit. `second_commit_stays_charged_…` |
+| 427 | A repeated put stayed beside its overwrite, when another store had reported the original as live | A limit: the conflict is flagged | Documented |
 | 189, 1,709 | A write was required of a store that was not awaited | **Checker.** A backup has its clock before it is restored, and a second restore may await fewer stores than the first | Both are covered |
-| 26,859, 10,546, 19,810, 2,968, 50,017,624, 50,030,198 | Second versions, second decisions and a repeated key after an override | **Checker.** The waiver was too narrow. A hold may know a decision and still lack its writes or its key | The waiver covers those |
+| 26,859, 10,546, 19,810, 2,968, 50,017,624, 50,030,198 | Second versions, second decisions and a repeated key after an override | **Checker.** The waiver was too narrow. A hold may know a decision and still lack its writes or its key | The waiver covers those. The missing key was inferred from the history, and that seed's trace changed before the new waiver could be tried on it |
 | 50,030,629 | A refusal changed | **Simulator.** A repaired store refused a resubmitted action itself, and was then restored, which is a documented limit | Such a backup is discarded |
 
 Damage together with a cloud restore is left out, because it fails. A repair fetches positioned rows again, so it loses those
 that the cloud has lost, and reports no loss. One store that was damaged while rewound then uploaded a sequence with a gap.
+
+| First seed | Seeds | Commit | Failed |
+|---|---|---|---|
+| 50,000,000 | 33,000 | 7f4d456 | 25: 6 in the scenario of the links, 2 of damaged stores that were not traced (50,009,334 and 50,023,619), and 17 with the symptoms above |
+| 51,000,000 | 21,000 | a2c500b, before its rebase | 1, in the scenario of the links |
 
 ### Seeded restore bugs
 

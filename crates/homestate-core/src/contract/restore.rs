@@ -49,12 +49,9 @@ pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
 pub(super) fn merge_reports(context: &mut Context<'_>) -> Result<()> {
     apply_reported_writes(context)?;
     escrow::rebuild_ledgers(context)?;
-    let reduced = find_records(context.transaction, |_, commit| {
-        commit.is_void()
-            || commit.find_due_credit().is_some()
-            || commit.charge.as_ref().is_some_and(|charge| commit.get_net_charge() != Some(charge.spend.amount))
-    })?;
-    reduced.iter().try_for_each(|(id, _)| credit_action(context, id))?;
+    let unsettled =
+        find_records(context.transaction, |_, commit| commit.is_void() || commit.find_due_credit().is_some())?;
+    unsettled.iter().try_for_each(|(id, _)| credit_action(context, id))?;
     credit_summarized_actions(context)
 }
 

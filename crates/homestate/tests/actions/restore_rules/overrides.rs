@@ -96,3 +96,22 @@ fn repeated_put_is_dropped_if_its_overwrite_is_reported_only_after_another_resto
     world.activate(PHONE);
     assert!(world.log.get_item("note").unwrap().is_absent());
 }
+
+#[test]
+fn second_commit_stays_charged_if_the_refunded_first_is_reported_during_a_hold() {
+    let (mut world, id) = (ArchivedWorld::create(), ActionId::new("webhook", DeviceId::CLOUD));
+    world.set_budget(1000, 0);
+    world.advance_archive();
+    let action = Action { executor: Executor::Cloud, expires_in_s: Some(60), ..build_booking("webhook", 300) };
+    world.send_request(contract::Request::SubmitAction(action.clone())).unwrap();
+    world.advance_time(61_000);
+    world.send_request(contract::Request::StartAttempt { id, dispatcher: 1, retry_window_ms: None }).unwrap();
+    world.sync(PHONE);
+    restore_and_override(&mut world);
+    world.send_request(contract::Request::SubmitAction(action)).unwrap();
+    world.advance_archive();
+    world.restore();
+    world.activate(PHONE);
+    world.sync(LAPTOP);
+    assert_eq!((world.list_awaited(), world.get_budget().spent), (Vec::new(), 300));
+}

@@ -1,11 +1,13 @@
 //! Duplicate records after 90 days, when only their summaries remain.
 
 use homestate::{
-    action::{Action, ActionStatus, ActionWrite, Executor, Outcome, Reason, Report},
+    action::{Action, ActionId, ActionStatus, ActionWrite, Consistency, Executor, Outcome, Reason, Report},
     core::{
         contract::{self, ACTION_PREFIX, WriteId},
+        escrow::Funding,
         item::PreparedWrite,
         request::{Request, Response},
+        view::Transaction,
     },
 };
 
@@ -239,4 +241,25 @@ fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a
     }
     summarize_records(&mut world);
     assert_eq!(send_write(&mut world), repeated);
+}
+
+#[test]
+fn record_of_format_version_1_is_summarized_with_its_refunds() {
+    let mut world = World::create_with_shares([0; 3]);
+    let (action, device) = (build_booking("old", 100), get_device_id(LAPTOP));
+    let hash = world.get_store(LAPTOP).read(|view| Ok(action.prepare(view, device)?.content_hash)).unwrap();
+    // A gated commit with no executor, of whose 100 the refund "bag" has returned 40. Each `0u8` is `None`.
+    let charge = ((BUDGET, 100u64), Funding::Gate { period_start_ms: 0 }, 0u8, [("bag", 40u64)].to_vec(), 40u64);
+    let commit = (Consistency::Gated, Executor::None, 0u8, 0u8, Some(charge), [0u8; 4], false);
+    let value = postcard::to_stdvec(&(1u8, hash, "book", 7u64, Some(5i64), (1u8, commit))).unwrap();
+    let key = ActionId::new("old", device).build_key(ACTION_PREFIX);
+    let write = PreparedWrite { key, value: Some(value.into()), basis: Default::default() };
+    world.get_store(LAPTOP).write(|transaction| Ok(Transaction::write(transaction, write)?)).unwrap();
+    world.sync(LAPTOP);
+    let expected = world.get_status(LAPTOP, "old");
+    summarize_records(&mut world);
+    world.sync(LAPTOP);
+    assert_eq!(world.submit_and_sync(LAPTOP, action), expected);
+    assert!(world.get_store(LAPTOP).submit_action(build_booking("old", 101)).is_err());
+    assert_eq!(refund(&mut world, "old", "bag", 40), Some(Some(60)));
 }

@@ -1,6 +1,6 @@
 //! The product's authority, node storage and device stores, connected without Raft or sockets.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use homestate::{
@@ -34,10 +34,12 @@ pub struct Household {
 }
 
 impl Household {
-    /// Every limit and age is the default.
-    pub fn create(directory: &Path) -> Result<Self> {
+    /// Every other limit and age is the default.
+    pub fn create(directory: &Path, max_tombstone_age: Option<Duration>) -> Result<Self> {
         let (clock, epoch) = (Arc::new(SimulatedClock::default()), EpochId(1));
-        let options = StorageOptions { checkpoint_interval: None, file_system: clock.clone(), ..Default::default() };
+        let mut options =
+            StorageOptions { checkpoint_interval: None, file_system: clock.clone(), ..Default::default() };
+        options.max_tombstone_age = max_tombstone_age.unwrap_or(options.max_tombstone_age);
         let storage = Storage::open(directory, options)?;
         let mut household = Self { clock, storage, authority: Authority::new(epoch), epoch, session_count: 0 };
         let definition =

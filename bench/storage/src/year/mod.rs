@@ -8,7 +8,7 @@ mod clock;
 mod household;
 mod sizes;
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use homestate::{
@@ -45,6 +45,9 @@ pub struct Arguments {
     /// The day on which the tablet leaves for a year.
     #[arg(long, default_value_t = 1460)]
     departure_day: u32,
+    /// Replaces the age at which every tombstone is purged.
+    #[arg(long)]
+    max_tombstone_days: Option<u64>,
 }
 
 /// A booking has an idempotency key and a write. Request ids have the length of a UUID.
@@ -80,7 +83,9 @@ fn print_row(day: u32, directory: &Path, household: &Household, hub: &Store) -> 
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let (directory, mut generator) = (tempfile::tempdir()?, Generator::new(1));
-    let mut household = Household::create(&directory.path().join("node"))?;
+    let max_tombstone_age =
+        arguments.max_tombstone_days.map(|day_count| Duration::from_millis(day_count * DAY_MS as u64));
+    let mut household = Household::create(&directory.path().join("node"), max_tombstone_age)?;
     let [hub, tablet] = ["hub", "tablet"]
         .map(|name| household.enroll_device(&directory.path().join(name), DeviceId(generator.rng.random())));
     let (hub, tablet) = (hub?, tablet?);

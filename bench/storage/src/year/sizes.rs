@@ -1,16 +1,28 @@
 //! Counts metadata: every stored byte outside the value columns, except one copy of each live user key, plus the
 //! uncompressed values of system items.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homestate_core::{batch::Operation, log::LogSource, system::is_system_key};
 use postcard::experimental::serialized_size;
 
 use crate::measure::{get_directory_bytes, list_files};
 
-/// A frame's prefix and the fixed fields of its header.
-const FRAME_BYTES: u64 = 29;
+/// A log file's header, and a frame's prefix. That is six integers, with the lengths of its three parts at 1, 2 and 4.
+const FILE_HEADER_BYTES: usize = 8;
+const PREFIX_BYTES: usize = 24;
+
+/// Returns the stored size of the key columns in a log file.
+fn count_key_column_bytes(path: &Path) -> Result<u64> {
+    let (bytes, mut offset, mut key_bytes) = (std::fs::read(path)?, FILE_HEADER_BYTES, 0);
+    while let Some(prefix) = bytes.get(offset..offset + PREFIX_BYTES) {
+        let [header, keys, values] = [1, 2, 4].map(|index| u32::from_le_bytes(prefix.as_chunks().0[index]) as usize);
+        (offset, key_bytes) = (offset + PREFIX_BYTES + header + keys + values, key_bytes + keys as u64);
+    }
+    ensure!(bytes.is_empty() || offset == bytes.len(), "{path:?} does not end with a frame");
+    Ok(key_bytes)
+}
 
 #[derive(Default)]
 pub struct LogSizes {
@@ -22,8 +34,6 @@ pub struct LogSizes {
     /// The value columns as stored, and the part of them that is system values.
     value_bytes: u64,
     system_value_bytes: u64,
-    /// The frame prefixes, positions and version columns.
-    header_bytes: u64,
     /// The key columns before compression, and the part of them that is live user keys.
     key_column_bytes: u64,
     state_key_bytes: u64,
@@ -38,8 +48,6 @@ impl LogSizes {
             after = last_record.positions.get_last();
             for record in &records {
                 sizes.value_bytes += record.batch.values.get_stored_bytes().len() as u64;
-                sizes.header_bytes +=
-                    FRAME_BYTES + serialized_size(&(&record.positions, &record.batch.versions))? as u64;
                 sizes.key_column_bytes += serialized_size(&record.batch.keys)? as u64;
                 for (position, entry) in record.iter_entries() {
                     let (key, value_bytes) = (entry.header.key, entry.value_range.len() as u64);
@@ -65,11 +73,13 @@ impl LogSizes {
     /// Returns the metadata of a node by where it is: the index, headers, key columns and system values. A compressed
     /// key column is shared between keys and metadata in proportion to their uncompressed bytes.
     pub fn split_server_metadata(&self, directory: &Path) -> Result<[u64; 4]> {
-        let paths = list_files(directory)?.into_iter().filter(|path| path.extension().is_none_or(|name| name != "log"));
-        let index_bytes = paths.map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
-        let stored_key_bytes = get_directory_bytes(directory)? - index_bytes - self.header_bytes - self.value_bytes;
+        let is_log = |path: &PathBuf| path.extension().is_some_and(|name| name == "log");
+        let (log_paths, index_paths): (Vec<_>, Vec<_>) = list_files(directory)?.into_iter().partition(is_log);
+        let index_bytes = index_paths.iter().map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
+        let stored_key_bytes = log_paths.iter().map(|path| count_key_column_bytes(path)).sum::<Result<u64>>()?;
+        let header_bytes = get_directory_bytes(directory)? - index_bytes - stored_key_bytes - self.value_bytes;
         let key_bytes = (self.key_column_bytes - self.state_key_bytes) * stored_key_bytes / self.key_column_bytes;
-        Ok([index_bytes, self.header_bytes, key_bytes, self.system_value_bytes])
+        Ok([index_bytes, header_bytes, key_bytes, self.system_value_bytes])
     }
 
     /// It includes the unused space in the database's pages.

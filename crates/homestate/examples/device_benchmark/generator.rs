@@ -37,10 +37,6 @@ impl LogGenerator {
         Self { random: StdRng::seed_from_u64(1), versions: Vec::new(), last_version, head: Cursor::default() }
     }
 
-    pub fn start_actor(&mut self) {
-        self.last_version = Version { actor: ActorId(self.random.random()), sequence: 0 };
-    }
-
     /// Applies puts to `store` in batches. Those that insert no key overwrite a uniformly random one.
     pub fn append_writes(&mut self, store: &Store, write_count: usize, insert_share: f64) -> Result {
         for start in (0..write_count).step_by(BATCH_WRITE_COUNT) {

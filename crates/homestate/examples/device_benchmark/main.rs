@@ -1,13 +1,11 @@
-//! Measures the device store on a 50 MB household: `device_benchmark [catch-up|year] DIRECTORY`.
+//! Measures the device store on a 50 MB household: `device_benchmark catch-up DIRECTORY`.
 //!
 //! `catch-up` serves the log from one device to another over TLS on loopback. The receiver is a
-//! child process with real disk syncs, so that its memory is its own. `year` applies 365 days of
-//! history to one store and prints its size as CSV. `operations DIRECTORY ITEM_COUNT` prints the CPU
-//! time of each store operation of a reconnect and of a live session.
+//! child process with real disk syncs, so that its memory is its own.
+//! `operations DIRECTORY ITEM_COUNT` prints the CPU time of each store operation of a reconnect and of a live session.
 
 mod generator;
 mod operations;
-mod year;
 
 use std::{
     error::Error,
@@ -117,13 +115,10 @@ async fn main() -> Result {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["catch-up", directory] => run_catch_ups(tempfile::tempdir_in(directory)?.path()).await,
-        ["year", directory] => year::simulate_year(tempfile::tempdir_in(directory)?.path()),
         ["operations", directory, item_count] => {
             operations::measure_operations(tempfile::tempdir_in(directory)?.path(), item_count.parse()?)
         }
         ["receive", directory, address] => receive_catch_up(Path::new(directory), address).await,
-        _ => {
-            Err("usage: device_benchmark catch-up DIRECTORY | year DIRECTORY | operations DIRECTORY ITEM_COUNT".into())
-        }
+        _ => Err("usage: device_benchmark catch-up DIRECTORY | operations DIRECTORY ITEM_COUNT".into()),
     }
 }

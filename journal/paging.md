@@ -14,8 +14,31 @@ fetched 256 items at a time, so with random keys nearly every item cost a decomp
 Wrong guess: that bounding each page bounds the daemon's memory. Each request may run on another thread, and each thread's
 arena kept its own peak.
 
-`conflicts` has no read-ahead, and is the worst remaining growth: 39 times as long for ten times the items.
+`conflicts` then had no read-ahead, and was the worst remaining growth: 39 times as long for ten times the items.
 
 An export through the daemon used to be built in memory under the writer's lock. Streaming it under that lock would let a
 slow client block every write, and spooling it would fail on a full disk, so it reads a snapshot on a connection of its own.
 An import is one transaction, so it is spooled before it takes the lock.
+
+## Every dimension
+
+The script now covers overwrites, concurrent versions, devices, opens and actions, and the cloud. Single runs, on a VM whose
+speed moved by 1.5 times between them, so compare the ratios for ten times the size.
+
+| Found | Change | Ratio before, after |
+|---|---|---|
+| Each page of `changes` scanned every change since the cursor, and held all their keys | Pages follow the log. A device loads a page's keys in log order | 90 (4,000 opens, daemon); 11 for items |
+| Any write under the prefix discarded the read-ahead, and `conflicts` had none | A read-ahead of writes by position, 32 MiB in memory (4a6a827) | `list` 24, 13; `conflicts` 39, 37 |
+| That still made one pass over the log for each 32 MiB | One pass into a file without a name (27df51c) | `list` 13, 9.5; `conflicts` 37, 18; HTTP peak 96, 84 MB |
+| An upload receives almost nothing, so its session never ran maintenance, and `walFindFrame` was 12% of its time | A commit restarts a WAL of 16 MiB | See below |
+| Each step of an upload rewrites most of the index's recent level | Merge once those rewrites have cost two merges | See below |
+| Importing concurrent versions read the item for each line | Later lines reuse the first one's basis | 57, 2.5 |
+| `unsynced` held every key, and `action list` every action | The first 50 keys and a set of hashes; pages | |
+
+The two upload changes were timed together: 58 s and 48 MB before, 43 s and 33 MB after, both under `perf`. Without `perf`
+the ratio was 16 before and 18 after, so **no gain in time is shown**, and the bytes written rose from 3.8 to 4.5 GB, because
+the checkpoints now run. The bound on the WAL is the gain. A third level of the index would cut the pages written by about
+half (an estimate), and cost every read a lookup.
+
+The cloud's `list` of 1,100,000 items took 123 s in one run and did not finish in 200 s in a later one. It is the worst
+remaining growth. The cloud's `changes` loads its keys one at a time, at 65 to 80 µs each.

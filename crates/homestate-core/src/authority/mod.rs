@@ -189,7 +189,7 @@ impl Authority {
                 Message::Pong { .. } => return,
                 _ => {}
             }
-            session.inbox.push_back(message);
+            session.push_message(message);
         }
     }
 

@@ -83,7 +83,7 @@ impl<'a> Overlay<'a> {
             item_cache: ItemCache::default(),
             epoch,
             committed_head,
-            records: Vec::new(),
+            records: Vec::with_capacity(1),
             record_head: committed_head.position,
             writes: Vec::new(),
             sequences: FxHashMap::default(),

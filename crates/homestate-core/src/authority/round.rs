@@ -155,7 +155,7 @@ impl<'a> Evaluator<'a> {
                 if must_outlive_restore && result.is_ok() && head > self.archive_progress.get_position() {
                     session.archive_wait.defer_reply(head, Message::Response { id, result });
                 } else {
-                    session.unconfirmed_replies.push(Message::Response { id, result });
+                    session.push_reply(Message::Response { id, result });
                 }
             }
             (_, Message::FragmentsReceived { fragment_count }) => {

@@ -73,6 +73,18 @@ impl Session {
         }
     }
 
+    /// A queue seldom holds a second message, and room for the default four would be a slow, large allocation.
+    pub fn push_message(&mut self, message: Message) {
+        self.inbox.reserve_exact(usize::from(self.inbox.is_empty()));
+        self.inbox.push_back(message);
+    }
+
+    /// Allocates as [`Self::push_message`] does.
+    pub fn push_reply(&mut self, reply: Message) {
+        self.unconfirmed_replies.reserve_exact(usize::from(self.unconfirmed_replies.is_empty()));
+        self.unconfirmed_replies.push(reply);
+    }
+
     pub fn close(&mut self, reason: CloseReason) {
         (self.phase, self.download) = (Phase::Closed, None);
         self.inbox.clear();

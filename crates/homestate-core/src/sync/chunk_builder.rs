@@ -96,7 +96,7 @@ struct ChunkBuilder {
 pub(super) fn build_content(records: Vec<Record>, selection: &Selection<'_>) -> Result<(Vec<Record>, Vec<Assignment>)> {
     let is_small = |record: &Record| record.batch.get_encoded_bytes() < SMALL_RECORD_BYTES;
     let merges_small_records = records.iter().filter(|record| is_small(record)).count() >= MIN_MERGED_RECORD_COUNT;
-    let mut builder = ChunkBuilder::default();
+    let mut builder = ChunkBuilder { records: Vec::with_capacity(records.len()), ..ChunkBuilder::default() };
     for record in records.into_iter().take_while(|record| record.positions.get_first() <= selection.through) {
         let is_merged = merges_small_records && is_small(&record);
         builder.add_record(record, selection, is_merged)?;

@@ -23,6 +23,7 @@ use homestate_core::{
 };
 use parking_lot::MutexGuard;
 use roaring::RoaringTreemap;
+use smallvec::SmallVec;
 
 use self::log_cache::Columns;
 pub(crate) use self::{
@@ -104,7 +105,7 @@ impl HouseholdHandle {
         let written_count = state.written.get_tail_frame_count();
         let written = cached_count.is_none_or(|count| count < written_count).then(|| state.written.clone());
         let skipped_count = cached_count.unwrap_or(0).saturating_sub(written_count) as usize;
-        let frames: Vec<_> = state.iter_unwritten().skip(skipped_count).cloned().collect();
+        let frames: SmallVec<[_; 1]> = state.iter_unwritten().skip(skipped_count).cloned().collect();
         let head = state.head;
         drop((state, stale_log));
 
@@ -213,7 +214,8 @@ impl LogSource for HouseholdReader<'_> {
     }
 
     fn read_records(&mut self, after: Position, max_bytes: usize) -> homestate_core::Result<Vec<Record>> {
-        let (mut records, mut byte_count) = (Vec::new(), 0);
+        // A live push is one record.
+        let (mut records, mut byte_count) = (Vec::with_capacity(1), 0);
         let max_bytes = max_bytes.min(self.handle.node.options.max_read_bytes);
         self.read(|log| {
             log.visit_records(after, Columns::All, |record, files| {

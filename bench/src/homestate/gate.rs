@@ -151,8 +151,12 @@ async fn measure_thin_clients(
 ) -> Result<Measurements> {
     clients.iter().for_each(|client| client.device.stop_background_sync());
     let action = build_action("template", Vec::new());
-    let connections = clients.iter().map(|client| ThinClient::connect(&client.device, &client.keys, &action, delay));
-    let mut thin_clients = try_join_all(connections).await.context("cannot connect the thin clients")?;
+    // One at a time: each reads its store first, and a connection that waits for the others' reads would time out.
+    let mut thin_clients = Vec::new();
+    for client in clients.iter() {
+        let connection = ThinClient::connect(&client.device, &client.keys, &action, delay);
+        thin_clients.push(connection.await.context("cannot connect a thin client")?);
+    }
     let measurements = gate::measure_commits(environment, cluster, &mut thin_clients).await?;
     for (client, thin_client) in clients.iter_mut().zip(thin_clients) {
         client.commit_count = thin_client.commit_count;

@@ -25,6 +25,9 @@ use crate::{
     },
 };
 
+/// A rank scans the bitmap from its start, which costs as much as this many lookups.
+const MAX_PROBED_POSITIONS: u64 = 64;
+
 pub struct Compaction {
     /// `None` if no write is live.
     pub segment: Option<Segment>,
@@ -52,8 +55,8 @@ pub fn compact_segments(
         let mut reader = FrameReader::new(segment.file.id, FILE_HEADER_BYTES..segment.file.length).with_full_read();
         while let Some((frame, stored_bytes)) = reader.read_stored_frame(files)? {
             let LazyFrame::Record(mut lazy_record) = frame else { continue };
-            let (first_position, last_position) = (lazy_record.positions.get_first(), lazy_record.positions.get_last());
-            let live_count = live_positions.rank(last_position) - live_positions.rank(first_position - 1);
+            let last_position = lazy_record.positions.get_last();
+            let live_count = count_live_positions(&lazy_record.positions, live_positions);
             if live_count == 0 {
                 last_dropped_position = last_position;
                 continue;
@@ -96,6 +99,15 @@ pub fn compact_segments(
     let live_bytes = segments.iter().map(|segment| segment.live_bytes).sum();
     let segment = Segment { file: writer.output.finish()?, raw_bytes: live_bytes, live_bytes, ..writer.segment };
     Ok(Compaction { segment: (segment.record_count > 0).then_some(segment), last_dropped_position })
+}
+
+fn count_live_positions(positions: &Positions, live_positions: &RoaringTreemap) -> u64 {
+    let (first, last) = (positions.get_first(), positions.get_last());
+    if last - first < MAX_PROBED_POSITIONS {
+        positions.iter().filter(|position| live_positions.contains(*position)).count() as u64
+    } else {
+        live_positions.rank(last) - live_positions.rank(first - 1)
+    }
 }
 
 struct SegmentWriter {

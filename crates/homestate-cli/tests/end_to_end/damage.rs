@@ -94,14 +94,19 @@ fn an_emptied_or_missing_database_is_damage_and_gives_no_money_back() {
     laptop.call(&["put", "synced", "1"]);
     laptop.call(&["sync"]);
     let spend = |request_id: &str| {
-        let spend = json!({ "budget": "weekly", "amount": 400 });
+        let spend = json!({ "budget": "weekly", "amount": 200 });
         let action = json!({ "request_id": request_id, "kind": "buy_groceries", "spend": spend, "executor": "device" });
         laptop.submit_action(&action, &["--offline", "--exec", RECORDING_HANDLER])
     };
     let path = laptop.directory.join("store.sqlite");
-    for (index, request_id) in ["milk", "bread"].into_iter().enumerate() {
+    for (index, request_id) in ["milk", "bread", "rice", "tea"].into_iter().enumerate() {
+        let (is_emptied, is_checkpointed) = (index % 2 == 0, index >= 2);
+        laptop.call(&["put", request_id, "unsent"]);
         spend(request_id).expect_json(0);
-        if index == 0 { fs::write(&path, "") } else { fs::remove_file(&path) }.unwrap();
+        if is_checkpointed {
+            laptop.call(&["compact"]);
+        }
+        if is_emptied { fs::write(&path, "") } else { fs::remove_file(&path) }.unwrap();
         for command in
             [&["get", "synced"][..], &["put", "a", "1"], &["export"], &["budget", "show", "weekly"], &["status"]]
         {
@@ -110,10 +115,14 @@ fn an_emptied_or_missing_database_is_damage_and_gives_no_money_back() {
         spend("eggs").expect_error("damaged");
         let verification = laptop.run(&["verify"]).expect_json(1);
         assert_eq!(verification["repair"], "download");
-        // The action's unsent writes survive only if the last process left them in the WAL.
-        laptop.run(&["sync"]).expect_json(i32::from(verification["lost"]["write_count"] != 0));
+        // Unsent writes survive only if the last process left them in the WAL.
+        let has_losses = verification["lost"]["write_count"] != 0;
+        assert!(has_losses || !is_checkpointed, "{verification}");
+        laptop.run(&["sync"]).expect_json(i32::from(has_losses));
+        assert_eq!(laptop.call(&["verify"])["lost"], verification["lost"]);
+        assert_eq!(laptop.get_values(request_id).is_empty(), has_losses, "{verification}");
         assert_eq!(laptop.get_values("synced"), ["1"]);
-        assert_eq!(laptop.call(&["budget", "show", "weekly"])["spent"], 400 * (index + 1));
+        assert_eq!(laptop.call(&["budget", "show", "weekly"])["spent"], 200 * (index + 1));
         spend(request_id);
         assert_eq!(fixture.read_effects().len(), index + 1);
     }

@@ -47,3 +47,18 @@ async fn a_silent_link_drops_bytes_without_closing() {
     device.write_all(b"request").await.unwrap();
     assert!(tokio::time::timeout(Duration::from_millis(50), server.read(&mut [0])).await.is_err());
 }
+
+#[tokio::test]
+async fn a_closed_connection_leaves_the_bottlenecks_queue_on_the_link() {
+    let profile = LinkProfile { round_trip_ms: 20.0, download_mbit_s: 0.1, upload_mbit_s: 16.0, loss_share: 0.0 };
+    let (link, mut device, mut server) = connect_link(profile).await;
+    let start = Instant::now();
+    server.write_all(&[0; 16 * PACKET_BYTES]).await.unwrap();
+    device.read_exact(&mut [0]).await.unwrap();
+    drop(device);
+    // The emulator resets its socket once it has freed the link.
+    let _ = server.read(&mut [0]).await;
+    let queue_duration =
+        Duration::from_secs_f64(profile.get_transfer_s(Direction::Download, 4.0 * PACKET_BYTES as f64));
+    assert!(link.channel.lock().busy_until[Direction::Download as usize] >= start + queue_duration);
+}

@@ -171,7 +171,12 @@ impl Files {
 
     /// Opens another connection.
     pub fn connect(&self, cache_kib: u32) -> Result<Connection> {
-        let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
+        let path = self.directory.join(DATABASE_FILE);
+        // The monitor is not told: a rebuild would lose the unsent writes, which the open connection can still upload.
+        let connection = vfs::open_checked(&path, &self.monitor).map_err(|error| match path.try_exists() {
+            Ok(false) => Error::Damaged(format!("{DATABASE_FILE} was removed; sync, and then open the store again")),
+            _ => error,
+        })?;
         self.configure_connection(&connection, cache_kib).map(|()| connection)
     }
 

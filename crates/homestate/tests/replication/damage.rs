@@ -253,6 +253,19 @@ fn damage_to_the_wal_of_an_open_store_does_not_reach_the_database() {
     }
 }
 
+#[test]
+fn a_database_that_is_removed_while_open_is_damage_and_its_unsent_writes_are_uploaded() {
+    let scenario = Scenario::build();
+    let directory = write_files(&scenario.files[0]);
+    let mut network = scenario.open_network(directory.path());
+    fs::remove_file(directory.path().join(DATABASE)).unwrap();
+    let export = network.stores[LAPTOP].export(std::io::sink());
+    assert!(matches!(export, Err(Error::Damaged(_))), "{export:?}");
+    network.sync_cloud(LAPTOP);
+    network.sync_cloud(PHONE);
+    assert!(read_items(&network.stores[PHONE]).unwrap() == scenario.items);
+}
+
 /// Replaces the replica `index` with one whose copy of `text` is overwritten.
 fn damage_text(network: &mut Network, index: usize, text: &str) {
     let options = network.build_options();

@@ -69,7 +69,8 @@ impl KeyColumn {
             visit_key(key);
             let write_bytes = (key.len() + value_range.len()) as u64;
             // The flags and each integer end with a byte below 0x80. Two integers precede the pairs for the versions.
-            let superseded_count = detail.iter().filter(|byte| **byte < 0x80).count().saturating_sub(3) as u64 / 2;
+            let detail_end = self.rows.len() - decoder.input.len();
+            let superseded_count = count_low_bytes(&self.rows[..detail_end], detail.len()).saturating_sub(3) / 2;
             totals.key_bytes += key.len() as u64;
             totals.max_write_bytes = totals.max_write_bytes.max(write_bytes);
             if detail.first().is_some_and(|flags| flags & OPERATION_MASK == Operation::Delete as u8) {
@@ -89,6 +90,19 @@ impl KeyColumn {
 
     pub(super) fn decode(&self) -> KeyDecoder<'_> {
         KeyDecoder { column: self, input: &self.rows, index: 0, value_offset: 0 }
+    }
+}
+
+/// Counts the bytes below 0x80 among the last `length` of `bytes`. A loop would mispredict its end in most rows.
+#[inline]
+fn count_low_bytes(bytes: &[u8], length: usize) -> u64 {
+    const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
+    match bytes.last_chunk::<16>().filter(|_| (1..=16).contains(&length)) {
+        Some(chunk) => {
+            let flags = !u128::from_le_bytes(*chunk) >> (8 * (16 - length) + 7);
+            ((flags as u64 & LOW_BITS) + ((flags >> 64) as u64 & LOW_BITS)).wrapping_mul(LOW_BITS) >> 56
+        }
+        None => bytes[bytes.len() - length..].iter().filter(|byte| **byte < 0x80).count() as u64,
     }
 }
 
@@ -211,6 +225,15 @@ impl KeyEncoder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn low_bytes_are_counted_in_a_suffix_of_any_length() {
+        let bytes: Vec<u8> = (0..40u8).map(|index| index.wrapping_mul(index).wrapping_mul(37)).chain([0; 20]).collect();
+        for (end, length) in (0..=bytes.len()).flat_map(|end| (0..=end).map(move |length| (end, length))) {
+            let expected = bytes[end - length..end].iter().filter(|byte| **byte < 0x80).count() as u64;
+            assert_eq!(count_low_bytes(&bytes[..end], length), expected, "{length} bytes before {end}");
+        }
+    }
 
     #[test]
     fn totals_count_the_superseded_versions_of_each_operation() {

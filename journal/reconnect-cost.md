@@ -146,3 +146,96 @@ A few laptops waited 5 s for their held decisions.
   3 Mbit/s link ahead of the recall. Propagation and escrow updates have the same tail. Sending the other devices only
   the live part of a large upload, or sending recalls outside the log, was not tried then. `slow-links.md`
   continues from here.
+
+## Counting a reconnect against the prototype
+
+The target was 2.4 to 3 ms, about twice the prototype of the I/O. **It is missed: the product costs 2.5 to 3 times the
+prototype in the same minutes.** The changes below take about 14% from the executor in a heavy reconnect, together with
+that hour's work on the gate, and nothing measurable from a small one.
+
+All runs are on one 8-core VM, with one core per server. One binary cost 7.8 to 14.8 ms there within an hour, so totals
+compare only with their neighbours. The devices' CPU time follows the VM's speed, and "share" is the executors' time in
+percent of it.
+
+| Name | Run |
+|---|---|
+| Heavy | `storm-capacity.toml` at scale 0.3 for 7 s, with 4,000 items per household. Idle time and 9 s of deferred work are divided by 300 reconnects, not 1,000 |
+| Small | `storm-small.toml` at scale 0.3, with a 5 s window |
+| Storm | `storm.toml` at scale 0.05 on three servers, with a 15 s window |
+
+### What a heavy reconnect does
+
+Under `strace`, at bb127d8: one round, one Raft entry and one WAL write per node. It sends 790 KB in 19 calls, of which 5
+are large and about 8 are Raft's heartbeats and commit notices, and receives 396 KB in 18. No message was redundant but
+the two that are merged below.
+
+| Copies of an uploaded byte in user space | Before | After |
+|---|---|---|
+| Socket to frame, on the leader and on each follower | 2, or 3 for the first 64 KB | 1 |
+| Frame to Raft entry, shared by both followers and the store | 1 | 1 |
+| To a socket, for each follower and device | 2, and an allocation per record | 1 |
+
+The entry was already encoded once for both followers, and validation already reused its zstd context and its buffer.
+
+### Each option
+
+| Option | Gain | Kept |
+|---|---|---|
+| [Records protected in place](tls.md#the-record-layer) (24e13b7) | Share 14.9, 15.9, 15.8 before; 14.1, 16.0, 15.7 after. In profiles, records fell from 1.15 times the validation's time to 0.90, 1.04 and 1.06. An idle connection took 8.6 KB, against 10.0 and 11.0 on another machine before; at a88c261 it took 10.0 and 9.7, for an untraced reason | yes |
+| One read per frame, and one pass to encode it. The ticket shares the first reply's write, and a short last chunk that of its predecessor. A device's own upload is assigned as a whole | Together, share 14.8, 15.2 before; 14.6, 14.6 after. In the profile, the assignment's 80 us and the sizing pass's 55 are gone. Not timed one by one | yes |
+| One live connection for two nodes | In the storm's profile, receiving Raft packets fell from 475 to 200 us, and sending rose from 784 to 844, at equal time for handshakes. Four fifths of a receive had been TCP's own acknowledgement | yes |
+| `TCP_DEFER_ACCEPT`, preloaded | Small: 22 to 25 switches against 26, but 3.02, 3.35, 3.25 ms against 2.97, 2.92, 2.98 | no |
+| glibc with a larger thread cache and 1 MiB of padding | Small: 2.54, 2.74, 2.52 ms against 2.65, 2.62, 2.71, and 12 MB more memory | no |
+| glibc with one arena and no trimming; also with huge pages | 47 and 6 faults against 59; 9.48 against 8.83 ms, and 11.41 against 12.58, once each | no |
+| mimalloc with huge pages, preloaded | 3 faults, but 12.9 and 11.8 ms against 7.6 and 8.3, and three times the memory | no |
+| aws-lc-rs | Only its primitives were timed: 256 KiB sealed in 23 to 26 us against 49 to 52, X25519 in 41 to 45 against 89 to 99, signatures equal. That bounds the gain at 170 us, or 2%. Its first random number takes 52 to 75 ms | no |
+| Fat link-time optimization with one codegen unit | Small: share 32.1, 32.5, 31.4 against 33.8, 34.8, 32.8. Heavy: 14.3, 15.1, 16.8 against 15.1, 17.9, 17.7. The last step alone took over 7 CPU minutes on one core | as the profile `production` |
+| Tickets that survive a device's restart | About 220 us by the profile, for four devices in five. rustls 0.23 cannot construct a client's ticket from bytes | not built |
+| A pool of buffers | See below | not built |
+
+| bb127d8 against a88c261, which also has that hour's storage and gate changes | Before | After |
+|---|---|---|
+| Heavy, ms | 14.76, 10.04, 12.59 | 13.73, 9.02, 13.26 |
+| Heavy, share | 20.2, 17.3, 19.0 | 17.0, 14.6, 16.8 |
+| Heavy, page faults; context switches | 54 to 62; 35 | 61; 39 to 42 |
+| Small, ms | 3.28, 3.75, 4.02 | 3.71, 3.93, 3.80 |
+| Small, share | 35.8, 35.1, 37.8 | 36.0, 36.4, 36.0 |
+| Storm, with the shared connection on a86c199: ms | 10.68, 12.40, 13.35 | 11.03, 11.06, 12.43 |
+| The same: gate p99 in the storm, ms | 9.2, 8.5, 20.8 | 8.9, 9.4, 16.1 |
+| The same: reconnect p99, ms | 63, 86, 58 | 83, 87, 85 |
+
+The storm's reconnect tail is worse in two of three pairs. Its cause is not traced.
+
+- **Wrong guess: the copies are the cost.** Removing half of them gained 2 to 3%. A copy from the processor's cache takes
+  5 us for a whole upload; what the profile shows as `memmove` is the first touch of cold memory, which some step must make.
+- **Wrong guess: a pool removes the page faults.** They are not churn but growth: after a cold start the leader's cache
+  keeps every upload. A fault costs 2.9 us for a page that the guest has used before, and 17 us for one that the host must
+  supply. A huge page usually needs the host, which is why mimalloc loses. A pool could only move that cost to the node's start.
+- **A small reconnect costs a third of a heavy one.** Its 2.7 ms in a profile are the handshake 0.58, the WAL 0.45, socket
+  calls 0.44, Raft 0.25, and no other part above 0.16.
+- **Idle CPU time with 19,000 connections was the scrub,** 42 ms a second for 3,800 small households. The connections cost next to none.
+  At a88c261 an idle cluster cost 10.7 ms a second against 6.3 before, from the stall alarm. e881535 changed that after these runs.
+
+### The remaining gap
+
+Profiles of a88c261 and of the prototype at 50 reconnects a second, minutes apart, in a slow period of the VM. Without the
+profiler the prototype's two designs then cost 3.8 to 3.9 and 3.9 to 4.4 ms; in a fast period, 2.1 and 3.1. Its page faults
+are left out, since the profile includes its start.
+
+| us per heavy reconnect, three nodes | Product | Prototype, best | Prototype with two writes, ring and no tickets |
+|---|---|---|---|
+| WAL and household files; for the product, with their threads' other work | 2,203 | 575 | 1,457 |
+| Kernel: sending, with the receivers' wakeups | 1,551 | 944 | 1,031 |
+| Kernel: receiving | 275 | 363 | 320 |
+| Kernel: accepting, `epoll` and wakeups; the monitor | 686 | 485 | 616 |
+| Page faults | 315 | | |
+| Handshake 796, records 555 and frames 301; for the prototype, all of its user time | 1,652 | 1,401 | 1,972 |
+| Raft | 668 | | |
+| The runtime, the executor and the household's task | 572 | | |
+| Validation | 533 | | |
+| The authority and its reads | 345 | | |
+| The gate, for three actions | 339 | | |
+| Indexing of system keys, and the scrub | 275 | | |
+| Total | 9,414 | 3,768 | 5,396 |
+
+Of the 5.6 ms above the best prototype, 2.7 are work that it does not do, 1.6 the disk, 0.6 sending, and 0.7 the rest.

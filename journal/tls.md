@@ -74,3 +74,11 @@ A catch-up of 4,000 writes into 135,000 items takes about 30 ms:
 4.02 and 3.67 ms, against 3.32, 2.97 and 3.15 ms with a guard in memory. It stays. If the request left first, a power loss
 could lose the guard's update, and a restored snapshot would then cancel offline what the gate has committed. If it ran
 beside the store's commit, a crash could leave the guard ahead, which reads as a restore.
+
+## The record layer
+
+Since 24e13b7 rustls runs only the handshake and the key schedule, through its `kernel` interface, which exists for
+callers that protect records themselves. Its unbuffered API still allocated and copied every record, and kept the
+handshake's state. The price is 250 lines of our own for nonces, key updates and alerts. They are tested against rustls's
+own record layer with both cipher suites, and with authentic but invalid records. [The gain](reconnect-cost.md#each-option)
+in CPU time is small; the memory is the reason to keep it.

@@ -170,3 +170,31 @@ its writes had a position in the lost log. With all faults, 500 seeds pass, and 
 
 **Uploads above 12 MiB.** Kept. One append is one Raft entry, and hiding the parts from other devices would block the
 household for as long as the uploader is away. A fix needs an invisible staged upload on the server.
+
+## Cheap point reads
+
+| Option | Result |
+|---|---|
+| Frames of 8 KiB on the wire | Not built: 9% more bytes on every link |
+| Encoding each received record again | Not built: about 1.2 µs a write, of the 2.5 µs that a catch-up may take |
+| Splitting a record into rows of 8 KiB after 8 sparse reads | Kept. A get falls from 86 to 122 µs to 22 to 28 µs. The busy devices' storage amplification rose from at most 0.86 to 1.00 |
+| An item cache that grows when an evicted key is read again | Kept. 2.7 µs once 20,000 items fit. A read that finds the writer busy has no cache, so the gain in a fleet is smaller |
+| Sharing the item cache with the second connection | Not built: it needs the keys of the running transaction and of each commit since the reader's snapshot |
+
+## The page cache, and what bounds a catch-up
+
+Three alternating runs of `catch-up`, for 4,000 writes:
+
+| Page cache | Thousand writes a second | Peak memory, MiB |
+|---|---|---|
+| 2 MiB | 121 to 137 | 14.9 to 15.4 |
+| 512 KiB, the new default | 135 to 150 | 13.7 to 14.0 |
+| 256 KiB | 141 to 144 | 13.5 to 13.6 |
+
+A cache that a scan fills costs a page fault for each page and saves nothing. For 60,000 writes the ranges overlap (170 to 242,
+and 178 to 199). A later comparison on the slowed VM gave 96 to 111 with 2 MiB, 102 to 114 with 512 KiB, and 97 to 120 and 12.6 MiB
+with link-time optimization too. Mapped code is 10 MiB of the peak, so 12 MiB needs a smaller binary.
+
+By a `perf` timeline the 29 ms are 10% handshake, 10% the sender, 20% receiving and storing, 43% the index and 17% the commit.
+400,000 writes a second allow 10 ms, so no change to the index alone reaches it. Indexing after the sync has returned would
+show about 240,000 and save no work, so it was not built.

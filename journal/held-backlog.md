@@ -52,3 +52,36 @@ devices' CPU time.
 
 A rule still reaches a slow device after an import that precedes it in the log: up to 5.5 s on a watch. Its writer may have
 read the import, so sending it first would break causal order.
+
+## The stall's causes
+
+Seed 4712 at scale 0.25 on the 8-core VM, whose devices share two cores. One run for each row, with `--worker-count 2` unless it
+says otherwise. The server's CPU time shows the VM's speed, because the servers' work is about the same in every run.
+
+| Build | Longest held decision | Gate p99 of the busy hubs and phones | Device CPU, s | Server CPU, s |
+|---|---|---|---|---|
+| Before, one worker | 64 s | 33 s | 161 | 22 |
+| Hot records are split, a waiting write goes before the next read, listings have their own connection (4a6a827) | 19 s | 7.7 s | 90 | 25 |
+| The runner plans outside the stores' pool, one plan for each device (1cd4342) | 1.5 s | 104 ms | 96 | 27 |
+| Only retries queue (720de59) | 0.98 s | 78 ms | 83 | 23 |
+| The same, on the slowed VM | 4.2 s | 661 ms | 113 | 35 |
+| A growing item cache and a smaller page cache (0b0349d), twice on the slowed VM | 2.1, 3.1 s | 162, 105 ms | 95, 94 | 37, 33 |
+
+**The last factor of ten is the runner's.** It gave the plans of all devices and the steps of all sessions one queue with two
+threads, so a step waited behind a thousand plans. An application that fills its runtime's blocking pool would see the same.
+Tokio's default is 512 threads. A pool of the library's own was not built: the runner would need an option to set its priority,
+and a forked process would inherit a pool without threads.
+
+**Wrong guess:** the backlog window. It is unchanged in every row.
+
+| Seed | VM | Ordinary gate p99 | Busy gate p99 | Held | Reconnect | Propagation p99 | Lag p99, all in ms |
+|---|---|---|---|---|---|---|---|
+| 4712, before the cache | usual | 9.4 | 78 | 984 | 911 | 9.9 | 13,400 |
+| Its own, before the cache | usual | 9.8 | 366 | 687 | 609 | 10.2 | 197 |
+| Its own | slowed | 15.5 | 441 | 1,096 | 1,001 | 14.9 | 5.8 |
+| 9001 | slowed | 15.5 | 482 | 1,126 | 1,102 | 14.9 | 1.3 |
+
+With seed 4712 the runner marks every criterion as missed, because of its lag: over 2,000 retries of 830 gets do not fit two cores
+in their 2 to 12 s of planning. The busy gate's p99 is the slowest of about 25 samples. In three runs that was a hub's action during
+the import, probably the importing hub's, which follows that upload. A hub also waited 370 ms in two runs as the laptops
+returned, which was not traced.

@@ -121,6 +121,12 @@ impl ClusterStatus {
         };
         let keeps_quorum =
             |leader: &ReplicaStatus, stopped| count_ready_voters(leader, stopped) > leader.voters.len() / 2;
+        // Only the leader may know that the last change of voters is committed.
+        let keeps_previous_quorum = |leader: &ReplicaStatus, stopped: NodeId| {
+            let is_voting = |voter: &&NodeId| voting_replicas.contains(&(**voter, leader.shard)) && **voter != stopped;
+            let voters = &leader.previous_voters;
+            voters.is_empty() || voters.iter().filter(is_voting).count() > voters.len() / 2
+        };
         let has_quorum = |leader: &&ReplicaStatus| keeps_quorum(leader, None);
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
         let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
@@ -160,7 +166,8 @@ impl ClusterStatus {
                 leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
                 replica_count: data_replicas().count(),
                 map_version: report.map_or(0, |report| report.map_version),
-                safe_to_stop: !may_be_in_leaderless_group && groups.iter().all(|leader| keeps_quorum(leader, Some(id))),
+                safe_to_stop: !may_be_in_leaderless_group
+                    && groups.iter().all(|leader| keeps_quorum(leader, Some(id)) && keeps_previous_quorum(leader, id)),
                 dependent_group_count: groups.len() + leaderless_count,
             }
         };

@@ -59,8 +59,8 @@ pub fn evaluate_locally(
     if let Some(cause) = find_flagged_reads(submission) {
         return Ok(LocalDecision::Refuse(cause));
     }
-    let class = submission.consistency.unwrap_or(terms.policy.consistency);
-    if let Some(detail) = find_gate_requirement(class, &terms, submission) {
+    let class = get_class(&terms, submission);
+    if let Some(detail) = find_gate_requirement(&terms, submission) {
         // The keys only warn the caller: the gate decides against its own state.
         let changed_keys = if context.is_connected { Vec::new() } else { submission.reads.find_stale_keys(view)? };
         return hold(Cause { changed_keys, ..Cause::new(Reason::NeedsGate, detail) });
@@ -98,8 +98,17 @@ pub fn build_no_handler_cause() -> Cause {
     Cause::new(Reason::NoHandler, "this process has no effect handler for the action")
 }
 
-fn find_gate_requirement(class: Consistency, terms: &Terms, submission: &Submission) -> Option<&'static str> {
-    if class == Consistency::Gated {
+/// Reports whether only the gate may decide the action, whatever the state of this copy.
+pub fn is_gated(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<bool> {
+    Ok(find_gate_requirement(&Terms::evaluate(view, principal, submission)?, submission).is_some())
+}
+
+fn get_class(terms: &Terms, submission: &Submission) -> Consistency {
+    submission.consistency.unwrap_or(terms.policy.consistency)
+}
+
+fn find_gate_requirement(terms: &Terms, submission: &Submission) -> Option<&'static str> {
+    if get_class(terms, submission) == Consistency::Gated {
         Some("the action is gated")
     } else if submission.idempotency_key.is_some() {
         Some("idempotency_key forces the gate")

@@ -39,6 +39,11 @@ impl Fingerprint {
         Self { request_hash: hash_request_id(&format!("{}\0", submission.request_id)), ..Self::new(submission) }
     }
 
+    /// Stands for a request to the gate, which may decide it after its sender has forgotten it.
+    pub fn for_request(submission: &Submission) -> Self {
+        Self { request_hash: hash_request_id(&format!("{}\0\0", submission.request_id)), ..Self::new(submission) }
+    }
+
     /// Returns the one of `fingerprints` that has `request_id`.
     pub fn find<'a>(fingerprints: impl IntoIterator<Item = &'a Self>, request_id: &str) -> Option<Self> {
         let request_hash = hash_request_id(request_id);
@@ -57,9 +62,8 @@ pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<
     system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |left, _| left)
 }
 
-/// Reports whether `device` cancelled `submission` before a restore of its store.
-pub fn has_lost_cancellation(view: &mut dyn ItemView, device: DeviceId, submission: &Submission) -> Result<bool> {
-    let expected = Fingerprint::for_cancellation(submission);
+/// Reports whether the guard of `device` had `expected` at a restore of its store.
+pub fn has_lost_fingerprint(view: &mut dyn ItemView, device: DeviceId, expected: Fingerprint) -> Result<bool> {
     Ok(system::read_value(view, &build_key(device, expected.request_hash), |left, _| left)? == Some(expected))
 }
 

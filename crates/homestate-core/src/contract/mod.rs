@@ -64,8 +64,10 @@ pub use self::{
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
-    local::{LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, record_locally},
-    lost::{Fingerprint, get_lost_commit, has_lost_cancellation, record_lost_commits},
+    local::{
+        LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, is_gated, record_locally,
+    },
+    lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, record_lost_commits},
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome},

@@ -10,7 +10,7 @@ use crate::{Result, contract::Fingerprint, view::ItemView};
 /// Each takes 12 bytes of every guard write.
 pub const MAX_GUARDED_COMMITS: usize = 10_000;
 /// This many stay although the cloud has them, in case the cloud is restored too.
-const MIN_GUARDED_COMMITS: usize = 500;
+pub const MIN_GUARDED_COMMITS: usize = 500;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GuardState {
@@ -18,7 +18,7 @@ pub struct GuardState {
     pub sequence: u64,
     /// Only the counters that safety depends on.
     pub counters: HolderCounters,
-    /// The last local and escrow commits and cancellations, oldest first. It has every one that the
+    /// The last local and escrow commits, cancellations and requests, oldest first. It has every one that the
     /// cloud may lack, because a restore can destroy its only duplicate record.
     pub commits: VecDeque<Fingerprint>,
 }
@@ -45,10 +45,10 @@ impl GuardState {
         self.counters = std::mem::take(&mut self.counters).merge(stored.counters);
     }
 
-    /// Drops the oldest commits that the cloud has. The store has at most `unconfirmed_write_count`
+    /// Drops the oldest commits that the cloud has. `unconfirmed_count` covers the store's held actions and its
     /// writes that the cloud lacks, and each commit is at least one write.
-    pub fn drop_confirmed_commits(&mut self, unconfirmed_write_count: u64) {
-        let retained_count = usize::try_from(unconfirmed_write_count).unwrap_or(usize::MAX).max(MIN_GUARDED_COMMITS);
+    pub fn drop_confirmed_commits(&mut self, unconfirmed_count: u64) {
+        let retained_count = usize::try_from(unconfirmed_count).unwrap_or(usize::MAX).max(MIN_GUARDED_COMMITS);
         self.commits.drain(..self.commits.len().saturating_sub(retained_count));
     }
 }

@@ -31,7 +31,7 @@ pub use self::{
     archive::has_pending_grant,
     authority::Directive,
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
-    guard::{GuardState, MAX_GUARDED_COMMITS},
+    guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, HolderId, discard_unused_counters, get_counters, get_share,
         merge_counters, record_demand, release_for_spend, release_shares, transfer_share,

@@ -4,15 +4,16 @@
 use std::path::PathBuf;
 
 use homestate_core::{
-    Position,
+    DeviceId, Position,
     contract::{self, ActionId, Fingerprint, Submission},
-    escrow::{self, GuardState, HolderId, MAX_GUARDED_COMMITS},
+    escrow::{self, GuardState, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
     RollbackGuard,
+    entry::count_held_actions,
     guard::{Candidates, GuardLocation, Search},
 };
 use crate::{BootTime, Result, Store, StoreTransaction};
@@ -139,15 +140,22 @@ impl Holder {
     }
 
     /// Call it before a process first sends an action, so that no restored snapshot takes that action for unsent.
-    pub fn record_send(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        if self.is_restored { Ok(()) } else { self.record_guarded_change(transaction) }
+    /// The guard lists one that could run locally, in case the store loses it while the request is on its way.
+    pub fn record_send(&mut self, transaction: &mut StoreTransaction<'_>, submission: &Submission) -> Result<()> {
+        let (principal, fingerprint) = (transaction.get_store().get_principal(), Fingerprint::for_request(submission));
+        let is_listed = !self.is_guard_full() && !contract::is_gated(transaction, principal, submission)?;
+        if is_listed {
+            self.add_commit(fingerprint);
+        }
+        if is_listed || !self.is_restored { self.record_guarded_change(transaction) } else { Ok(()) }
     }
 
     /// Makes room in the guard, before a submission is evaluated.
     pub fn drop_confirmed_commits(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
         // A restored store lacks writes that its guard lists, so its count proves nothing.
-        if !self.is_restored {
-            self.guarded.drop_confirmed_commits(transaction.count_unpositioned_writes()?);
+        if !self.is_restored && self.guarded.commits.len() > MIN_GUARDED_COMMITS {
+            self.guarded
+                .drop_confirmed_commits(transaction.count_unpositioned_writes()? + count_held_actions(transaction)?);
         }
         Ok(())
     }
@@ -164,6 +172,11 @@ impl Holder {
 
     pub fn has_cancelled(&self, submission: &Submission) -> bool {
         self.guarded.commits.contains(&Fingerprint::for_cancellation(submission))
+    }
+
+    /// Reports whether the guard has `fingerprint`, or had it at a restore.
+    pub fn has_recorded(&self, view: &mut dyn ItemView, device: DeviceId, fingerprint: Fingerprint) -> Result<bool> {
+        Ok(self.guarded.commits.contains(&fingerprint) || contract::has_lost_fingerprint(view, device, fingerprint)?)
     }
 
     /// Returns the local or escrow commit of an action that has no record, if a restore has lost that.

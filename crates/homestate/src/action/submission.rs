@@ -160,10 +160,11 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         LocalDecision::Refuse(contract::build_removal_cause())
     } else if submission.spend.is_some() && step.is_household_deleted()? {
         LocalDecision::Refuse(Cause::new(Reason::Cancelled, "the household was deleted"))
-    } else if step.holder.has_cancelled(&submission)
-        || contract::has_lost_cancellation(step.transaction, id.device, &submission)?
-    {
+    } else if step.holder.has_recorded(step.transaction, id.device, Fingerprint::for_cancellation(&submission))? {
         LocalDecision::Refuse(Cause::new(Reason::Cancelled, ""))
+    } else if step.holder.has_recorded(step.transaction, id.device, Fingerprint::for_request(&submission))? {
+        let status = ActionStatus::for_submission(&submission, id.device, ActionState::Held);
+        return Ok(Evaluation::Untracked(submission.into(), status.with_cause(build_sent_cause()).into()));
     } else {
         step.holder.drop_confirmed_commits(step.transaction)?;
         let context = step.get_local_context(&submission);
@@ -188,15 +189,18 @@ fn apply_availability(
     LocalDecision::Refuse(Cause::new(Reason::Unavailable, detail))
 }
 
-/// Adds the entry of an action that the gate has already received.
+/// Adds the entry of an action that was already sent to the gate.
 pub(super) fn track_submission(
     step: &mut Step<'_, '_>,
     entries: &mut Vec<Entry>,
     submission: Submission,
 ) -> Result<()> {
     step.output.needs_session = true;
-    let phase = Phase::Sent(Cause::new(Reason::NeedsGate, "the gate has received the action"));
-    insert_entry(step, entries, submission, phase, i64::MAX).map(drop)
+    insert_entry(step, entries, submission, Phase::Sent(build_sent_cause()), i64::MAX).map(drop)
+}
+
+fn build_sent_cause() -> Cause {
+    Cause::new(Reason::NeedsGate, "the action was sent to the gate")
 }
 
 fn insert_entry<'a>(
@@ -221,7 +225,7 @@ fn insert_entry<'a>(
         if let Some(spend) = submission.spend.as_ref().filter(|_| !step.holder.is_restored) {
             escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
         }
-        step.holder.record_send(step.transaction)?;
+        step.holder.record_send(step.transaction, &submission)?;
     }
     let progress = Progress {
         // The session sends a live action next, and so needs no write of its own.

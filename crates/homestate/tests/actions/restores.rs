@@ -451,3 +451,22 @@ fn pending_device_effect_becomes_unknown_after_a_cloud_restore() {
     world.sync(PHONE);
     assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));
 }
+
+#[test]
+fn escrow_action_whose_request_is_on_its_way_does_not_run_locally_after_a_restore() {
+    let mut world = World::create_with_shares([100, 0, 0]);
+    let (backup, purchase) = (world.take_backup(LAPTOP), build_purchase("purchase", 300));
+    assert_held(&world.submit(LAPTOP, purchase.clone()), Reason::InsufficientShare);
+    let mut exchange = homestate::Exchange::for_cloud();
+    let messages = exchange.run_step(world.get_store(LAPTOP), Vec::new(), usize::MAX).messages;
+    assert!(messages.iter().any(|message| matches!(message, Message::Request { .. })), "{messages:?}");
+    drop(exchange);
+
+    world.reopen_device(LAPTOP, Some(&backup));
+    world.split_budget([400, 0, 0]);
+    world.sync(LAPTOP);
+    assert_eq!(world.get_share(LAPTOP), 400);
+    assert_held(&world.submit(LAPTOP, purchase), Reason::NeedsGate);
+    world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "purchase"));
+}

@@ -101,7 +101,7 @@ impl ActionSession {
                 let request_bytes = if is_lookup { 0 } else { entry.encoded_bytes };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
                 if entry.record_send(step.transaction, step.process.nonce)? {
-                    step.holder.record_send(step.transaction)?;
+                    step.holder.record_send(step.transaction, &entry.submission)?;
                 }
                 let sent = SentRequest {
                     request_id,

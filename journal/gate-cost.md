@@ -135,3 +135,116 @@ were never compressed, so there was nothing to save there.
 
 With these, two alternating runs of that workload gave 8.6 and 8.3 ms per reconnect, against 8.1 and 7.4 ms for 0.1.0. At
 200 reconnects in 7 s the idle cost is a large part of both. The remaining difference was not found in the authority.
+
+## Aligned cycles and the steady state
+
+**The target of 4 times PostgreSQL is still missed.** Alternating runs of 10 s with 2,000 items, before the last three rows of
+the options below. PostgreSQL is version 15, with its usual clients, which do not wait.
+
+| | Before (8a49f9c) | After (5bcd865) | PostgreSQL |
+|---|---|---|---|
+| Commits per server CPU second | 3,063, failed, 3,628 | 3,964, 4,415, 4,348 | 1,677, 1,700, 1,647 |
+| Commits a second | 4,648, 4,939 | 8,020, 8,717, 8,555 | 3,460, 3,480, 3,461 |
+| p99, ms | 25.7, 25.7 | 12.6, 10.7, 11.0 | 43.9, 42.6, 39.5 |
+
+That is 2.4 to 2.6 times, from 1.8 to 2.2. At the higher rate the households reach the indexing threshold within the run, which
+takes an eighth of its CPU time. Two later runs shared a client core with a compiler. They reached only 4,400 commits a second, where
+the cycle has half its length, and 2,500 to 2,600 per CPU second, against 1,425 for PostgreSQL.
+
+All figures are from one 8-core VM. Real devices cost 1.7 ms of CPU per commit there and reach 1,200 commits a second, so the
+runs use the benchmark's thin clients, which wait 2 to 3 ms before each action (`--thin-clients 2`).
+
+**The same binary varied from 5,400 to 9,300 commits per CPU second within a minute.** So each option ran beside its baseline
+at the same time, on four cores each (one per server), with the sides swapped at each repeat. Those ratios mostly repeat within
+5%. The runs take 4 s with 100 items, and stay below the indexing threshold. Instructions are counted by callgrind over the
+three servers, which needed `rustix`'s `use-libc-auxv` to start under it.
+
+### The closed loop's regression
+
+Thin clients that wait 1 to 2 ms reproduced it: 6,550 to 6,800 commits a second at a median of 9.1 to 9.9 ms. The executor slept
+for the whole 2 ms cycle, so a commit waited for a cycle's end at the request, at the follower, after the follower's sync and
+at the acknowledgement. The other suspects were not changed, and the regression is gone without them. The benchmark's devices have their guard in memory.
+
+Now only proposals and the WAL write wait, cycles start together on all nodes, and the executor sleeps only with nothing in
+flight. A trace of system calls shows 1.06 syncs per node and cycle. The earlier aligned batches failed because a peer's append
+started a batch, so one late node started another for all. Here the system clock starts it.
+
+| Cycle | Commits a second | p50 and p99, ms | Commits per CPU second |
+|---|---|---|---|
+| The old one, 2 ms | 5,038 | 12.4, 21.0 | 4,334 |
+| 3 ms | 8,661 | 7.2, 11.7 | 4,817 |
+| **3.5 ms**, three runs | 8,714 to 9,141 | 7.0 to 7.1, 9.8 to 10.5 | 4,973 to 6,030 |
+| 4 ms | 8,010 | 8.0, 11.6 | 4,867 |
+| 5 ms | 6,698 | 9.9, 12.0 | 4,382 |
+
+These are single runs on their own, so the last column is noise. A closed loop takes a whole number of cycles. At 5 ms, clients
+that wait 1 ms made 10,500 commits a second in one cycle, and those that wait 2 ms fell to two cycles. 3.5 ms leaves room in two.
+
+### Options
+
+| Option | Instructions and allocations per commit | Commits per CPU second against the row before | Kept |
+|---|---|---|---|
+| Start | not counted | | |
+| Aligned cycles | | 1.14, 1.20, 1.12, 1.15 | yes |
+| The adapter appends and acknowledges by itself in the steady state and uses no `Ready`; sorted vectors for the dirty shards; no boxed future and no third step per proposal; the alarm stays enabled on a busy node | 219,000; 171. The event loop fell from about 57,000 to 39,000 | 1.19, 1.03, 1.10, 1.07 | yes |
+| mimalloc, preloaded | | 1.02, 0.94, 1.13, 0.97 | no |
+| The same with huge pages | | 0.96, 0.95, 0.99, 1.03, and a p99 of 17 to 21 ms against 15 to 16 | no |
+| Inline actors, runs and read versions; cached items read in place; a WAL append without the replica's record; no scan for a read at the head | | 1.01, 1.06, 1.06, 1.08 | yes |
+| No lookup of a lost commit; ids formatted directly; short fields encoded without `memcpy`; and the frames' and the storage writer's changes of the same hour | | 1.06, 1.01; two more runs were not recorded | yes |
+| A set of hashes in place of the sorted tail for new system keys; one connection per pair of nodes; and the quota's and the summaries' new checks | 163,000; 85 | not timed alone. All rows so far against the start: 1.32, 1.32, 1.32, 1.33 | yes |
+| Room for one message or record, not four | | 1.00, 1.03, 1.07, 1.08 | yes |
+| Compaction counts a small record's live writes by lookups | | not timed. The ranks were 18% of the maintenance thread, or 2% of a 10 s run | yes |
+| Fat link-time optimization with one codegen unit | | not timed | no: its link takes over 5 minutes |
+
+### Wrong guesses
+
+- **Batches would halve the cost.** With cycles of 10 ms, and so 64 commits per sync, a commit cost about a tenth less than with
+  the old cycle. With 400 clients and saturated servers it still cost 180 µs. Most of the cost is per commit.
+- **Time follows instructions.** A quarter fewer gave about a tenth. In the trace, evaluating one request takes 65 µs for about
+  55,000 instructions, and its reply 35 µs, which suggests cache misses on each household's state. The VM has no counters to show it.
+- **The allocator's 10% would go with another allocator.** Probably it is only the first to touch cold memory.
+- **Keeping the stall alarm enabled after one short wait is free.** On a quiet node it then expired after most bursts, which cost
+  216 µs per reconnect in a storm. It now stays enabled after 64.
+
+A run failed twice with "closed by the remote endpoint". The thin clients had connected together, and read their stores on one
+task meanwhile, which exceeded the handshake timeout. Another failed at once with a malformed frame, because the benchmark was
+built from an older protocol.
+
+### Cores
+
+One node without replication, with thin clients that do not wait. The VM has too few cores for three such nodes, or for eight per node.
+
+| Cores | Commits a second, 300 clients, two runs | Commits per CPU second |
+|---|---|---|
+| 1 | 10,305, 12,800 | 10,619, 13,080 |
+| 2 | 24,061, 18,463 | 12,708, 10,343 |
+| 4 | 30,428, 31,996 | 10,477, 11,012 |
+
+With four the node used 2.9 cores, and a commit took 9 ms. Whether the closed loop, the clients' four cores or the node was the limit is not known.
+
+Raft and the apply are one task per node, and about a fifth of the instructions of three nodes. So a node cannot use more than
+about five cores for the gate.
+
+### The remaining gap
+
+Shares of a profile at 8,700 commits a second, before the last four rows of the options, scaled to that run's 200 µs. In the
+same hour the prototype needed 79 to 89 µs at 9,000 commits a second with cycles of 1 ms, 43 to 59 µs with 64 clients that do
+not wait, and 25 to 28 µs with 1,024. It was not profiled, so the last column is by reading it.
+
+| Work | µs per commit | In the prototype |
+|---|---|---|
+| Sending and receiving, in the kernel: one request, one reply, and four packets per node and cycle | 32 | The same |
+| The WAL's write, at about 30 commits per sync | 20 | The same, through io_uring |
+| Sleeps, `epoll` and the handoff to the WAL thread | 21 | In part. It has no WAL thread |
+| TLS and frames | 6 | The same |
+| The authority and the household's task | 20 | None |
+| Raft, and the WAL's encoding and index | 19 | None |
+| Storage on three replicas | 10, and 6 in its writer | None |
+| The allocator, and page faults | 19 | None |
+| serde, `memmove`, collections and other library code | 32 | Little |
+| Tokio and the executor | 9 | None |
+| The rest | 6 | |
+| Indexing and compaction on three replicas, in runs long enough to reach them | about 30 more | None |
+
+Not built: followers that store an entry without decoding it, indexing on one replica only, a ledger that is not rewritten
+whole, the WAL's index without a decode, and an acknowledgement from only one follower at a time. The cycles were not run on machines whose clocks differ.

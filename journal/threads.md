@@ -113,9 +113,8 @@ probably kept workers out of that gap. With 12 copies at once, a webhook test th
 - Proposals without a boxed future, a channel and a map. No such function reached 0.5% of a commit.
 - A saturated server with four or eight cores. The example covers only the schedule.
 
-## Open: the closed loop is slower than release 0.1.0
+## The closed loop was slower than release 0.1.0
 
 On 32 cores, fd2f302 committed 19% fewer gated actions a second than the release, with a p99 a third higher
-([peers](peers.md)). The cause is not traced. Untested suspects: the cycle, which now delays connections as well as Raft; the
-2 ms before a second thread joins; and the WAL's direct write. The comparison above could not show it, because its clients
-were the limit.
+([peers](peers.md)). The comparison above could not show it, because its clients were the limit. The cause was the cycle, which
+now also delayed the connections. [The gate's journal](gate-cost.md#aligned-cycles-and-the-steady-state) has the fix.

@@ -61,6 +61,7 @@ says otherwise. The server's CPU time shows the VM's speed, because the servers'
 | Build | Longest held decision | Gate p99 of the busy hubs and phones | Device CPU, s | Server CPU, s |
 |---|---|---|---|---|
 | Before, one worker | 64 s | 33 s | 161 | 22 |
+| Before | 76 s | 36 s | 181 | 28 |
 | Hot records are split, a waiting write goes before the next read, listings have their own connection (4a6a827) | 19 s | 7.7 s | 90 | 25 |
 | The runner plans outside the stores' pool, one plan for each device (1cd4342) | 1.5 s | 104 ms | 96 | 27 |
 | Only retries queue (720de59) | 0.98 s | 78 ms | 83 | 23 |
@@ -71,6 +72,9 @@ says otherwise. The server's CPU time shows the VM's speed, because the servers'
 threads, so a step waited behind a thousand plans. An application that fills its runtime's blocking pool would see the same.
 Tokio's default is 512 threads. A pool of the library's own was not built: the runner would need an option to set its priority,
 and a forked process would inherit a pool without threads.
+
+The ordinary households gain from the second worker, and not from these changes. With it, the old build's gate p99 and
+propagation p99 were both 13 ms. With one worker they shared the busy household's queue, and were 30 and 24 s.
 
 **Wrong guess:** the backlog window. It is unchanged in every row.
 

@@ -76,3 +76,11 @@ failed 18 of 1,000 seeds, from two faults and the harness.
 |---|---|---|
 | A salvaged write superseded a lost relayed one. That one arrived later, and was live on the servers and dead on the devices | Wait for the lost write, which may never come; drop the reference and keep the version, which gives one version two contents | A new version for the device's own write. Another device's is reported, and left to its author |
 | The outcome's write was lost while the finished entry survived, so the effect never got an outcome | | It becomes `unknown` |
+| A held action's write superseded a version that its device then lost. A peer uploaded that later, with the same divergence (1 seed in 50,000) | | The gate drops the superseded versions that it has not seen |
+| A lost escrow action was resubmitted and committed locally, while a paused node still had its first request (1 seed in 50,000) | End the device's older sessions, which breaks copies and misses a connection that is not accepted yet; a waiting time, which no safety rule may use | The guard lists each sent action that could run locally |
+| A store was damaged while it uploaded to a restored cloud, and its repair kept a transaction with a gap | | Every write of a transaction needs its predecessors |
+
+Damage combined with a cloud restore stays off in the simulator. With it on, 136 of 1,500 seeds failed before the last fix. The
+listed ones were that gap, writes and decisions whose last copy was lost, and rewritten versions that the checker does not
+expect. The last two kinds were not traced one by one. Such a repair now reports its losses as incomplete, and the limit is in
+`docs/guarantees.md`. Withholding that store's report, so that the operator has to override, was not built.

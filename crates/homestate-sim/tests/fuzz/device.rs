@@ -133,8 +133,17 @@ fn unmutated_download_has_every_bulk_message_and_applies() {
     assert_eq!(store.list("").unwrap().items.len(), 380);
 }
 
+/// One message of the largest size takes half of the heap cap, which the tests of a process share.
 #[test]
 fn fragments_without_a_last_one_end_the_session_at_the_message_limit() {
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    let output = command.args(["--ignored", "--exact", "device::receive_endless_fragments"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+}
+
+#[test]
+#[ignore = "the previous test runs it in a process of its own"]
+fn receive_endless_fragments() {
     use homestate_core::wire::{Fragment, FragmentKind};
     const FRAGMENT_BYTES: usize = 1 << 20;
     let (kind, bytes) =

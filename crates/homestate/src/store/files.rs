@@ -171,13 +171,23 @@ impl Files {
 
     /// Opens another connection.
     pub fn connect(&self, cache_kib: u32) -> Result<Connection> {
-        let path = self.directory.join(DATABASE_FILE);
-        // The monitor is not told: a rebuild would lose the unsent writes, which the open connection can still upload.
-        let connection = vfs::open_checked(&path, &self.monitor).map_err(|error| match path.try_exists() {
-            Ok(false) => Error::Damaged(format!("{DATABASE_FILE} was removed; sync, and then open the store again")),
-            _ => error,
-        })?;
+        let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
         self.configure_connection(&connection, cache_kib).map(|()| connection)
+    }
+
+    /// Fails if the database was removed or emptied since the open. A connection to an empty file would delete the WAL.
+    pub fn check_database_exists(&self) -> Result<()> {
+        match fs::metadata(self.directory.join(DATABASE_FILE)) {
+            // The monitor is not told: a rebuild would lose unsent writes that the open connection can still upload.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(Error::Damaged(format!("{DATABASE_FILE} was removed; sync, and then open the store again")))
+            }
+            Ok(metadata) if metadata.len() == 0 => {
+                self.monitor.set_damaged(true);
+                Err(Error::from_corruption("it is empty"))
+            }
+            result => Ok(result.map(drop)?),
+        }
     }
 
     fn configure_connection(&self, connection: &Connection, cache_kib: u32) -> Result<()> {

@@ -100,6 +100,7 @@ impl Store {
 }
 
 fn open_read_connection(files: &Files) -> Result<Connection> {
+    files.check_database_exists()?;
     let connection = files.connect(READ_CACHE_KIB)?;
     connection.pragma_update(None, "query_only", true)?;
     Ok(connection)

@@ -266,6 +266,22 @@ fn a_database_that_is_removed_while_open_is_damage_and_its_unsent_writes_are_upl
     assert!(read_items(&network.stores[PHONE]).unwrap() == scenario.items);
 }
 
+#[test]
+fn a_database_that_is_emptied_while_open_is_damage_and_keeps_its_wal() {
+    let scenario = Scenario::build();
+    let directory = write_files(&scenario.files[0]);
+    let mut network = scenario.open_network(directory.path());
+    network.stores[LAPTOP].compact().unwrap();
+    network.sync_cloud(LAPTOP);
+    network.stores[LAPTOP].put("late", "unsent").unwrap();
+    fs::write(directory.path().join(DATABASE), "").unwrap();
+    let export = network.stores[LAPTOP].export(std::io::sink());
+    assert!(matches!(export, Err(Error::Damaged(_))), "{export:?}");
+    assert!(directory.path().join(WAL).exists());
+    sync_with_retry(&mut network);
+    assert_eq!(read_values(&network.stores[LAPTOP], "late"), ["unsent"]);
+}
+
 /// Replaces the replica `index` with one whose copy of `text` is overwritten.
 fn damage_text(network: &mut Network, index: usize, text: &str) {
     let options = network.build_options();

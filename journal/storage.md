@@ -121,10 +121,105 @@ record. With a read-ahead window of values that grows to 16 MiB it took 3.8 s, b
 again and again in a cache of 64 MiB. With those keys folded at once and the default cache it takes 0.95, 1.03 and 0.90 s.
 The longest fetch, during which the household's gate waits, rose from 80 to 240 ms.
 
+## The data path, rebuilt
+
+All figures in this section are from one 8-core VM with ext4 without a journal, whose speed drifted by a third. "Before" is
+86d276d. Other parts of the server changed too, so the storms are compared by thread.
+
+`storm-steady.toml` at scale 0.2, with reconnects from 1 to 2 s and 12 s measured. CPU us per reconnect on three nodes, in
+alternating runs. The first run after the change was under the profiler, and had huge pages.
+
+| Thread | Before | After |
+|---|---|---|
+| WAL | 1,122, 1,383, 1,327 | 1,450, 918, 1,133 |
+| Household files | 699, 826, 725 | 860, 694, 781 |
+| Indexing | 366, 520, 512 | 135, 107, 137 |
+| Scrub | 289, 361, 252 | 59, 51, 53 |
+| The whole server | 8,340, 10,090, 9,020 | 9,780, 6,960, 8,320 |
+
+The unchanged workload at scale 0.5 took 11.7 ms before and 9.9 ms after, one profiled run each. **The target of 2.4 to 3 ms
+is missed.** `reconnect --round-count 52` rose from 3.4 to 3.6 ms to 4.6 to 6.5, because it now ends just after a full index and
+not just before one: 60 rounds took 5.5 ms before and 4.7 after, one run each.
+
+### Each option
+
+| Option | Before | After | Kept |
+|---|---|---|---|
+| Written spare files for the WAL: sampled time in its writes | 132 us each | 94, 96 us each | yes |
+| The same, but refilled whenever one is taken (6b3d422) | 421 KB written per reconnect | 862 KB | no |
+| Direct I/O for large log ranges: `reconnect`, writes on one replica, against `--without-direct-io` | 0.26, 0.28, 0.27 ms | 0.24, 0.22, 0.23 ms | yes |
+| The same: its reads | 0.28, 0.36, 0.33 ms | 0.32, 0.31, 0.36 ms | yes, since one mode suffices |
+| Huge pages for the two write buffers (c9f7390) | | 0.3 ms per reconnect of 200, all in their first touch | no |
+| A header repeats its system keys, and a deferred run has no values of large records: indexing thread, sampled | 563 us per reconnect | 108 us, and about 100 us more in the writer | yes |
+| Key filters: cold read beside 60,000 deferred keys | 13.7, 18.2 ms | 1.5 to 1.8 ms | yes |
+| The same for the most written key, which every filter matches | 20.4 ms | 18.0 ms | |
+| Prefetching those key columns at once | 18.0 ms | 5.4, 4.7, 5.0 ms | yes |
+| Counting superseded versions without a loop: 1,000 rows, in a separate program | 25 us | 16 us | yes |
+| A second cache for queries: longest gate lookup during `paging` | 240 ms | 0.1 ms | yes |
+| Appending to the catalog: `checkpoint` with 1, 100 and 1,000 of 20,000 households changed | 13, 23, 115 ms | 0.3 to 0.4, 10 to 17, 86 to 91 ms | yes |
+| Up to 30 s between checkpoints of thousands of households | 2,100 syncs a second | 660, both computed for 3,000 uniform writes a second | yes |
+| Merging tiny records without the index: `aged --live --upload-count 30`, a week before its erase | 693, 639, 661 ms | 315, 272, 338 ms | yes |
+| The same: that erase | 453, 444, 419 ms | 498, 441, 514 ms | |
+| A scrub rate that follows the stored bytes: scrub thread, sampled | 140 us per reconnect | 26 us | yes |
+
+With 690 MB stored under a memory limit of 64 MiB (`aged --household-count 40 --week-count 10`, one run each), a cold read
+fell from 3.3 to 1.4 ms and from 1,269 to 147 KB. A cold download of 4,000 writes stayed at 2.6 ms, and the erase at 0.33 to
+0.35 s. The memory limit changed no figure by more than the drift.
+
+### The erase
+
+It still costs most. An erase now copies a record that lost no write, so its cost follows the superseded writes only while
+they are fewer than the records. CPU ms for a household of 100,000 items:
+
+| Records | 1,000 writes a week | 10,000 writes a week | Stored KB |
+|---|---|---|---|
+| 64 KiB, before | 231, 139, 189 | 306, 271, 351 | 17,177 |
+| 64 KiB, copied if intact | 184, 162 | 357, 335 | 17,173 |
+| **16 KiB, copied if intact** | 131, 105, 109, 119, 142 | 337, 320, 326 | 17,744 |
+| 4 KiB, copied if intact | | 287 | 19,591 |
+
+With 16 KiB, `reconnect --erase-round-count 2` is no better: 36.7, 37.5 and 37.8 ms against 37.6, 35.0 and 33.6. English
+text compresses 4% worse than with 64 KiB.
+
+| Not built | Why |
+|---|---|
+| Erase on the leader, and copy the household to the followers | A copy costs 42 to 94 ms without TLS and sockets, so three replicas would cost about half. It would send eleven times the household's weekly writes between zones, to save about 0.5% of a core on a node with 20,000 households |
+| Compress each value alone, against a dictionary | The dictionary keeps parts of deleted values, and a download would have to compress again |
+| Keep the oldest index run through an erase | It would save an estimated sixth, and keeps purged keys for weeks |
+| Preallocate household files | Each block is written once, so filling it first doubles the bytes |
+| `syncfs` for a checkpoint | It also waits for every other process's data on that file system |
+
+### Wrong guesses
+
+- I expected 16 KiB records to halve the erase. Ten thousand writes supersede a few percent of the items, which by estimate
+  still reaches nine records in ten.
+- I expected direct writes to remove most of the writer thread's time. In a VM each request to the disk costs an exit, and
+  the partial pages at both ends of an append add two. The header's summary took the rest of the gain.
+- I took the weekly erase for the largest deferred cost. For a device that is online, indexing after every 1,024 records cost more.
+
+### The remaining gap
+
+The prototype costs 2.08 to 2.18 ms on this VM with one direct write, 2.36 to 2.40 ms with two, and 5.2 to 5.6 ms in the
+old layout. Sampled us per reconnect on three nodes, in `storm-steady.toml` at scale 0.5, with huge pages and the
+counting loop still in place:
+
+| Item | Before | After | Prototype | What remains |
+|---|---|---|---|---|
+| WAL: writes | 754 | 615 | about 290, at the same cost per write | 5.7 commits against 3, probably because decisions and outcomes are later entries, and 0.7 writes to spare files |
+| WAL: its thread's wakeups, page faults and opens | 183 | 243 | 0 | The prototype writes from its only thread |
+| WAL: copy, two checksums and index | 255 | 256 | 0 | The prototype has no checksums |
+| Household files: system calls and page faults | 685 | 538 | 250 to 300 | Three writes for each append, and a sync for each file |
+| Household files: summary, copy and checksums | 203 | 328 | 0 | Each replica scans the keys. The leader could send the summary |
+| Indexing | 563 | 108 | 300, estimated | One read for each large record's header |
+| Scrub and idle checkpoints | 166 | 52 | 0 | |
+| **Storage's threads** | **2,809** | **2,140** | **about 850** | |
+| Reads on the executor | not separated | not separated | | |
+| The erase, which no storm contains | 35,000 | 37,000 | not counted | Per reconnect, with one for every 10,000 writes |
+
 ## Decisions without a benchmark
 
-- **One catalog for the node** is the commit point, so a checkpoint is one rename whatever it covers, and recovery
-  reads no household. It is rewritten whole, which a node with millions of households could not afford.
+- **One catalog for the node** is the commit point, so a checkpoint has one commit whatever it covers, and recovery
+  reads no household.
 - **An index entry holds all live versions of its key**, and compaction reads only the index's bitmap. Replaying the
   held writes would revive w1 once w2, its only successor, had been dropped.
 - **Backups are logical, by log position.** Replicas compact independently, so a backup of files would start over at

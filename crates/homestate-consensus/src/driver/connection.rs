@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use homestate_net::{Framed, TlsStream};
 use serde::{Deserialize, Serialize};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::{OwnedSemaphorePermit, mpsc},
     time::{Instant, timeout_at},
@@ -33,8 +34,8 @@ pub(super) struct QueuedPacket {
     pub _permit: OwnedSemaphorePermit,
 }
 
-pub(super) struct Connection {
-    frames: PeerFrames,
+pub(super) struct Connection<S = TlsStream<TcpStream>> {
+    frames: Framed<S>,
     node: NodeId,
     shared: Arc<Shared>,
     events: mpsc::Sender<Event>,
@@ -44,8 +45,8 @@ pub(super) struct Connection {
     pub has_received_packet: bool,
 }
 
-impl Connection {
-    pub fn new(frames: PeerFrames, node: NodeId, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    pub fn new(frames: Framed<S>, node: NodeId, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
         Self { frames, node, shared, events, write_deadline: None, has_sent_refusal: false, has_received_packet: false }
     }
 
@@ -63,7 +64,8 @@ impl Connection {
     }
 
     async fn run_step(&mut self, queue: &mut mpsc::UnboundedReceiver<QueuedPacket>) -> Result<(), ConnectionError> {
-        let has_room = self.frames.queued_bytes() < MAX_WRITE_BYTES;
+        // A write that has begun takes no more packets. Otherwise it would never end on a saturated link, and time out.
+        let has_room = self.write_deadline.is_none() && self.frames.queued_bytes() < MAX_WRITE_BYTES;
         let frame = tokio::select! {
             biased;
             queued = queue.recv(), if has_room => return self.queue_packet(queued.ok_or("the transport is closed")?),
@@ -96,5 +98,70 @@ impl Connection {
         }
         let deadline = *self.write_deadline.get_or_insert_with(|| Instant::now() + WRITE_TIMEOUT);
         Ok(timeout_at(deadline, self.frames.receive_or_flush()).await??)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_net::CertificateAuthority;
+    use tokio::{
+        io::AsyncReadExt,
+        sync::Semaphore,
+        time::{error::Elapsed, sleep},
+    };
+
+    use super::*;
+    use crate::{ClusterMap, Config, NodeInfo, SystemClock};
+
+    fn create_shared() -> Arc<Shared> {
+        let node = NodeInfo {
+            id: 1,
+            zone: "a".to_owned(),
+            weight: 1,
+            peer_address: "127.0.0.1:1".to_owned(),
+            address: String::new(),
+            http_address: String::new(),
+        };
+        let config = Config {
+            node: 1,
+            wal_directory: Default::default(),
+            listener: std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
+            peer_address: None,
+            credentials: CertificateAuthority::generate().unwrap().issue_node_credentials(1, &[]).unwrap(),
+            initial_map: ClusterMap::new(vec![node], 1, 1).unwrap(),
+            options: Default::default(),
+            clock: Arc::new(SystemClock),
+            faults: Default::default(),
+            executor: homestate_executor::Executor::start(std::num::NonZeroUsize::MIN, || ()).unwrap(),
+        };
+        Arc::new(Shared::new(&config, Arc::new(config.initial_map.clone())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_saturated_connection_times_out_only_after_the_peer_stops_reading() {
+        const READ_DURATION: Duration = WRITE_TIMEOUT.saturating_mul(2);
+        let build_heartbeat = || Packet { header: Default::default(), messages: Vec::new() };
+        let ((sender, mut queue), capacity) = (mpsc::unbounded_channel(), Arc::new(Semaphore::new(100_000)));
+        while let Ok(permit) = capacity.clone().try_acquire_owned() {
+            assert!(sender.send(QueuedPacket { packet: build_heartbeat(), _permit: permit }).is_ok());
+        }
+        let ((local, remote), (events, _receiver)) = (tokio::io::duplex(1024), mpsc::channel(1024));
+        let mut connection = Connection::new(Framed::new(local, 1024), 2, create_shared(), events);
+        let ((mut reader, writer), start) = (tokio::io::split(remote), Instant::now());
+        let run_peer = async {
+            let mut writer = Framed::new(writer, 1024);
+            while start.elapsed() < READ_DURATION + 2 * WRITE_TIMEOUT {
+                if start.elapsed() < READ_DURATION {
+                    reader.read_exact(&mut [0; 2048]).await.unwrap();
+                }
+                writer.send(&Frame::Packet(build_heartbeat())).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let error = tokio::select! {
+            error = connection.exchange_packets(&mut queue) => error,
+            () = run_peer => panic!("the write did not time out"),
+        };
+        assert!(error.is::<Elapsed>() && start.elapsed() > READ_DURATION, "{error} after {:?}", start.elapsed());
     }
 }

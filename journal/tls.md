@@ -82,3 +82,16 @@ callers that protect records themselves. Its unbuffered API still allocated and 
 handshake's state. The price is 250 lines of our own for nonces, key updates and alerts. They are tested against rustls's
 own record layer with both cipher suites, and with authentic but invalid records. [The gain](reconnect-cost.md#each-option)
 in CPU time is small; the memory is the reason to keep it.
+
+An independent model-labelled review against RFC 8446, section 5, and rustls 0.23.49 kept it. It found no fault in the
+nonces, the key limit (2^23 records, half of rustls's), padding, truncation or the handover, and added tests for padding
+and for our client against a rustls server. It fixed three omissions:
+
+- rustls limits consecutive empty records, warnings and key updates, and we did not. A client of the enrollment protocol
+  needs no certificate, and could have had a 64 KiB message copied once for each of its one-byte fragments. At most 64
+  consecutive records may now carry no data.
+- An invalid `KeyUpdate` request got `unexpected_message`, not `illegal_parameter`.
+- A fatal alert could follow our own `close_notify`.
+
+The same review covered the Raft connection that serves both directions (8fe66d5). On a saturated link each received
+packet let more output join the pending write, so it never ended, and the connection timed out every 10 s.

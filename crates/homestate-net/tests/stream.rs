@@ -1,8 +1,11 @@
-//! The stream against another TLS client: key updates, closing and damaged input.
+//! The stream against rustls's own record layer: key updates, closing and damaged input.
 
 #![allow(deprecated, reason = "the product uses the provider of ring too")]
 
-use std::{io::ErrorKind, sync::Arc};
+use std::{
+    io::{ErrorKind, Write},
+    sync::Arc,
+};
 
 use homestate_net::*;
 use rustls::{
@@ -102,4 +105,33 @@ async fn a_client_that_does_not_speak_tls_gets_an_alert() {
     client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert!(matches!(create_node().1.accept(server).await, Err(Error::Tls(_))));
     assert_eq!(client.read_u8().await.unwrap(), u8::from(rustls::ContentType::Alert));
+}
+
+#[tokio::test]
+async fn a_client_takes_tickets_key_updates_and_data_that_arrive_with_the_handshake() {
+    let node = CertificateAuthority::generate().unwrap().issue_node_credentials(1, &[]).unwrap();
+    let connector = Connector::for_node(&node, Protocol::Proxy).unwrap().with_resumption();
+    let mut config = Arc::unwrap_or_clone(build_https_config(&node).unwrap());
+    config.alpn_protocols = vec![format!("homestate-proxy/{}", Protocol::Proxy.get_versions().end()).into_bytes()];
+    (config.ticketer, config.send_tls13_tickets) = (rustls::crypto::ring::Ticketer::new().unwrap(), 2);
+    // The tickets and the first data then follow the server's `Finished` in the same write.
+    (config.send_half_rtt_data, config.max_fragment_size) = (true, Some(32));
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+    for is_resumed in [false, true] {
+        let (client, server) = tokio::io::duplex(64 << 10);
+        let accept = acceptor.accept_with(server, |connection| connection.writer().write_all(&[7; 100]).unwrap());
+        let (connected, server) = tokio::join!(connector.connect(client), accept);
+        let (mut client, mut server, mut first_bytes) = (connected.unwrap().stream, server.unwrap(), [0; 100]);
+        client.read_exact(&mut first_bytes).await.unwrap();
+        assert_eq!((first_bytes, client.is_resumed()), ([7; 100], is_resumed));
+        for value in 0..3 {
+            server.get_mut().1.refresh_traffic_keys().unwrap();
+            server.write_u64(value).await.unwrap();
+            assert_eq!(client.read_u64().await.unwrap(), value);
+            client.write_u64(value).await.unwrap();
+            assert_eq!(server.read_u64().await.unwrap(), value);
+        }
+        client.shutdown().await.unwrap();
+        assert_eq!(server.read(&mut [0]).await.unwrap(), 0);
+    }
 }

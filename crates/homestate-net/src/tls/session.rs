@@ -15,6 +15,8 @@ use super::cipher::{Cipher, MAX_RECORD_BYTES, OVERHEAD_BYTES, parse_record_lengt
 const MESSAGE_HEADER_BYTES: usize = 4;
 /// The limit of rustls for a handshake message.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// Bounds the work that a peer causes without sending data: empty records, warnings, key updates and ticket fragments.
+pub(super) const MAX_DATALESS_RECORD_COUNT: u8 = 64;
 /// A `KeyUpdate` that requests none in return.
 const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
 const WARNING_LEVEL: u8 = 1;
@@ -33,11 +35,15 @@ pub(super) struct Session {
     pub(super) sending: Cipher,
     pub(super) receiving: Cipher,
     is_key_update_requested: bool,
+    /// The records received since the last one with application data.
+    dataless_record_count: u8,
     /// The start of a session ticket or a key update that continues in the next record.
     incomplete_message: Vec<u8>,
     /// Records that are not yet sent.
     pub output: BytesMut,
     pub is_peer_closed: bool,
+    /// An alert has ended the sending direction, and no record may follow it.
+    pub is_closed: bool,
     /// Ends both directions. The alert for it is in `output`.
     pub failure: Option<Error>,
 }
@@ -49,9 +55,11 @@ impl Session {
             sending: Cipher::new(secrets.tx)?,
             receiving: Cipher::new(secrets.rx)?,
             is_key_update_requested: false,
+            dataless_record_count: 0,
             incomplete_message: Vec::new(),
             output,
             is_peer_closed: false,
+            is_closed: false,
             failure: None,
         }))
     }
@@ -78,6 +86,11 @@ impl Session {
     /// Returns the length of the application data that it leaves at the start of `buffer`.
     fn receive_record(&mut self, buffer: &mut [u8], record_start: usize) -> Result<usize, Error> {
         let (content_type, length) = self.receiving.open_record(buffer, record_start)?;
+        let has_data = content_type == ContentType::ApplicationData && length > 0;
+        self.dataless_record_count = if has_data { 0 } else { self.dataless_record_count + 1 };
+        if self.dataless_record_count > MAX_DATALESS_RECORD_COUNT {
+            return Err(PeerMisbehaved::TooManyEmptyFragments.into());
+        }
         match (content_type, &buffer[..length]) {
             (ContentType::Handshake, content @ [_, ..]) => self.receive_messages(content)?,
             _ if !self.incomplete_message.is_empty() => {
@@ -119,6 +132,7 @@ impl Session {
                     })?;
                     self.is_key_update_requested |= request == 1;
                 }
+                (HandshakeType::KeyUpdate, &[2..=255], _) => return Err(InvalidMessage::InvalidKeyUpdate.into()),
                 (got_type, ..) => {
                     let expect_types = vec![HandshakeType::KeyUpdate];
                     return Err(Error::InappropriateHandshakeMessage { expect_types, got_type });
@@ -131,7 +145,10 @@ impl Session {
 
     fn record_failure(&mut self, error: Error) {
         match error {
-            Error::AlertReceived(_) => {}
+            Error::AlertReceived(_) => self.is_closed = true,
+            Error::InvalidMessage(InvalidMessage::InvalidKeyUpdate) => {
+                self.queue_alert(FATAL_LEVEL, AlertDescription::IllegalParameter);
+            }
             Error::DecryptError => self.queue_alert(FATAL_LEVEL, AlertDescription::BadRecordMac),
             Error::PeerSentOversizedRecord => self.queue_alert(FATAL_LEVEL, AlertDescription::RecordOverflow),
             _ => self.queue_alert(FATAL_LEVEL, AlertDescription::UnexpectedMessage),
@@ -144,6 +161,9 @@ impl Session {
     }
 
     fn queue_alert(&mut self, level: u8, description: AlertDescription) {
+        if std::mem::replace(&mut self.is_closed, true) {
+            return;
+        }
         let mut record = [0; OVERHEAD_BYTES + 2];
         self.sending.seal_record(ContentType::Alert, &[level, description.into()], &mut record);
         self.output.extend_from_slice(&record);

@@ -49,7 +49,6 @@ pub struct TlsStream<S> {
     sent_bytes: usize,
     received_bytes: u64,
     is_resumed: bool,
-    is_closing: bool,
 }
 
 impl<S> TlsStream<S> {
@@ -70,7 +69,6 @@ impl<S> TlsStream<S> {
             sent_bytes: 0,
             received_bytes: received_bytes as u64,
             is_resumed,
-            is_closing: false,
         }
     }
 
@@ -204,7 +202,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
         inputs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        if this.is_closing {
+        // After a failure, encryption returns that error.
+        if this.session.is_closed && this.session.failure.is_none() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         if this.session.output.len() > MAX_COMBINED_OUTPUT_BYTES {
@@ -234,9 +233,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for TlsStream<S> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if !std::mem::replace(&mut self.is_closing, true) && self.session.failure.is_none() {
-            self.session.queue_close_notify();
-        }
+        self.session.queue_close_notify();
         ready!(self.poll_send_output(context))?;
         match ready!(Pin::new(&mut self.stream).poll_shutdown(context)) {
             Err(error) if error.kind() == io::ErrorKind::NotConnected => Poll::Ready(Ok(())),
@@ -252,100 +249,4 @@ impl<S> fmt::Debug for TlsStream<S> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::io::ErrorKind;
-
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-
-    use super::{super::cipher::OVERHEAD_BYTES, TlsStream};
-    use crate::{Acceptor, CertificateAuthority, Connector, Protocol};
-
-    async fn connect_pair(pipe_bytes: usize) -> (TlsStream<DuplexStream>, TlsStream<DuplexStream>) {
-        let node = CertificateAuthority::generate().unwrap().issue_node_credentials(1, &[]).unwrap();
-        let (connector, acceptor) =
-            (Connector::for_node(&node, Protocol::Proxy).unwrap(), Acceptor::for_node(&node).unwrap());
-        let (client, server) = tokio::io::duplex(pipe_bytes);
-        let (connected, accepted) = tokio::join!(connector.connect(client), acceptor.accept(server));
-        (connected.unwrap().stream, accepted.unwrap().stream)
-    }
-
-    #[tokio::test]
-    async fn each_side_replaces_an_exhausted_key() {
-        let (client, server) = connect_pair(1 << 20).await;
-        let mut streams = [client, server];
-        for _ in 0..4 {
-            let [sender, receiver] = &mut streams;
-            sender.session.sending.skip_records(2);
-            receiver.session.receiving.skip_records(2);
-            let (expected, mut actual) = (vec![7; 100_000], vec![0; 100_000]);
-            sender.write_all(&expected).await.unwrap();
-            receiver.read_exact(&mut actual).await.unwrap();
-            assert!(actual == expected && !sender.session.sending.is_exhausted());
-            streams.reverse();
-        }
-    }
-
-    #[tokio::test]
-    async fn an_invalid_sequence_of_authentic_records_ends_the_connection_after_the_data_before_it() {
-        use rustls::ContentType::{Alert, ApplicationData, ChangeCipherSpec, Handshake, Unknown};
-        let cases: [&[(_, &[u8])]; 10] = [
-            &[(ChangeCipherSpec, &[1])],
-            &[(Unknown(0), &[0, 0])],
-            &[(Alert, &[2])],
-            &[(Alert, &[2, 40])],
-            &[(Handshake, &[])],
-            &[(Handshake, &[24, 0, 0, 1, 2])],
-            &[(Handshake, &[24, 0, 0, 1, 0, 24])],
-            &[(Handshake, &[24, 0]), (ApplicationData, &[1])],
-            &[(Handshake, &[4, 255, 0, 0])],
-            &[(Handshake, &[4, 0, 0, 0])],
-        ];
-        for records in cases {
-            let (mut client, mut server) = connect_pair(1 << 20).await;
-            for (content_type, content) in [&[(ApplicationData, &[][..]), (ApplicationData, &[7])], records].concat() {
-                let mut record = vec![0; content.len() + OVERHEAD_BYTES];
-                client.session.sending.seal_record(content_type, content, &mut record);
-                client.stream.write_all(&record).await.unwrap();
-            }
-            client.write_u8(8).await.unwrap();
-            assert_eq!(server.read_u8().await.unwrap(), 7);
-            assert_eq!(server.read_u8().await.unwrap_err().kind(), ErrorKind::InvalidData, "{records:?}");
-        }
-    }
-
-    #[tokio::test]
-    async fn a_replayed_or_oversized_record_is_refused() {
-        let mut record = [0; 1 + OVERHEAD_BYTES];
-        for is_replayed in [true, false] {
-            let (mut client, mut server) = connect_pair(1 << 20).await;
-            client.session.sending.seal_record(rustls::ContentType::ApplicationData, &[7], &mut record);
-            let following = if is_replayed { &record[..] } else { &[23, 3, 3, 255, 255] };
-            client.stream.write_all(&[&record, following].concat()).await.unwrap();
-            assert_eq!(server.read_u8().await.unwrap(), 7);
-            assert_eq!(server.read_u8().await.unwrap_err().kind(), ErrorKind::InvalidData);
-        }
-    }
-
-    #[tokio::test]
-    async fn bytes_arrive_in_order_and_an_idle_connection_has_no_buffer() {
-        for (pipe_bytes, read_bytes) in [(7, 100_000), (5000, 3), (1 << 21, 4096), (1 << 21, 1 << 20)] {
-            let (mut sender, mut receiver) = connect_pair(pipe_bytes).await;
-            for byte_count in [1, 1301, 700_000.min(pipe_bytes * 1000), 10] {
-                let expected: Vec<u8> = (0..byte_count).map(|index| (index % 251) as u8).collect();
-                let mut actual = vec![0; byte_count];
-                let send = async { sender.write_all(&expected).await.and(sender.flush().await).unwrap() };
-                let receive = async {
-                    for chunk in actual.chunks_mut(read_bytes) {
-                        receiver.read_exact(chunk).await.unwrap();
-                    }
-                };
-                tokio::join!(send, receive);
-                assert!(actual == expected, "pipe_bytes {pipe_bytes}, byte_count {byte_count}");
-                let get_capacity = |stream: &TlsStream<_>| {
-                    stream.unprocessed_input.capacity() + stream.plaintext.capacity() + stream.session.output.capacity()
-                };
-                assert_eq!([&sender, &receiver].map(get_capacity), [0, 0]);
-            }
-        }
-    }
-}
+mod tests;

@@ -155,7 +155,7 @@ impl<'a> Registers<'a> {
         self.list_between(key, &omissible, held).find(|&write| {
             let mut repetitions = self.household.repetitions.iter_others(write);
             !is_shown(write)
-                && !self.household.losses.may_be_absent(write, time_ns)
+                && !self.household.losses.may_be_absent(write, replica, time_ns)
                 && !repetitions.any(|other| is_shown(other) || omissible.contains(self.get_dot(other)))
         })
     }

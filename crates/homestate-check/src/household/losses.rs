@@ -4,14 +4,21 @@ use std::ops::RangeInclusive;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Household, Status};
+use super::{Author, Household, Status};
 use crate::connectivity::NEVER;
 use crate::history::{Operation, Replica, SyncDirection, Version};
 
+/// One repair's permission to omit a write.
+struct Absence {
+    damage_ns: u64,
+    /// The store that wrote it, if the repaired one only relayed it. That store keeps it, and so does every final state.
+    holder: Option<Replica>,
+}
+
 #[derive(Default)]
 pub struct Losses {
-    /// By write: the time from which a read may omit it, and whether a final state may too.
-    absences: FxHashMap<usize, (u64, bool)>,
+    /// By write.
+    absences: FxHashMap<usize, Vec<Absence>>,
     /// The writes that the repair may have saved again under new versions.
     rewritten: FxHashSet<usize>,
     /// By key of an absent or rewritten write: the time of the first such damage.
@@ -41,17 +48,16 @@ impl Losses {
         for (index, write) in household.writes.iter().enumerate().filter(|_| !lost.is_empty()) {
             let transaction = household.get_transaction(index);
             let is_own = household.is_same_device(transaction.client, store);
+            // The repair downloads such a write again, whatever it reports.
+            if transaction.client == store && transaction.end_ns < upload_ns {
+                continue;
+            }
             // The report of a later repair names a rewritten write by its new version.
             let may_be_renamed = is_own && has_unknown_version && earlier_rewritten.contains(&index);
             if may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
-                let is_final = is_own || household.is_retired(transaction.client);
-                let absence = self.absences.entry(index).or_insert((damage_ns, is_final));
-                *absence = (absence.0.min(damage_ns), absence.1 || is_final);
-            } else if is_own
-                && transaction.status != Status::Rejected
-                && transaction.start_ns < damage_ns
-                && (transaction.client != store || transaction.end_ns >= upload_ns)
-            {
+                let holder = Some(transaction.client).filter(|&client| !is_own && !household.is_retired(client));
+                self.absences.entry(index).or_default().push(Absence { damage_ns, holder });
+            } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
                 self.rewritten.insert(index);
             } else {
                 continue;
@@ -62,9 +68,11 @@ impl Losses {
     }
 
     /// `time_ns` is `NEVER` for a final state.
-    pub fn may_be_absent(&self, write: usize, time_ns: u64) -> bool {
-        let absence = self.absences.get(&write);
-        absence.is_some_and(|&(damage_ns, is_final)| damage_ns <= time_ns && (is_final || time_ns != NEVER))
+    pub fn may_be_absent(&self, write: usize, reader: Author, time_ns: u64) -> bool {
+        self.absences.get(&write).into_iter().flatten().any(|absence| {
+            absence.damage_ns <= time_ns
+                && absence.holder.is_none_or(|holder| time_ns != NEVER && reader != Author::Replica(holder))
+        })
     }
 
     pub fn iter_rewritten(&self) -> impl Iterator<Item = usize> {
@@ -95,6 +103,7 @@ fn find_last_upload(household: &Household, store: Replica, time_ns: u64) -> u64 
         matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
             if Replica::Device(device) == store && direction != SyncDirection::Download)
     });
-    let is_restored = household.lost_intervals_ns.iter().any(|&[_, restore_ns]| restore_ns < time_ns);
-    uploads.filter(|event| event.end_ns < time_ns && !is_restored).map(|event| event.start_ns).max().unwrap_or(0)
+    let start_ns = uploads.filter(|event| event.end_ns < time_ns).map(|event| event.start_ns).max().unwrap_or(0);
+    let may_be_lost = |&[backup_ns, restore_ns]: &[u64; 2]| start_ns <= restore_ns && backup_ns < time_ns;
+    if household.lost_intervals_ns.iter().any(may_be_lost) { 0 } else { start_ns }
 }

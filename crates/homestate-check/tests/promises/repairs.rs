@@ -24,6 +24,41 @@ fn only_a_reported_write_may_be_missing() {
 }
 
 #[test]
+fn reported_write_may_be_missing_only_if_the_cloud_may_lack_it() {
+    let run = |is_sent: bool, is_restored: bool| {
+        let mut scenario = Scenario::new();
+        let first_backup_ns = scenario.advance_time();
+        scenario.restore_cloud(first_backup_ns);
+        let backup_ns = scenario.advance_time();
+        let write = scenario.put(LAPTOP, "a", None);
+        scenario.sync(&[LAPTOP][..usize::from(is_sent)]);
+        if is_restored {
+            scenario.restore_cloud(backup_ns);
+        }
+        record_repair(&mut scenario, LAPTOP, &[&write]);
+        scenario.record_final_states(&[LAPTOP], &[]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(false, false), []);
+    assert_eq!(run(true, true), []);
+    assert_eq!(run(true, false), [P1]);
+}
+
+#[test]
+fn author_keeps_a_write_that_a_relaying_store_has_lost() {
+    let run = |reader: DeviceIndex| {
+        let mut scenario = Scenario::new();
+        let write = scenario.put(PHONE, "a", None);
+        scenario.get(LAPTOP, "a", &[&write]);
+        record_repair(&mut scenario, LAPTOP, &[&write]);
+        scenario.get(reader, "a", &[]);
+        scenario.check()
+    };
+    assert_eq!(run(LAPTOP), []);
+    assert_eq!(run(PHONE), [P2]);
+}
+
+#[test]
 fn write_is_not_missing_before_the_damage() {
     let mut scenario = Scenario::new();
     let write = scenario.put(LAPTOP, "a", None);

@@ -55,3 +55,12 @@ the existing connections, and the reports return along its paths.
 
 - Refusing a removal that leaves too few zones. The documented `add-node`, then `remove-node`, does that in a cluster of three.
 - A rejoin on the word of one peer after a clean stop, and its model check.
+
+## Small clusters with other ids or histories
+
+The salts suit only the ids 1 to 6 in alternating zones. An audit grew three real clusters from three nodes to six and emptied
+the two disks that shared the most shards: 10, 11 and 11 of 24. In the last two, 6 and 5 of 20 creations with an external id failed.
+
+In a cluster of up to eight nodes, a node now gets the one of 32 rank seeds that minimizes the squared overlaps of all pairs. It is
+chosen when the node is first placed, so no other node changes its rank. A removal does not repeat the search, so replacing one of six nodes can
+still leave such a pair, and with four or five nodes one is unavoidable.

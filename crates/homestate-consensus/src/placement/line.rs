@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    mix_bits,
-    shares::{Zone, get_allowed_counts},
-};
+use super::shares::{Zone, get_allowed_counts};
 use crate::{NodeId, ShardId};
 
 /// Each node with the end of its interval, in order.
@@ -91,16 +88,22 @@ fn convert_to_lengths(ends: &[usize], range: RangeInclusive<usize>) -> Vec<usize
 }
 
 impl Line {
-    /// Returns the line for `shard_count` shards whose intervals are closest to those of `previous`. `salt` orders
-    /// the nodes of a zone.
-    pub fn fit(salt: u64, zones: &[Zone], shard_count: usize, previous: Option<&Line>, totals: &mut Totals) -> Self {
+    /// Returns the line for `shard_count` shards whose intervals are closest to those of `previous`. `get_rank`
+    /// orders the nodes of a zone.
+    pub fn fit(
+        get_rank: impl Fn(NodeId) -> u64,
+        zones: &[Zone],
+        shard_count: usize,
+        previous: Option<&Line>,
+        totals: &mut Totals,
+    ) -> Self {
         totals.shard_count += shard_count;
         let previous_ends = previous.map(|line| line.0.iter().copied().collect::<BTreeMap<_, _>>());
         // By zone: each node with its balanced lengths, and where its interval would end without them.
         let (mut rows, mut end, mut exact_end) = (Vec::new(), 0, 0.0);
         for zone in zones {
             let mut nodes = zone.nodes.clone();
-            nodes.sort_unstable_by_key(|(node, _)| mix_bits(mix_bits(*node) ^ salt));
+            nodes.sort_unstable_by_key(|(node, _)| get_rank(*node));
             let describe_node = |(node, share): (NodeId, f64)| {
                 let placed_count = totals.replica_counts.get(&node).copied().unwrap_or(0);
                 exact_end += share * totals.shard_count as f64 - placed_count as f64;
@@ -146,6 +149,10 @@ impl Line {
             (0..shards.len()).filter(|index| (shards[*index] as usize) < previous_shard_count).collect();
         let convert_end = |end: usize| end / indexes.len() * shards.len() + indexes[end % indexes.len()];
         (!indexes.is_empty()).then(|| Self(self.0.iter().map(|(node, end)| (*node, convert_end(*end))).collect()))
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.iter().any(|(other, _)| *other == node)
     }
 
     /// Iterates over the node of each slot.

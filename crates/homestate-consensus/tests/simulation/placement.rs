@@ -3,7 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_consensus::{ClusterChange, ClusterMap, NodeId, NodeInfo, NodeState, simulation::build_node_info};
-use rand::{Rng as _, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use rand::{
+    Rng as _, SeedableRng,
+    rngs::SmallRng,
+    seq::{IteratorRandom, SliceRandom},
+};
 
 #[derive(Default)]
 struct Usage {
@@ -146,6 +150,36 @@ fn no_two_of_six_nodes_share_more_than_a_quarter_of_the_shards() {
     }
 }
 
+/// An external id has its directories in 15 consecutive shards, and a creation needs 8 of them.
+#[test]
+fn no_two_of_six_nodes_share_most_of_15_consecutive_shards_whatever_their_ids_and_history() {
+    for seed in 0..200 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (first_id, initial_count) = (random.random_range(1..20), [3, 6][seed as usize % 2]);
+        let mut zones = [0, 1, 2, 0, 1, 2];
+        zones[..initial_count].shuffle(&mut random);
+        zones[initial_count..].shuffle(&mut random);
+        let nodes: Vec<_> = (first_id..)
+            .zip(zones)
+            .map(|(id, zone)| NodeInfo { zone: zone.to_string(), ..build_node_info(id) })
+            .collect();
+        let mut map = ClusterMap::new(nodes[..initial_count].to_vec(), 8 * initial_count as u32, 3).unwrap();
+        for node in &nodes[initial_count..] {
+            apply_change(&mut map, ClusterChange::AddNode(node.clone()));
+        }
+        let targets = list_targets(&map);
+        for (left, right) in
+            map.nodes.keys().flat_map(|left| map.nodes.range(..left).map(move |(right, _)| (left, right)))
+        {
+            for first_shard in 0..targets.len() {
+                let directories = targets.iter().cycle().skip(first_shard).take(15);
+                let shared_count = directories.filter(|nodes| nodes.contains(left) && nodes.contains(right)).count();
+                assert!(shared_count < 8, "seed {seed}: nodes {left} and {right} share {shared_count}");
+            }
+        }
+    }
+}
+
 #[test]
 fn preferred_zones_get_the_leaders_and_their_first_successors() {
     let mut map = build_map(12, 96);
@@ -163,6 +197,8 @@ fn preferred_zones_get_the_leaders_and_their_first_successors() {
 /// Every node of a new cluster computes it, and so does each that has a map of release 0.1.0.
 #[test]
 fn initial_layout_is_stable_across_releases() {
+    let searched = ClusterMap::new((7..=12).map(build_node_info).collect(), 4, 3).unwrap();
+    assert_eq!(list_targets(&searched), [[12, 7, 11], [9, 10, 8], [7, 9, 8], [10, 12, 11]]);
     let mut map = build_map(12, 2);
     assert_eq!(list_targets(&map), [[12, 7, 2], [9, 10, 5]]);
     let stored = map.get_layout();

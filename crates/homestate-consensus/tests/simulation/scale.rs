@@ -38,7 +38,12 @@ fn check_cluster(node_count: u64) {
     );
     // Each of 4 layers gives a node up to 4 peers, and it has 4 ring neighbors. Each peer gets 10 packets a second.
     assert!(max_count <= 10 * (4 * 4 + 4));
-    assert!((1..=2 * 3 * SHARDS_PER_NODE as usize).contains(&moved.len()));
+    assert!(moved.len() <= 2 * 3 * SHARDS_PER_NODE as usize);
+    let zone_node_count = (1..=added).filter(|node| build_node_info(*node).zone == build_node_info(added).zone).count();
+    let share = f64::from(world.map.shard_count) / zone_node_count as f64;
+    let received_count = moved.iter().filter(|(node, _)| *node == added).count();
+    assert!((received_count as f64 - share).abs() <= share / 10.0, "received {received_count} replicas of {share}");
+    assert_eq!(after.len(), before.len());
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::{
     cloud::Cloud,
     household::Household,
     kinds::Kind,
-    lost_logs::{DecisionId, list_decisions},
+    lost_logs::{DecisionId, list_decisions, list_idempotency_key_holders},
     operator::OperatorRequest,
     outcomes::OutcomeChecker,
 };
@@ -21,6 +21,8 @@ use super::{
 pub struct Waiver {
     /// The decisions in the log at the last step of the hold.
     pub known_decisions: BTreeSet<DecisionId>,
+    /// The actions whose idempotency keys it had then. A peer may have relayed a submitter's record without its key.
+    pub known_key_holders: BTreeSet<ActionId>,
     is_held: bool,
 }
 
@@ -48,14 +50,14 @@ pub struct Holds {
     loss_times_ms: BTreeMap<(DeviceId, DataLoss), u64>,
 }
 
-/// Omits the decisions of an awaited submitter. A peer may have relayed their records without their idempotency keys.
-fn list_known_decisions(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<BTreeSet<DecisionId>> {
-    let awaited = restore::get_awaited_devices(log)?.unwrap_or_default();
-    Ok(list_decisions(outcomes, log)?
-        .into_iter()
-        .filter(|(_, status)| !awaited.contains(&status.device))
-        .map(|(id, _)| id)
-        .collect())
+impl Waiver {
+    fn read_log(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<Self> {
+        Ok(Self {
+            known_decisions: list_decisions(outcomes, log)?.into_keys().collect(),
+            known_key_holders: list_idempotency_key_holders(log)?,
+            is_held: restore::get_awaited_devices(log)?.is_some(),
+        })
+    }
 }
 
 impl Household {
@@ -115,8 +117,7 @@ impl Household {
         for store in self.devices.iter().filter(|store| device.is_none_or(|device| store.get_id() == device)) {
             self.history.record_since(start_ns, Operation::ReportWaived { device: store.history_index });
         }
-        let known_decisions = list_known_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
-        let waiver = Waiver { known_decisions, is_held: self.is_held(cloud)? };
+        let waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
         self.holds.waivers.entry(cloud.cluster.generation).or_insert(waiver);
         Ok(())
     }
@@ -130,8 +131,7 @@ impl Household {
         if let Some(waiver) = self.holds.waivers.get_mut(&generation) {
             waiver.is_held &= is_held;
             if waiver.is_held {
-                waiver.known_decisions =
-                    list_known_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
+                *waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
             }
         }
         self.holds.is_first_hold &= is_held;

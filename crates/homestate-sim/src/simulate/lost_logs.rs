@@ -1,13 +1,13 @@
 //! What each restore really lost. A check is relaxed only for a record that is missing here, never for a restore as such.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use homestate::action::{ActionState, ActionStatus, Outcome};
 use homestate_check::history::{ActionId, Operation};
-use homestate_core::{Position, contract, memory_log::MemoryLog};
+use homestate_core::{Position, contract, memory_log::MemoryLog, system, view::ItemView as _};
 
-use super::{cloud::Cloud, household::Household, outcomes::OutcomeChecker, reference::Reference};
+use super::{cloud::Cloud, holds::Waiver, household::Household, outcomes::OutcomeChecker, reference::Reference};
 use crate::fleet::household::parse_action_id;
 
 /// The logs of one replaced cluster.
@@ -30,12 +30,21 @@ pub fn list_decisions(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<
     Ok(decided.map(|status| (get_id(&status), status)).collect())
 }
 
+/// Lists the actions that the log's idempotency keys name.
+pub fn list_idempotency_key_holders(log: &mut MemoryLog) -> Result<BTreeSet<ActionId>> {
+    let items = log.list_items("\0idempotency/", None, usize::MAX)?;
+    let parse_holder =
+        |value: &[u8]| Ok(parse_action_id(&system::decode_value::<contract::ActionId>(value)?.request_id));
+    items.iter().flat_map(|item| item.iter_values()).map(|value| parse_holder(value)).collect()
+}
+
 impl Household {
     /// Tells the history and the outcome checks which decisions, outcomes and refunds the restores have lost.
     pub(super) fn record_lost_records(&mut self, cloud: &mut Cloud) -> Result<()> {
         let final_statuses = list_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
         for (generation, logs) in &mut cloud.lost_logs {
             let kept = list_decisions(&self.history.outcomes, logs.kept.get_log(self.id))?;
+            let key_holders = list_idempotency_key_holders(logs.replaced.get_log(self.id))?;
             for (id @ (action, ..), status) in list_decisions(&self.history.outcomes, logs.replaced.get_log(self.id))? {
                 let kept = kept.get(&id);
                 let is_void = |status: &ActionStatus| status.outcome.is_some_and(Outcome::is_void);
@@ -57,7 +66,15 @@ impl Household {
                 let is_rewritten =
                     final_statuses.get(&id).is_some_and(|last| last.write_versions != status.write_versions);
                 let mut waivers = self.holds.waivers.range(generation + 1..);
-                if waivers.any(|(_, waiver)| is_rewritten || !waiver.known_decisions.contains(&id)) {
+                let lacks_key =
+                    |waiver: &Waiver| key_holders.contains(&action) && !waiver.known_key_holders.contains(&action);
+                if waivers.any(|(_, waiver)| is_rewritten || lacks_key(waiver) || !waiver.known_decisions.contains(&id))
+                {
+                    if !is_rewritten
+                        && self.holds.waivers.range(generation + 1..).all(|(_, w)| w.known_decisions.contains(&id))
+                    {
+                        self.history.count_event("cloud.waived_idempotency_key");
+                    }
                     self.history.count_event("cloud.waived_decision");
                     self.history.record(Operation::DecisionWaived { action });
                     self.holds.denied_commits.remove(&action);

@@ -137,7 +137,8 @@ impl Node {
         let references: Vec<_> = shards.iter().map(|(_, shard)| Arc::downgrade(shard)).collect();
         // It is put back only on success, so the checkpoint after a failed one writes a whole catalog.
         let file = writer.catalog.take().filter(|(file, previous)| {
-            !file.is_rewrite_due() && previous.iter().map(Weak::as_ptr).eq(references.iter().map(Weak::as_ptr))
+            !file.is_rewrite_due(&self.directory)
+                && previous.iter().map(Weak::as_ptr).eq(references.iter().map(Weak::as_ptr))
         });
         let updates = shards.iter().map(|(number, shard)| self.prepare_update(writer, *number, shard, file.is_none()));
         let updates = updates.collect::<Result<Vec<_>>>()?;

@@ -326,6 +326,21 @@ fn a_checkpoint_adds_only_its_changes_to_the_catalog_and_damage_to_any_of_them_i
 }
 
 #[test]
+fn a_checkpoint_replaces_a_removed_or_truncated_catalog() {
+    for damage in [|path| fs::remove_file(path), |path| fs::write(path, b"")] {
+        let directory = TempDir::new().unwrap();
+        let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
+        storage.advance(SHARD, 1);
+        storage.checkpoint().unwrap();
+        damage(directory.path().join("catalog")).unwrap();
+        storage.advance(SHARD, 2);
+        storage.checkpoint().unwrap();
+        drop(storage);
+        assert_eq!(Storage::open(directory.path(), build_manual_options()).unwrap().get_durable_index(SHARD), 2);
+    }
+}
+
+#[test]
 fn a_crash_at_any_step_of_a_later_checkpoint_leaves_one_durable_state() {
     for (change_count, has_failed_sync) in (0..6).flat_map(|count| [(count, false), (count, true)]) {
         let file_system = MemoryFileSystem::default();

@@ -45,8 +45,11 @@ impl CatalogFile {
         replace().with_path(&path).map(|()| Self { length, first_length: length })
     }
 
-    pub fn is_rewrite_due(&self) -> bool {
-        self.length > 2 * self.first_length + SLACK_BYTES
+    /// Also returns true if the file has been removed or truncated.
+    pub fn is_rewrite_due(&self, directory: &Location) -> bool {
+        let stored_length =
+            directory.join(CATALOG_FILE_NAME).open_file(OpenMode::Read).and_then(|file| file.get_length());
+        self.length > 2 * self.first_length + SLACK_BYTES || stored_length.ok() != Some(self.length)
     }
 
     /// Adds `updates` atomically and durably. After an error, only [`Self::create`] may follow.

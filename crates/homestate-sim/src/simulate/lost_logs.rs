@@ -70,11 +70,6 @@ impl Household {
                     |waiver: &Waiver| key_holders.contains(&action) && !waiver.known_key_holders.contains(&action);
                 if waivers.any(|(_, waiver)| is_rewritten || lacks_key(waiver) || !waiver.known_decisions.contains(&id))
                 {
-                    if !is_rewritten
-                        && self.holds.waivers.range(generation + 1..).all(|(_, w)| w.known_decisions.contains(&id))
-                    {
-                        self.history.count_event("cloud.waived_idempotency_key");
-                    }
                     self.history.count_event("cloud.waived_decision");
                     self.history.record(Operation::DecisionWaived { action });
                     self.holds.denied_commits.remove(&action);

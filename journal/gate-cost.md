@@ -148,7 +148,9 @@ the options below. PostgreSQL is version 15, with its usual clients, which do no
 | p99, ms | 25.7, 25.7 | 12.6, 10.7, 11.0 | 43.9, 42.6, 39.5 |
 
 That is 2.4 to 2.6 times, from 1.8 to 2.2. At the higher rate the households reach the indexing threshold within the run, which
-takes an eighth of its CPU time. Two later runs shared a client core with a compiler. They reached only 4,400 commits a second, where
+takes an eighth of its CPU time. With every kept option, three later runs gave 5,092, 4,679 and 4,595 commits per CPU second against
+PostgreSQL's 1,845, 1,963 and 1,695, which is 2.4 to 2.8 times, at 8,633 to 9,000 commits a second and a p99 of 9.8 to 10.9 ms.
+Two other runs shared a client core with a compiler. They reached only 4,400 commits a second, where
 the cycle has half its length, and 2,500 to 2,600 per CPU second, against 1,425 for PostgreSQL.
 
 All figures are from one 8-core VM. Real devices cost 1.7 ms of CPU per commit there and reach 1,200 commits a second, so the
@@ -194,7 +196,7 @@ that wait 1 ms made 10,500 commits a second in one cycle, and those that wait 2 
 | A set of hashes in place of the sorted tail for new system keys; one connection per pair of nodes; and the quota's and the summaries' new checks | 163,000; 85 | not timed alone. All rows so far against the start: 1.32, 1.32, 1.32, 1.33 | yes |
 | Room for one message or record, not four | | 1.00, 1.03, 1.07, 1.08 | yes |
 | Compaction counts a small record's live writes by lookups | | not timed. The ranks were 18% of the maintenance thread, or 2% of a 10 s run | yes |
-| Fat link-time optimization with one codegen unit | | not timed | no: its link takes over 5 minutes |
+| Fat link-time optimization with one codegen unit | | not timed | no: its last step was stopped after 10 minutes |
 
 ### Wrong guesses
 

@@ -87,3 +87,28 @@ the newest 1,024 in memory and indexing the rest saves one row per read and comm
 | `a_truncated_tail_…` | No. It lost the other shard's progress and the removal of a damaged shard. Added `a_shard_with_a_truncated_tail_…` |
 | `inject_fault` | The assertions are unchanged. Four more cases make each old fault 12% rarer, and a checkpoint may now fail, as on a full disk |
 | `click_element` | Yes. It only waits for the button, and a separate test covers early clicks |
+
+## Second audit
+
+Another language model, which wrote none of the audited code, repeated the audit with scripts of its own. Its verdicts are
+model-labelled. The scripts drive release binaries on one 8-core VM, all scenarios at once.
+
+| Scenario | Check |
+|---|---|
+| Load | For 60 s, ten clients of four daemons and the cloud's API submit, repeat and cancel actions. Nodes and daemons are killed and paused, links are cut or last 2 to 5 s, and the webhook target refuses connections. A second run also damages two stores. The checks are those of the first audit's table |
+| The reported faults of 0.1.0 | Each is repeated through the command line, the daemon, MCP or the cloud's API. New since the first audit: no boot id, and a `join` on a full `tmpfs` |
+| Old actions | A preloaded library moves every wall clock by 124 days. 650 summarized actions and 40 writes are retried with the same and with other content, then again after a store's restore, its loss, and a restart of all nodes |
+| Deleted values | Every blob of a new device's store is decompressed and searched, for 3 value sizes and 8 routes. Live values must be found, as a control. The old devices are searched 7 days later |
+| The quota | Held payloads fill it. A retry and a cancellation must still be answered |
+| `contested` | After 0, 130 and 1,100 later commits with reads, on the submitter, another device and the cloud's API |
+
+The Python handlers and the console were run only by their own 29 and 3 tests. No check of an action, a budget or an effect
+failed. Two expectations of the script were wrong:
+
+- It expected a named caller's second put to keep a write that had arrived since its first. The caller had never read the key,
+  and the design then supersedes the only version.
+- It expected an unsent `escrow` action not to run again after both its record and the guard were destroyed. Nothing
+  remains to show it. The loss is reported, and the share is stranded. `docs/integrity.md` now says so.
+
+One leak remains, and was reproduced: with no cloud, a peer gives a new device an unsent put that another device has deleted.
+[Withheld values](withheld-values.md) has the reason.

@@ -104,3 +104,40 @@ it, and `list_page` is in no interface that a language model calls.
 | `a_large_catch_up…` | As strict: the first sync keeps its unstaged case |
 | 700 of 1,000 flips | Too weak: 300 could go unreported for any reason. Each must now be in a page that the open replaces |
 | `http_client_handles_effects…` | As strict: the same assertion, without a race |
+
+## Second audit
+
+Another language model, which wrote none of the audited code, repeated the audit with scripts of its own. Its verdicts are
+model-labelled. It wrote the two fixes, which nobody else has reviewed. [Actions](audit-actions.md#second-audit) describes the load.
+
+| Scenario | Check |
+|---|---|
+| Damage | A store with unsent and relayed writes, an offline spend and a held action gets one or two flips, overwrites, truncations or removals, the guard included. Each read is right or names damage, each missing write is reported, no money returns, and all replicas end equal |
+| Interrupted repair | A new device holds a peer's catch-up without deleted values. It is damaged, in a third of the trials under its running daemon, and three of its repairs get SIGKILL |
+| Links | 32, 64 and 256 kbit/s, and a 1 MiB value in 5 s sessions, in both directions with the cloud and a peer. 1,500 actors in 3 s sessions. A new device in 1.5 s sessions while the household overwrites |
+| Decisions | Four actions behind 400 KB at 32 kbit/s, as a push, one value or a backlog, at round trips of 0, 50 and 300 ms |
+| New since the first audit | A name whose first address drops packets, a public address, and a full `tmpfs` |
+
+| Fault | Fix | Test |
+|---|---|---|
+| `store.sqlite` was emptied under a daemon. The next export's connection took it for a new database, so SQLite deleted the WAL with its unsent writes, and the error was "no such table" | A read connection first checks the file | `a_database_that_is_emptied_while_open_is_damage_and_keeps_its_wal` |
+| It was removed, and the error was "unable to open database file" | The same. No rebuild starts, because the open connection can still upload | `a_database_that_is_removed_while_open_…` |
+
+The script was changed in two places after a failure. It accepts the documented error for two lost copies of the identity.
+Its count of dying connections was 38 against its limit of 30 while the hub still lacked writes, whose arrival rightly resets the
+delay. With nothing to exchange it is 16.
+
+**Left.** `simulate --links` exceeded a bound in 12 of 1,500 seeds from 770000, and every device that was traced converged.
+
+| Seeds | Excess | Cause |
+|---|---|---|
+| 8, such as 771304, 770504 and 770180 | 113 to 141 KB down for 81 KB | In those three, the cloud merged a chunk's small records between two sessions, so the chunk started again. That costs at most one chunk for each merge. Smaller chunks would cost every catch-up compression, and were not measured |
+| 3 | Up to 3% too many bytes down | Not traced |
+| 770872 | No decision after 7.7 s, in 3 s sessions | Not traced |
+
+| Relaxed check | Verdict |
+|---|---|
+| `an_emptied_or_missing_database_…` | Too weak: the store's own prediction chose the exit code, and no unsent write was looked for. Two rounds now make the loss certain, and the report must agree with the prediction and with what is missing |
+| `max_remembered_reads: 0` | As strict: the checks read through the writers' handles. Random histories, and this audit's load, cover named callers. The fleet runner does not pay for remembering reads |
+| `min_tombstone_age` of zero | As strict: more is purged. The default's lower and upper bound have tests |
+| The emulator frees a closed connection's bytes | As strict: it keeps a round trip and the bottleneck's queue, and frees only what a sender's socket would discard. It had no test, and now has one |

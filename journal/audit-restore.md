@@ -86,3 +86,53 @@ stalled shard.
   reading found no cause. A later commit with a webhook in that household, or a leader change, would list it again.
 - Only the leader of shard 0 answers a ping.
 - The driver has no peer synchronization and no certificate renewal under a wrong clock.
+
+# Second audit, after the stored placement
+
+This review is model-labelled too. Its reviewer had written none of the code, and wrote a new driver with the method above.
+
+## What the driver adds
+
+Each device also overwrites two shared keys with the token of its read, so the final conflicts are known exactly. Against
+release 0.1.0 the same checks report the repeated payment, the thief's commit, the endless hold, the repeated webhook, the
+returned household and the moved period.
+
+| Scenario | Events, under load |
+|---|---|
+| Random order | Six nodes and 14 faults: kills, a pause, an empty disk, flipped household files and WAL, added and removed nodes, a wrong clock, a backup, a rolling restart, preferred leaders, a shard restore, and a whole restore on new addresses |
+| Membership | A later device and removed owners, from the archive and from a backup alone. The service's retries, and a deleted household |
+| Backups | Foreign files, lost data objects, manifests and segments, a second cluster, a moved archive, an export as of a time |
+| Gaps and outages | `--allow-gaps`, an override with a late report, dormant stores, an unreachable or rolled-back location, an old disk, a take-over |
+| Lost quorums | A removal and an immediate restart. Two of six disks, in a new cluster, a grown one and one with a replaced node |
+| Procedures | Damage to an idle household, wrong clocks with a renewal, 1,024 descriptors, a slow snapshot, rotations, moves and exit codes |
+| Upgrade | Six nodes and 16 stores of 0.1.0, through about 80 replica moves and a kill, and then a restore. A backup of 0.1.0 |
+
+## Findings
+
+| Found by | Fault | Result |
+|---|---|---|
+| The driver | In a cluster that had grown to six nodes, two lost disks failed a quarter of the creations with an external id | Fixed in the [placement](placement.md#small-clusters-with-other-ids-or-histories) |
+| Seed 6,969 | A checkpoint failed on a removed catalog. By reading, it also appended to a truncated one | It writes a whole catalog |
+| Reading | `prefer-leaders` had no test under load, beside a dead node or interrupted | It has one |
+| The driver | **A store with one damaged page drops its intact writes that a restored cloud has lost**: all 12, in 12 of 12 stores. `verify` predicts no loss, and `sync` warns of "at least 0" and exits 0 | Open. It is documented as part of the second limit of a restore, and the simulator omits the combination |
+
+Errors of the driver: it took `not_run` after a command's timeout for a fault, and ten runs listened in the ephemeral port range.
+
+## Relaxed checks
+
+| Check | Verdict |
+|---|---|
+| The eleven of [the checker's review](checker.md#review-of-eleven-relaxations) | Accepted from the table. Only the code of the lost logs and the holds was read again |
+| A repair may lose what it reports | **Too loose.** It excused a write that a completed sync had uploaded, and a relayed write on its author's store. Any earlier restore made every write count as unsent. All three are narrowed, with tests |
+| A decision of an awaited submitter is waived after an override | **Too loose.** It is now waived only if the hold's log lacked it, its idempotency key or its writes. The inference behind it was right: 6 decisions in 12,000 seeds were known without their key |
+| A decision whose writes were applied again is waived | Wider than needed, and left: it also exempts the budget and the key |
+| The simulator's repair may lose an action if it reports any loss | Wider than needed, and left: it does not compare the names of the lost records |
+| The simulator's procedures | As strict as promised. The failed node stays down until no shard is stalled |
+| An added node may move replicas between others | Accepted: the total stays within twice its share, and the idle traffic's bound is stricter. The test now also requires that the node receives its share |
+| Cancellations are compared without their detail | Accepted: the state and the reason are the decision |
+
+## The archive's cost
+
+One earlier pair of `storm.toml` at scale 0.25 had a reconnect p99 of 200 ms with the archive and 90 ms without. That run had 0.6
+cores of steal time. Three alternating pairs did not repeat it, and [Performance](../docs/performance.md#with-the-archive) now has
+them. Server CPU was 11% higher, 7% lower and 32% higher with the archive, and a server's peak memory 115 MB against 87.

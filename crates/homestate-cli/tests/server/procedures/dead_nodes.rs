@@ -76,3 +76,18 @@ async fn new_shards_whose_initial_voter_died_are_started_by_a_shard_restore() {
     wait_until("a household is placed on a new shard", async || cluster.create_household().await.shard >= 6).await;
     load.finish(&cluster.admin).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn preferred_zone_whose_node_is_dead_gets_the_leaders_when_it_returns() {
+    let mut cluster = start_with_dead_node(3, 3).await;
+    let (load, directory) = (Load::start(&cluster.admin).await, cluster.get_path().to_owned());
+    run_interrupted("cluster prefer-leaders --zone zone-3", &directory).await;
+    load.wait_for_progress().await;
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 leads every shard", async || {
+        let status = cluster.admin.get_cluster_status().await.unwrap();
+        status.nodes.iter().map(|node| node.leader_count).eq([0, 0, 6])
+    })
+    .await;
+    load.finish(&cluster.admin).await;
+}

@@ -51,6 +51,12 @@ Two unrelated rings have a logarithmic diameter, and a new node changes only its
 `cluster status` opened a connection to every node within 1 s, and reported half of 990 as down. The request is now flooded over
 the existing connections, and the reports return along its paths.
 
+## 990 processes
+
+The first start of 990 nodes on eight machines collapsed, with 360 to 1,500 sockets for each node. A lookup of a leader doubled
+the nodes that it asked every 100 ms for as long as nobody answered, so overload connected every node to every other. Only
+replies now widen a lookup.
+
 ## Not built
 
 - Refusing a removal that leaves too few zones. The documented `add-node`, then `remove-node`, does that in a cluster of three.

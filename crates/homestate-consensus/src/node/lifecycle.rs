@@ -215,9 +215,9 @@ impl Node {
                 self.complete_bootstrap(shard);
             }
         }
+        self.record_lookup_reply(from, shard, state.as_ref().map(|state| &state.membership));
         if let Some(state) = &state {
             self.learn_from_state(shard, state);
-            self.add_lookup_candidates(shard, &state.membership);
             if state.is_ready_leader {
                 self.confirm_leader(shard, Leader { node: from, term: state.term });
                 self.remove_orphan(shard, &state.membership);

@@ -23,6 +23,8 @@ pub(super) struct Lookup {
     /// The members named by the newest membership heard, with its version.
     members: Option<(u32, Vec<NodeId>)>,
     attempt_count: u32,
+    /// The nodes that have replied that they do not hold the shard.
+    empty_nodes: BTreeSet<NodeId>,
     next_attempt_ms: u64,
 }
 
@@ -115,10 +117,13 @@ impl Node {
         self.advance_lookup(shard);
     }
 
-    pub(super) fn add_lookup_candidates(&mut self, shard: ShardId, membership: &Membership) {
-        if let Some(lookup) = self.lookups.get_mut(&shard)
-            && lookup.members.as_ref().is_none_or(|(version, _)| *version < membership.version)
-        {
+    pub(super) fn record_lookup_reply(&mut self, from: NodeId, shard: ShardId, membership: Option<&Membership>) {
+        let Some(lookup) = self.lookups.get_mut(&shard) else { return };
+        let Some(membership) = membership else {
+            lookup.empty_nodes.insert(from);
+            return;
+        };
+        if lookup.members.as_ref().is_none_or(|(version, _)| *version < membership.version) {
             lookup.members = Some((membership.version, membership.iter_members().map(ReplicaId::get_node).collect()));
         }
     }
@@ -149,8 +154,11 @@ impl Node {
         nodes.extend(lookup.members.iter().flat_map(|(_, members)| members));
         if self.replicas.contains_key(&shard) {
             nodes.insert(context.node);
+        } else if let Some(voters) = context.map.new_shards.get(&shard) {
+            nodes.extend(voters);
         } else if lookup.members.is_none() && lookup.attempt_count > 0 {
-            let count = usize::from(context.map.replication_factor) << lookup.attempt_count.min(10);
+            // Only replies widen it. If silence did, an overloaded cluster would connect every node to every other.
+            let count = 2 * (usize::from(context.map.replication_factor) + lookup.empty_nodes.len());
             nodes.extend(context.placement.list_candidates(&context.map, shard, count));
         }
         for node in nodes {

@@ -62,6 +62,21 @@ fn status_of_a_large_cluster_is_complete_and_needs_no_new_connection() {
 }
 
 #[test]
+fn lookup_that_gets_no_reply_asks_few_nodes() {
+    let mut world = World::start(1, 60, 60, Options::default());
+    let shard = (0..60).find(|shard| world.get_replica(1, *shard).is_none()).unwrap();
+    world.isolate_node(1);
+    world.run_for(2_000);
+    world.network.delayed.extend((2..=60).map(|node| ((1, node), Vec::new())));
+    world.network.blocked.retain(|(from, _)| *from != 1);
+    assert!(world.call(1, Request::FindLeader { shard }).is_err());
+    let is_lookup = |message: &Message| matches!(message, Message::Query { shard: other, nonce: 1 } if *other == shard);
+    let links = world.network.delayed.values();
+    let asked_count = links.filter(|packets| packets.iter().flat_map(|packet| &packet.messages).any(is_lookup)).count();
+    assert!((3..=10).contains(&asked_count), "{asked_count}");
+}
+
+#[test]
 fn clusters_of_6_to_48_nodes() {
     [6, 12, 48].into_iter().for_each(check_cluster);
 }

@@ -7,10 +7,11 @@ use roaring::RoaringTreemap;
 
 use crate::{
     ActorId, Cursor, Error, Knowledge, Position, Result, Version,
+    batch::BatchBuilder,
     item::{Item, LiveVersion},
     knowledge::{Epoch, EpochHistory},
     log::{ActorEntry, HouseholdLog, LiveWrite, LogSource},
-    record::{Append, Record},
+    record::{Append, Positions, Record},
     token::{SelectorSet, is_under_prefix},
     view::ItemView,
 };
@@ -60,6 +61,23 @@ impl MemoryLog {
             self.records.extend(record.filter(|position, _| live_positions.contains(position))?);
         }
         self.items.retain(|_, versions| !versions.is_empty());
+        Ok(())
+    }
+
+    /// Rewrites each `record_count` adjacent records as one, as storage does with small ones.
+    pub fn merge_records(&mut self, record_count: usize) -> Result<()> {
+        for records in std::mem::take(&mut self.records).chunks(record_count) {
+            let (mut builder, mut positions) = (BatchBuilder::default(), Vec::new());
+            for record in records {
+                record.visit_writes(|position, entry, value| {
+                    builder.push(&entry.header, value);
+                    positions.push(position);
+                    Ok::<_, Error>(())
+                })?;
+            }
+            let positions = Positions::from_sorted(&positions);
+            self.records.extend(positions.map(|positions| Record { positions, batch: builder.finish() }));
+        }
         Ok(())
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A record is forwarded as stored when the receiver needs nearly all of it. Otherwise the needed
 //! writes are encoded again, which also lets many small records share one compression window.
+//!
+//! Storage merges small records at any time, which would change a chunk that its receiver has begun. So a long run of
+//! them is a chunk of one merged record, whose bytes depend only on its writes.
 
 use roaring::RoaringTreemap;
 
@@ -16,7 +19,9 @@ use crate::{
 const MAX_WASTE_DIVISOR: usize = 8;
 /// Small records are merged if a chunk has at least this many.
 const MIN_MERGED_RECORD_COUNT: usize = 8;
-const SMALL_RECORD_BYTES: usize = 1024;
+const SMALL_RECORD_BYTES: usize = 4 << 10;
+/// Sending a shorter run again takes under 2 s at 32 kbit/s.
+const MIN_SEPARATE_RUN_BYTES: usize = 8 << 10;
 /// The positions of a record with fewer writes share one assignment with those of others.
 const MIN_UNMERGED_ASSIGNMENT_COUNT: usize = 64;
 const MAX_MERGED_RAW_BYTES: usize = 512 << 10;
@@ -37,6 +42,8 @@ pub(super) struct Selection<'a> {
     /// Writes that the receiver holds, and needs only the positions of.
     pub held: &'a VersionVector,
     pub live_filter: Option<&'a LiveFilter>,
+    /// Every record is merged, whatever its size.
+    pub merges_all: bool,
 }
 
 impl Selection<'_> {
@@ -93,12 +100,32 @@ struct ChunkBuilder {
     assigned_versions: Vec<(Version, DeviceId)>,
 }
 
-pub(super) fn build_content(records: Vec<Record>, selection: &Selection<'_>) -> Result<(Vec<Record>, Vec<Assignment>)> {
-    let is_small = |record: &Record| record.batch.get_encoded_bytes() < SMALL_RECORD_BYTES;
+pub(super) fn is_small(record: &Record) -> bool {
+    record.batch.get_encoded_bytes() < SMALL_RECORD_BYTES
+}
+
+/// Returns how many of `records` one chunk may have: those before the first long run of small ones, or else that run.
+pub(super) fn count_chunk_records(records: &[Record]) -> usize {
+    let mut record_count = 0;
+    for run in records.chunk_by(|left, right| is_small(left) && is_small(right)) {
+        let run_bytes: usize = run.iter().map(|record| record.batch.get_encoded_bytes()).sum();
+        if run.len() >= MIN_MERGED_RECORD_COUNT && run_bytes >= MIN_SEPARATE_RUN_BYTES {
+            return if record_count > 0 { record_count } else { run.len() };
+        }
+        record_count += run.len();
+    }
+    record_count
+}
+
+pub(super) fn build_content(
+    mut records: Vec<Record>,
+    selection: &Selection<'_>,
+) -> Result<(Vec<Record>, Vec<Assignment>)> {
+    records.retain(|record| record.positions.get_first() <= selection.through);
     let merges_small_records = records.iter().filter(|record| is_small(record)).count() >= MIN_MERGED_RECORD_COUNT;
     let mut builder = ChunkBuilder { records: Vec::with_capacity(records.len()), ..ChunkBuilder::default() };
-    for record in records.into_iter().take_while(|record| record.positions.get_first() <= selection.through) {
-        let is_merged = merges_small_records && is_small(&record);
+    for record in records {
+        let is_merged = selection.merges_all || (merges_small_records && is_small(&record));
         builder.add_record(record, selection, is_merged)?;
     }
     builder.finish_merged_record();

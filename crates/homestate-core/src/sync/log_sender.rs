@@ -6,7 +6,7 @@
 
 use super::{
     PinnedEnds,
-    chunk_builder::{LiveFilter, Selection, build_content},
+    chunk_builder::{LiveFilter, Selection, build_content, count_chunk_records, is_small},
     fragments::has_low_bandwidth,
     resumption::{Extent, PartialMessage},
 };
@@ -19,9 +19,8 @@ use crate::{
 };
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;
-/// Nothing of a chunk is visible before its end. So on a link that may have only 32 kbit/s, a record that takes a second
-/// there is a chunk of its own, and smaller ones share a chunk only as far as that improves their compression.
-const MIN_SEPARATE_RECORD_BYTES: usize = 4 << 10;
+/// Nothing of a chunk is visible before its end. So on a link that may have only 32 kbit/s, a record that is not small
+/// is a chunk of its own, and small ones share a chunk only as far as that improves their compression.
 const MAX_LOW_BANDWIDTH_CHUNK_BYTES: usize = 64 << 10;
 /// A chunk without superseded writes cannot be resumed once another of its writes is superseded.
 /// So it is this small for a receiver whose last session was interrupted.
@@ -194,14 +193,17 @@ impl LogSender {
         if let Some(partial @ &PartialMessage { extent: Extent::Log { through }, .. }) = partial
             && self.can_end_chunk(log, through)?
         {
-            let message = Message::Log(self.build_chunk(log, head, Some(through.position))?);
-            // The prefix includes `through`.
-            if partial.build_remainder(&message)?.is_some() {
-                self.sent_position = through.position;
-                return Ok(Some(message));
+            // Storage may have merged the records that were small.
+            for merges_all in [false, true] {
+                let message = Message::Log(self.build_chunk(log, head, Some(through.position), merges_all)?);
+                // The prefix includes `through`.
+                if partial.build_remainder(&message)?.is_some() {
+                    self.sent_position = through.position;
+                    return Ok(Some(message));
+                }
             }
         }
-        let chunk = self.build_chunk(log, head, None)?;
+        let chunk = self.build_chunk(log, head, None, false)?;
         self.sent_position = chunk.through.position;
         Ok(Some(Message::Log(chunk)))
     }
@@ -211,8 +213,10 @@ impl LogSender {
         if through.position <= self.sent_position || !log.contains_cursor(through)? {
             return Ok(false);
         }
-        let is_last = |record: &Record| record.positions.get_last() == through.position;
-        Ok(self.staging.is_some() || log.read_records(through.position - 1, 1)?.last().is_some_and(is_last))
+        let ends_transaction = |record: &Record| {
+            record.iter_entries().any(|(position, entry)| position == through.position && entry.header.ends_transaction)
+        };
+        Ok(self.staging.is_some() || log.read_records(through.position - 1, 1)?.iter().any(ends_transaction))
     }
 
     /// Builds the chunk after `sent_position`. It ends at `end` if that is within the size limit.
@@ -221,21 +225,23 @@ impl LogSender {
         log: &mut (impl LogSource + ?Sized),
         head: Cursor,
         end: Option<Position>,
+        merges_all: bool,
     ) -> Result<LogChunk> {
         let after = self.sent_position;
         let is_chunk_small = self.has_low_bandwidth && self.staging.is_none() && end.is_none();
         let mut stored_records =
             log.read_records(after, if is_chunk_small { MAX_LOW_BANDWIDTH_CHUNK_BYTES } else { MAX_CHUNK_BYTES })?;
-        let is_separate = |record: &Record| record.batch.get_encoded_bytes() >= MIN_SEPARATE_RECORD_BYTES;
-        if is_chunk_small && let Some(index) = stored_records.iter().position(is_separate) {
+        if is_chunk_small && let Some(index) = stored_records.iter().position(|record| !is_small(record)) {
             stored_records.truncate(index.max(1));
+        } else if end.is_none() {
+            stored_records.truncate(count_chunk_records(&stored_records));
         }
         let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());
         let last_position = last_position.min(head.position);
         let through = end.or(has_initial_head.then_some(self.initial_head)).unwrap_or(last_position).min(last_position);
         let live_filter = self.staging.as_ref().and_then(|staging| staging.live_filter.as_ref());
-        let mut selection = Selection { after, through, held: &self.held, live_filter };
+        let mut selection = Selection { after, through, held: &self.held, live_filter, merges_all };
         if self.was_interrupted && live_filter.is_some() && end.is_none() {
             selection.limit_raw_bytes(&stored_records, MAX_VOLATILE_CHUNK_RAW_BYTES);
         }

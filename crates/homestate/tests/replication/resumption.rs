@@ -245,3 +245,26 @@ fn paced_download_resumes_within_a_message() {
         assert_eq!(list_values(&network.stores[1]), list_values(&network.stores[0]));
     }
 }
+
+#[test]
+fn download_resumes_after_storage_has_merged_its_records() {
+    for value_bytes in [500, 1_000, 3_000] {
+        let mut network = Network::new(3);
+        network.stores[0].put("large", generate_value(0, 5_000)).unwrap();
+        network.sync_all();
+        network.stores[0].put("other", generate_value(1, 5_000)).unwrap();
+        for index in 2..60_000 / value_bytes as u64 {
+            network.sync_cloud(0);
+            network.stores[0].put(&format!("small/{index}"), generate_value(index, value_bytes)).unwrap();
+        }
+        network.sync_cloud(0);
+        let expected_bytes = measure_session(&mut network, 2, None);
+        let delivered_bytes = run_short_sessions(&mut network, 1, None, |network, session_index| {
+            network.stores[0].put("noise", session_index.to_string()).unwrap();
+            network.sync_cloud(0);
+            network.log.merge_records(7).unwrap();
+        });
+        assert_no_repetition(delivered_bytes, expected_bytes);
+        assert_eq!(list_values(&network.stores[1]), list_values(&network.stores[0]));
+    }
+}

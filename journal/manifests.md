@@ -28,8 +28,12 @@ records the hash of a finished reupload, so later sessions are ordinary ones, wh
 For actions, a resumable reply would have needed a second buffer beside the log's. A lookup costs one round trip, and only an
 action of 4 KiB that was sent before.
 
+`staged_required_writes` joined the manifest later. A new device that had one chunk from a peer with 500 pending actors never
+synchronized in sessions of 2,500 bytes.
+
 ## Left
 
 - One bit per actor is 1.25 KB for 10,000. In the order of the pending writes it would be a few runs.
 - Smaller held actions are sent in every session, up to 256 of them, and so is a large one whose permit is unclaimed.
-- `Diverged` lists every epoch, and `staged_required_writes` is not in the manifest.
+- `Diverged` lists every epoch. Sending only the 128 before the device's cursor would bound it, but a device might then rewind
+  in two steps, or needlessly after a race with a peer. That was not built: the stall needs a restore and about 1,000 terms.

@@ -134,16 +134,16 @@ fn a_new_replica_receives_no_value_that_an_unsent_write_supersedes_and_can_relay
     }
 }
 
-/// Gives the phone the laptop's first chunk, and disconnects them.
-fn stage_peer_chunk(network: &mut Network) {
-    let connection_index = network.connect(PHONE, Some(LAPTOP));
+/// Gives replica `index` the first chunk of `peer`, and disconnects them.
+pub fn stage_peer_chunk(network: &mut Network, index: usize, peer: usize) {
+    let connection_index = network.connect(index, Some(peer));
     let initial_count = network.coverage.staged_chunk_count;
     while network.coverage.staged_chunk_count == initial_count {
         (0..2).for_each(|side| _ = network.run_step(connection_index, side, usize::MAX).unwrap());
     }
     network.run_step(connection_index, 0, usize::MAX).unwrap();
     network.disconnect(connection_index);
-    assert!(network.stores[PHONE].write(|transaction| Ok(transaction.get_staged()?)).unwrap().is_some());
+    assert!(network.stores[index].write(|transaction| Ok(transaction.get_staged()?)).unwrap().is_some());
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn a_cloud_session_that_a_withholding_peer_overtakes_shows_nothing_and_the_next_
     supersede_offline(&mut network, 40);
     let connection_index = network.connect(PHONE, None);
     network.run_step(connection_index, 0, usize::MAX).unwrap();
-    stage_peer_chunk(&mut network);
+    stage_peer_chunk(&mut network, PHONE, LAPTOP);
     let error = (0..100).find_map(|step| network.run_step(connection_index, step % 2, usize::MAX).err()).unwrap();
     assert!(error.to_string().contains("another sender took over"), "{error}");
     assert_eq!(list_values(&network.stores[PHONE]), []);
@@ -166,7 +166,7 @@ fn a_repair_forgets_the_required_writes_of_the_catch_up_that_it_drops() {
     let mut network = Network::new(2);
     network.stores[LAPTOP].put("note/0", "superseded in the cloud too").unwrap();
     supersede_offline(&mut network, 40);
-    stage_peer_chunk(&mut network);
+    stage_peer_chunk(&mut network, PHONE, LAPTOP);
     let options = network.build_options();
     let salvaged = network.stores[PHONE].salvage_to_memory(&options, |_| {}).unwrap();
     network.replace_store(PHONE, salvaged);
@@ -178,7 +178,7 @@ fn a_repair_forgets_the_required_writes_of_the_catch_up_that_it_drops() {
 fn the_cloud_restarts_a_catch_up_from_which_a_peer_withheld_live_values() {
     let mut network = Network::new(2);
     supersede_offline(&mut network, 40);
-    stage_peer_chunk(&mut network);
+    stage_peer_chunk(&mut network, PHONE, LAPTOP);
     network.sync_cloud(PHONE);
     assert_eq!(list_values(&network.stores[PHONE]).len(), 40);
 }

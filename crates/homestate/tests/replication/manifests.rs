@@ -1,8 +1,12 @@
 //! A `Hello` that is larger than a session still gets its device in.
 
-use homestate::{Write, core::view::ItemView};
+use homestate::{
+    Write,
+    core::{log::Replica, view::ItemView},
+};
 
 use crate::{
+    erasure::stage_peer_chunk,
     network::Network,
     resumption::{generate_value, list_values, run_limited_sessions},
 };
@@ -73,4 +77,22 @@ fn reupload_ends_in_sessions_that_are_shorter_than_its_actor_table_and_its_bitma
     assert_eq!(network.stores[1].list("lost/").unwrap().items.len() as u64, ACTOR_COUNT);
     assert!(list_values(&network.stores[1]) == list_values(&network.stores[0]));
     assert_eq!(count_manifests(&network, 0), 0);
+}
+
+#[test]
+fn staged_catch_up_ends_in_sessions_that_are_shorter_than_its_required_writes() {
+    for peer in [None, Some(0)] {
+        let mut network = Network::new(2);
+        (0..20).for_each(|seed| _ = network.stores[0].put(&format!("old/{seed}"), generate_value(seed, 500)).unwrap());
+        network.sync_cloud(0);
+        (0..ACTOR_COUNT).for_each(|seed| put_after_restart(&mut network, 0, "old/0", seed));
+        stage_peer_chunk(&mut network, 1, 0);
+        let required = network.stores[1].write(|transaction| Ok(transaction.get_staged_required_writes()?)).unwrap();
+        assert_eq!(required.iter().count() as u64, ACTOR_COUNT);
+
+        run_limited_sessions(&mut network, 1, peer, SESSION_BYTES, |_, _| {});
+        assert_eq!(list_values(&network.stores[1]).len(), 20);
+        network.sync_all();
+        assert_eq!(list_values(&network.stores[1]), list_values(&network.stores[0]));
+    }
 }

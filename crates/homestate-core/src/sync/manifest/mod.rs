@@ -1,14 +1,14 @@
 //! Lets a `Hello` of any size cross in short sessions, and then costs each further session a few bytes.
 //!
-//! Two parts of a `Hello` have no bound: the actors with pending writes, and the actor table of a reupload. Every session
-//! needs them until the backlog has its positions, so resuming the message would not be enough. The device instead
-//! *pins* a snapshot of both, the manifest, and its counterpart keeps a copy:
+//! Three parts of a `Hello` have no bound: the actors with pending writes, the required writes of a staged catch-up, and
+//! the actor table of a reupload. Every session needs them, so resuming the message would not be enough. The device
+//! instead *pins* a snapshot of them, the manifest, and its counterpart keeps a copy:
 //!
 //! 1. The device sends [`ManifestMessage::Reference`], and then a `Hello` with only what differs from the manifest.
 //! 2. The counterpart requests the bytes that it lacks, and stores each part as it arrives.
 //! 3. It rebuilds the `Hello`, and states its answer relative to the manifest too.
 //!
-//! The pending writes of the rebuilt `Hello` are exact. Its actor table is that of the reupload's first session, as if
+//! The versions of the rebuilt `Hello` are exact. Its actor table is that of the reupload's first session, as if
 //! that session had never ended. The counterpart's copy is only a cache, which it checks against the hash.
 
 mod receiver;
@@ -75,6 +75,8 @@ impl Matches {
 #[derive(Debug, Serialize, Deserialize)]
 struct Manifest {
     versions: VersionVector,
+    /// Each `Hello` that refers to the manifest has at least these.
+    staged_required_writes: VersionVector,
     /// With the cursor to which the device was rewound.
     reupload: Option<(Cursor, Vec<ReuploadActor>)>,
 }
@@ -100,8 +102,14 @@ impl Manifest {
             }
             (pinned, current) => pinned.is_none() && current.is_none(),
         };
-        let is_changed = |version: &Version| self.versions.get_sequence(version.actor) != version.sequence;
-        is_same_reupload && hello.knowledge.unpositioned.iter().filter(is_changed).count() <= MAX_LISTED_ACTOR_COUNT
+        let is_similar = |pinned: &VersionVector, current: &VersionVector| {
+            let is_changed = |version: &Version| pinned.get_sequence(version.actor) != version.sequence;
+            current.iter().filter(is_changed).count() <= MAX_LISTED_ACTOR_COUNT
+        };
+        is_same_reupload
+            && is_similar(&self.versions, &hello.knowledge.unpositioned)
+            && is_similar(&self.staged_required_writes, &hello.staged_required_writes)
+            && hello.staged_required_writes.contains_all(&self.staged_required_writes)
     }
 }
 

@@ -84,10 +84,11 @@ impl ManifestReceiver {
             }
         }
         let Some(mut hello) = self.hello.take_if(|_| self.received.len() == self.byte_count) else { return Ok(output) };
-        if let Some(Manifest { versions, reupload }) =
+        if let Some(Manifest { versions, staged_required_writes, reupload }) =
             Manifest::decode(&self.received).filter(|_| self.received.starts_with(&self.hash))
         {
             self.matches.restore(&versions, &mut hello.knowledge.unpositioned);
+            hello.staged_required_writes.extend(staged_required_writes.iter());
             hello.reupload = reupload.map(|(_, actors)| actors);
             output.hello = Some((hello, ManifestContext { hash: self.hash, versions }));
         } else if std::mem::take(&mut self.is_resumed) {

@@ -40,20 +40,29 @@ impl ManifestSender {
     /// Returns the messages that stand for `hello`.
     pub fn abridge_hello(&mut self, mut hello: Hello) -> Result<Vec<Message>> {
         *self = Self { bytes: std::mem::take(&mut self.bytes), is_store_due: self.is_store_due, ..Self::default() };
-        if hello.reupload.is_none() && hello.knowledge.unpositioned.iter().nth(MAX_LISTED_ACTOR_COUNT).is_none() {
+        let is_short = |versions: &VersionVector| versions.iter().nth(MAX_LISTED_ACTOR_COUNT).is_none();
+        if hello.reupload.is_none()
+            && is_short(&hello.knowledge.unpositioned)
+            && is_short(&hello.staged_required_writes)
+        {
             self.is_store_due |= !std::mem::take(&mut self.bytes).is_empty();
             return Ok(vec![Message::Hello(hello)]);
         }
         let pinned = Manifest::decode(&self.bytes).filter(|manifest| manifest.can_abridge(&hello));
         let reupload = hello.reupload.take().map(|actors| (hello.knowledge.cursor, actors));
-        let versions = match pinned {
-            Some(manifest) => manifest.versions,
+        let Manifest { versions, staged_required_writes, .. } = match pinned {
+            Some(manifest) => manifest,
             None => {
-                let manifest = Manifest { versions: hello.knowledge.unpositioned.clone(), reupload };
+                let manifest = Manifest {
+                    versions: hello.knowledge.unpositioned.clone(),
+                    staged_required_writes: hello.staged_required_writes.clone(),
+                    reupload,
+                };
                 (self.bytes, self.is_store_due) = (manifest.encode()?, true);
-                manifest.versions
+                manifest
             }
         };
+        hello.staged_required_writes.retain(|version| !staged_required_writes.contains(version));
         let reference = ManifestMessage::Reference {
             hash: *self.bytes.first_chunk().expect("a manifest starts with its hash"),
             byte_count: self.bytes.len().try_into().unwrap_or(u32::MAX),

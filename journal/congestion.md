@@ -69,13 +69,30 @@ showed two faults:
 The first bounds failed 10 of 24 seeds, both times through the model. They allowed nothing for acknowledgements, which take
 3% of a paced download, and the driver lacked TCP's keepalive, by which an idle device notices silence.
 
-With `--links`, seeds 0 to 299 passed, and 4 of 2,000 from seed 1000 exceed a bound. They are open, and the bounds are unchanged:
+Then 96 of seeds 0 to 14,999 exceeded a bound, in four ways:
 
-| Seed | Excess | Likely cause |
+| Failure | Cause | Change |
 |---|---|---|
-| 1366 | No decision after 6.9 s | The backoff had grown over 30 empty sessions of 3 s, and the action came just before a cut. The bound has no term for it |
-| 2124, 2524 | 2% and 0.05% too many bytes down | The positions of the device's own 150 actors do not count as required |
-| 2458 | 135 KB down for 81 KB | A message was sent again from its start. Not traced |
+| Up to 141 KB down for 81 KB | Storage merged a tail's records between two sessions, so the chunk had other bytes and started again | Product: a run of at least 8 records below 4 KiB, and of 8 KiB, is a chunk of one merged record. A resumption also tries that form, and may end at a transaction within a stored record |
+| No decision after 7 to 9 s | The simulated driver lacked the attempt that a new action gets during the backoff. The real one gave none to an action that was sent just before a cut | The model has it. Product: an unanswered request gets one prompt attempt |
+| Up to 5% too many bytes down | The log returns a device's own 150 actors, in `Seen`, the assignment and the actor table: 7.5 KB | **Looser bound:** they count as required, at the 40 bytes each that other devices already had |
+| The others' writes came late | An idle device whose sessions are cut every 3 s backs off to 15 s, as it must, and nothing tells it of new writes | **Looser bound:** a wait for a push adds the documented delay after that device's empty sessions |
+
+| Rejected by reasoning | Why |
+|---|---|
+| Chunks of 8 KiB for small records | Every catch-up would compress worse, to save a rare repetition |
+| The receiver keeps the whole records of a prefix | Assignments follow the records, and packed keys precede them |
+| Empty sessions that add up to 10 s reset the backoff | An idle device on such a link would reconnect six times as often |
+
+A chunk that mixes larger records with a few small ones, or that loses a superseded write, can still start again once.
+
+The terms that were added late:
+
+| Term | Review |
+|---|---|
+| 4% for acknowledgements | The link imposes 2.8%, or 3.4% with the factor of 1.2. Kept |
+| 21 s for TCP's keepalive | It is the socket's 15 s and three probes of 2 s, but it was in every deadline. Now only a wait for a push has it |
+| A paced queue of 2.1 s, in the unit test | It was raised from 1.5 s without need, and is 1.5 s again |
 
 ## Results
 

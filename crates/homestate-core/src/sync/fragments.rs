@@ -335,7 +335,7 @@ mod tests {
     fn a_paced_session_fills_any_link_and_queues_little_even_if_its_round_trip_is_unknown() {
         for (round_trip_ms, bytes_per_ms) in [(0, 4), (300, 4), (300, 32), (100, 1_000)] {
             let (delays_ms, delivered_bytes) = simulate_push(FragmentSender::new(0, true), round_trip_ms, bytes_per_ms);
-            assert!(delays_ms.iter().all(|delay_ms| *delay_ms <= 2_100), "{delays_ms:?}");
+            assert!(delays_ms.iter().all(|delay_ms| *delay_ms <= 1_500), "{delays_ms:?}");
             assert!(delivered_bytes >= bytes_per_ms * 54_000, "{delivered_bytes} at {bytes_per_ms} bytes per ms");
         }
     }

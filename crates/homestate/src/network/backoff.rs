@@ -23,6 +23,8 @@ pub struct SessionResult {
     pub has_made_progress: bool,
     /// Since the other side accepted the session.
     pub duration: Duration,
+    /// The session ended while a caller waited for a reply.
+    pub has_awaited_request: bool,
 }
 
 #[derive(Debug)]
@@ -31,24 +33,27 @@ pub struct Backoff {
     next_delay: Duration,
     /// Where the delays start after a session. It grows with each unproductive session in a row.
     initial_delay: Duration,
+    /// An unanswered request has shortened a delay since the last productive session.
+    has_retried_request: bool,
 }
 
 impl Backoff {
     pub fn new(max_delay: Duration) -> Self {
-        Self { max_delay, next_delay: INITIAL_DELAY, initial_delay: INITIAL_DELAY }
+        Self { max_delay, next_delay: INITIAL_DELAY, initial_delay: INITIAL_DELAY, has_retried_request: false }
     }
 
     pub fn reset(&mut self) {
-        (self.next_delay, self.initial_delay) = (INITIAL_DELAY, INITIAL_DELAY);
+        *self = Self::new(self.max_delay);
     }
 
     /// Records the end of a session. One that only `has_synchronized` ends the delays of the outage
-    /// before it, but not those of other unproductive sessions.
+    /// before it, but not those of other unproductive sessions. A request that it left unanswered gets one prompt attempt.
     pub fn record_session(&mut self, result: SessionResult, has_synchronized: bool) {
         if result.has_made_progress || result.duration >= STABLE_SESSION_DURATION {
             self.reset();
         } else if has_synchronized {
-            self.next_delay = self.initial_delay;
+            let is_retry_due = result.has_awaited_request && !std::mem::replace(&mut self.has_retried_request, true);
+            self.next_delay = if is_retry_due { INITIAL_DELAY } else { self.initial_delay };
             self.initial_delay = self.initial_delay.mul_f64(GROWTH_FACTOR).min(self.max_delay);
         }
     }
@@ -105,5 +110,16 @@ mod tests {
         backoff.reset();
         let delay = backoff.take_delay(&CloseReason::Overloaded { retry_after_ms: 700 }.into(), &random);
         assert!((700..=725).contains(&delay.as_millis()));
+    }
+
+    #[test]
+    fn an_unanswered_request_shortens_one_delay_after_empty_sessions() {
+        let (max_delay, random) = (Duration::from_secs(15), SeededRandom::new(1));
+        let mut backoff = Backoff::new(max_delay);
+        (0..30).for_each(|_| backoff.record_session(SessionResult::default(), true));
+        for expected in [Duration::ZERO..=INITIAL_DELAY, max_delay / 2..=max_delay] {
+            backoff.record_session(SessionResult { has_awaited_request: true, ..SessionResult::default() }, true);
+            assert!(expected.contains(&backoff.take_delay(&CloseReason::Unavailable.into(), &random)));
+        }
     }
 }

@@ -163,7 +163,8 @@ impl Link {
     /// Returns what the session has achieved, which is nothing if a step has failed.
     pub fn get_result(&self) -> SessionResult {
         let duration = self.welcome_time.map_or(Duration::ZERO, |time| time.elapsed());
-        SessionResult { has_made_progress: self.has_made_progress, duration }
+        let has_awaited_request = self.exchange.as_ref().and_then(Exchange::find_awaited_request).is_some();
+        SessionResult { has_made_progress: self.has_made_progress, duration, has_awaited_request }
     }
 
     /// Returns the traffic since the last call.

@@ -8,7 +8,8 @@ use super::{
 
 /// A transfer may take this many fifths of the link's minimum, in time and in bytes.
 const ALLOWED_FIFTHS: u64 = 6;
-/// The acknowledgements of a transfer may have one byte for this many.
+/// The acknowledgements of a transfer may have one byte for this many. At 32 kbit/s they take 2.8%: a frame of 28 bytes
+/// for each 250 ms.
 const ACKNOWLEDGEMENT_DIVISOR: u64 = 25;
 /// Covers a session's `Hello`, `Welcome`, addresses, decisions and acknowledgements, in each direction.
 const SESSION_BYTES: u64 = 1_000;
@@ -19,7 +20,18 @@ const UNSTORED_MS: u64 = 750;
 /// A device notices the silence of a connection that was moving bytes within this time.
 const SILENCE_MS: u64 = 12_000;
 
+/// The documented backoff: its first delay, growth factor and limit.
+const BACKOFF_MS: (f64, f64, f64) = (25.0, 1.5, 15_000.0);
+
 impl Profile {
+    /// Returns how long a device that awaits no reply may stay disconnected, after the link has cut `empty_session_count`
+    /// sessions that had nothing to exchange. Nothing tells it of a silent cut, or that the cloud has new writes.
+    pub fn compute_idle_limit_ms(&self, empty_session_count: u32) -> u64 {
+        let (initial_ms, growth_factor, max_ms) = BACKOFF_MS;
+        let backoff_ms = (initial_ms * growth_factor.powi(empty_session_count as i32)).min(max_ms) as u64;
+        self.session_ms.map_or(0, |_| backoff_ms + if self.ends_silently { TCP_KEEPALIVE_TIMEOUT_MS } else { 0 })
+    }
+
     /// Returns the time from a dial until the session's first answer, at an address that works.
     fn get_connection_ms(&self) -> u64 {
         self.round_trip_ms + self.get_tls_ms() + 4 * STEP_MS
@@ -49,10 +61,7 @@ impl Profile {
             Some(session_ms) => session_ms + if self.ends_silently { SILENCE_MS } else { 0 },
             None => transfer_ms + self.get_session_overhead_ms(),
         };
-        // The connection may have ended while it was idle.
-        let idle_ms = if self.ends_silently && self.session_ms.is_some() { TCP_KEEPALIVE_TIMEOUT_MS } else { 0 };
-        idle_ms
-            + self.get_search_ms(unresponsive_count)
+        self.get_search_ms(unresponsive_count)
             + self.count_sessions(transfer_ms) * (self.get_connection_ms() + session_ms)
     }
 

@@ -56,6 +56,8 @@ pub struct Client {
     state: State,
     /// The connections that have reached a node.
     pub handshake_count: u64,
+    /// The sessions that have ended since the last one that made progress.
+    pub empty_session_count: u32,
     /// Of the sessions that have ended, and of every handshake.
     closed_bytes: [u64; 2],
     /// What [`Self::reset_counts`] has excluded.
@@ -72,6 +74,7 @@ impl Client {
             random: SeededRandom::new(seed),
             state: State::Waiting { until_ms: 0 },
             handshake_count: 0,
+            empty_session_count: 0,
             closed_bytes: [0; 2],
             excluded_bytes: [0; 2],
         }
@@ -102,6 +105,13 @@ impl Client {
         self.restart_dial();
     }
 
+    /// A new action gets one attempt at once, and the backoff then continues.
+    pub fn record_action(&mut self) {
+        if let State::Waiting { until_ms } = &mut self.state {
+            *until_ms = 0;
+        }
+    }
+
     fn restart_dial(&mut self) {
         self.backoff.reset();
         if self.get_session().is_none() {
@@ -127,7 +137,9 @@ impl Client {
         let now_ms = environment.cloud.now_ms;
         let byte_counts = session.count_bytes(now_ms);
         self.closed_bytes = [0, 1].map(|direction| self.closed_bytes[direction] + byte_counts[direction]);
-        self.backoff.record_session(session.get_result(now_ms), session.is_synchronized);
+        let result = session.get_result(now_ms);
+        self.empty_session_count = if result.has_made_progress { 0 } else { self.empty_session_count + 1 };
+        self.backoff.record_session(result, session.is_synchronized);
         if !matches!(end, SessionEnd::Congested) {
             self.route.record_failed_session(&session.address);
         }

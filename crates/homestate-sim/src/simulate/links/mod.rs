@@ -10,7 +10,7 @@ mod directory;
 mod scenario;
 mod session;
 
-use std::{hash::Hasher as _, time::Duration};
+use std::{fmt, hash::Hasher as _, time::Duration};
 
 use homestate_core::{
     HouseholdId,
@@ -20,7 +20,17 @@ use tokio::time::Instant;
 
 use self::directory::Directory;
 pub use self::scenario::run_scenario;
-use super::{cloud::Cloud, history::History};
+use super::{cloud::Cloud, device::SimulatedDevice, history::History};
+
+/// Formats the size of a message and the start of its fields.
+struct MessageSummary<'a>(&'a Message);
+
+impl fmt::Display for MessageSummary<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let byte_count = postcard::experimental::serialized_size(self.0).map_err(|_| fmt::Error)?;
+        write!(formatter, "{byte_count} bytes: {:.500}", format!("{:?}", self.0))
+    }
+}
 
 /// What the devices' connections share.
 struct Environment<'a> {
@@ -35,6 +45,12 @@ struct Environment<'a> {
 impl Environment<'_> {
     fn get_instant(&self) -> Instant {
         self.origin + Duration::from_millis(self.cloud.now_ms)
+    }
+
+    /// Traces a message that `device` sends or receives.
+    fn log_message(&self, device: &SimulatedDevice, verb: &str, message: &Message) {
+        let device = device.store.get_principal().device;
+        self.history.log(format_args!("{device:?} {verb} {}", MessageSummary(message)));
     }
 
     /// Records a message that a device sends.

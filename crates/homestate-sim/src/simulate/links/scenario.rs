@@ -32,6 +32,8 @@ const HUB: usize = 0;
 struct Load {
     /// By device.
     upload_bytes: Vec<u64>,
+    /// By device: the actors of its own writes, which the log returns to it with their positions.
+    actor_bytes: Vec<u64>,
     item_count: usize,
     /// With the index of the submitter.
     request_ids: Vec<(usize, String)>,
@@ -102,7 +104,8 @@ impl Scenario {
             Client::new(device, profile, directory.list.addresses.clone(), random.random())
         };
         let clients: Vec<Client> = household.devices.into_iter().enumerate().map(create_client).collect();
-        let load = Load { upload_bytes: vec![0; clients.len()], ..Load::default() };
+        let load =
+            Load { upload_bytes: vec![0; clients.len()], actor_bytes: vec![0; clients.len()], ..Load::default() };
         Ok(Self {
             random,
             cloud,
@@ -174,6 +177,7 @@ impl Scenario {
         let reads = (0..read_count).map(read_item).collect::<Result<_>>()?;
         device.store.submit_action(Action { reads, executor: Executor::None, ..Action::new(&request_id, "book") })?;
         device.revision += 1;
+        self.clients[index].record_action();
         self.load.upload_bytes[index] += read_count * READ_BYTES + RECORD_BYTES;
         self.load.request_ids.push((index, request_id));
         Ok(())
@@ -189,6 +193,7 @@ impl Scenario {
                     self.clients[index].device.restart(self.random.random())?;
                     self.put_value(index, 100)?;
                     self.load.upload_bytes[index] += ACTOR_BYTES;
+                    self.load.actor_bytes[index] += ACTOR_BYTES;
                 }
             }
             _ => self.submit_action(index, 800)?,
@@ -213,7 +218,7 @@ impl Scenario {
 
     fn get_required_bytes(&self, index: usize) -> [u64; 2] {
         let upload_bytes = self.load.upload_bytes[index];
-        [upload_bytes, self.load.upload_bytes.iter().sum::<u64>() - upload_bytes]
+        [upload_bytes, self.load.upload_bytes.iter().sum::<u64>() - upload_bytes + self.load.actor_bytes[index]]
     }
 
     /// Returns each device's deadline for the required bytes in `directions`, from now on.
@@ -225,6 +230,14 @@ impl Scenario {
             self.cloud.now_ms + client.profile.compute_time_limit_ms(byte_counts, unresponsive_count)
         };
         self.clients.iter().enumerate().map(compute_deadline_ms).collect()
+    }
+
+    /// Returns each device's deadline for a download that it does not know of yet.
+    fn compute_push_deadlines_ms(&self, unresponsive_count: u64) -> Vec<u64> {
+        let add_idle_ms = |(deadline_ms, client): (u64, &Client)| {
+            deadline_ms + client.profile.compute_idle_limit_ms(client.empty_session_count)
+        };
+        self.compute_deadlines_ms(&[DOWN], unresponsive_count).into_iter().zip(&self.clients).map(add_idle_ms).collect()
     }
 
     /// The devices return, perhaps after every address that they know has been retired.
@@ -244,7 +257,7 @@ impl Scenario {
         let unresponsive_count = self.directory.count_unresponsive(&self.directory.list.addresses);
         let deadlines_ms = self.compute_deadlines_ms(&[UP, DOWN], unresponsive_count + 1);
         self.run_until("its backlog confirmed and decided", deadlines_ms, Self::has_uploaded)?;
-        self.run_until("the others' backlogs", self.compute_deadlines_ms(&[DOWN], 0), Self::has_all_items)?;
+        self.run_until("the others' backlogs", self.compute_push_deadlines_ms(0), Self::has_all_items)?;
         self.check_traffic(start_ms)
     }
 
@@ -270,6 +283,7 @@ impl Scenario {
     /// The hub writes one large value or a stream of small ones, and each other device submits an action meanwhile.
     fn run_push(&mut self) -> Result<()> {
         self.load.upload_bytes.fill(0);
+        self.load.actor_bytes.fill(0);
         let start_ms = self.cloud.now_ms;
         self.clients.iter_mut().for_each(|client| client.reset_counts(start_ms));
         let (value_count, value_bytes) = choose(&mut self.random, &[(1, 80_000), (80, 1_000)]);
@@ -284,7 +298,7 @@ impl Scenario {
             Some(_) => self.cloud.now_ms + client.profile.compute_time_limit_ms([0; 2], 1),
         };
         self.run_until("its decision", self.clients.iter().map(compute_deadline_ms).collect(), Self::has_decisions)?;
-        self.run_until("the push", self.compute_deadlines_ms(&[DOWN], 1), Self::has_all_items)?;
+        self.run_until("the push", self.compute_push_deadlines_ms(1), Self::has_all_items)?;
         self.check_traffic(start_ms)
     }
 

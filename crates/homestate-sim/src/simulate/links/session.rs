@@ -89,7 +89,12 @@ impl Session {
 
     pub fn get_result(&self, now_ms: u64) -> SessionResult {
         let duration = Duration::from_millis(self.welcomed_ms.map_or(0, |time_ms| now_ms - time_ms));
-        SessionResult { has_made_progress: self.exchange.get_statistics().has_made_progress, duration }
+        let has_awaited_request = self.exchange.find_awaited_request().is_some();
+        SessionResult {
+            has_made_progress: self.exchange.get_statistics().has_made_progress,
+            duration,
+            has_awaited_request,
+        }
     }
 
     /// The node does not learn the end of a connection that was cut silently.
@@ -136,6 +141,7 @@ impl Session {
         let frames = if self.cut_ms.is_none() { self.transfer_frames(environment)? } else { Vec::new() };
         let mut messages = Vec::new();
         for Received { message, frame_bytes, missing_bytes } in frames {
+            environment.log_message(device, "receives", &message);
             self.congestion.record_message(&message, frame_bytes, missing_bytes, now);
             self.liveness.record_message(&message, now);
             match message {
@@ -147,6 +153,7 @@ impl Session {
             let step = self.exchange.run_step(&device.store, messages, usize::MAX);
             let mut sent_bytes = 0;
             for message in step.messages.iter().filter(|_| self.cut_ms.is_none()) {
+                environment.log_message(device, "sends", message);
                 environment.record_message(message);
                 sent_bytes += self.channels[UP].send_message(message, now_ms)?;
             }

@@ -69,7 +69,7 @@ showed two faults:
 The first bounds failed 10 of 24 seeds, both times through the model. They allowed nothing for acknowledgements, which take
 3% of a paced download, and the driver lacked TCP's keepalive, by which an idle device notices silence.
 
-Then 96 of seeds 0 to 14,999 exceeded a bound, in four ways:
+Then 96 of seeds 0 to 14,999 exceeded a bound, in five ways:
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -77,6 +77,7 @@ Then 96 of seeds 0 to 14,999 exceeded a bound, in four ways:
 | No decision after 7 to 9 s | The simulated driver lacked the attempt that a new action gets during the backoff. The real one gave none to an action that was sent just before a cut | The model has it. Product: an unanswered request gets one prompt attempt |
 | Up to 5% too many bytes down | The log returns a device's own 150 actors, in `Seen`, the assignment and the actor table: 7.5 KB | **Looser bound:** they count as required, at the 40 bytes each that other devices already had |
 | The others' writes came late | An idle device whose sessions are cut every 3 s backs off to 15 s, as it must, and nothing tells it of new writes | **Looser bound:** a wait for a push adds the documented delay after that device's empty sessions |
+| The same, 3 seeds in 20,000 | The first dial had met no unresponsive address, and the dial after a cut met two: 5.4 s. A device cannot tell a cut from its node's failure | **Looser bound:** on a link with cuts, the search covers the unresponsive addresses that the device has not yet detected |
 
 | Rejected by reasoning | Why |
 |---|---|

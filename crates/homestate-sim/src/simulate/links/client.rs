@@ -1,6 +1,6 @@
 //! The driver of one device's connection to the cloud. Every decision is that of [`homestate::connection_policy`].
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use homestate::{
@@ -12,7 +12,7 @@ use homestate_core::wire::AddressList;
 use super::{
     Environment,
     channel::{HANDSHAKE_BYTES, Profile},
-    directory::Behavior,
+    directory::{Behavior, Directory},
     session::{Session, SessionEnd},
 };
 use crate::simulate::device::SimulatedDevice;
@@ -58,6 +58,8 @@ pub struct Client {
     pub handshake_count: u64,
     /// The sessions that have ended since the last one that made progress.
     pub empty_session_count: u32,
+    /// The addresses whose attempt has lost to a later one.
+    overtaken_addresses: BTreeSet<String>,
     /// Of the sessions that have ended, and of every handshake.
     closed_bytes: [u64; 2],
     /// What [`Self::reset_counts`] has excluded.
@@ -75,6 +77,7 @@ impl Client {
             state: State::Waiting { until_ms: 0 },
             handshake_count: 0,
             empty_session_count: 0,
+            overtaken_addresses: BTreeSet::new(),
             closed_bytes: [0; 2],
             excluded_bytes: [0; 2],
         }
@@ -89,6 +92,14 @@ impl Client {
     pub fn reset_counts(&mut self, now_ms: u64) {
         (self.handshake_count, self.excluded_bytes) = (0, [0; 2]);
         self.excluded_bytes = self.count_bytes(now_ms);
+    }
+
+    /// Returns how many unresponsive addresses the device may meet after a cut. It cannot tell a cut from the failure of
+    /// its node, so it first tries the addresses that it has not yet found unresponsive.
+    pub fn count_undetected_addresses(&self, directory: &Directory) -> u64 {
+        let mut addresses = directory.list.addresses.clone();
+        addresses.retain(|address| !self.overtaken_addresses.contains(address));
+        self.profile.session_ms.map_or(0, |_| directory.count_unresponsive(&addresses))
     }
 
     fn get_session(&self) -> Option<&Session> {
@@ -194,6 +205,8 @@ impl Client {
         {
             let round_trip = self.route.record_handshake(dial_time, Duration::from_millis(tls_ms));
             self.route.record_dial_winner(&dial.plan, &attempt.address);
+            let earlier_attempts = dial.attempts.iter().take_while(|earlier| earlier.address != attempt.address);
+            self.overtaken_addresses.extend(earlier_attempts.map(|earlier| earlier.address.clone()));
             let is_paced = matches!(dial.purpose, Purpose::Paced);
             let Some(mut session) =
                 Session::open(&self.device, &attempt.address, self.profile, round_trip, is_paced, environment)

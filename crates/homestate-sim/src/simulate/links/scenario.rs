@@ -221,13 +221,18 @@ impl Scenario {
         [upload_bytes, self.load.upload_bytes.iter().sum::<u64>() - upload_bytes + self.load.actor_bytes[index]]
     }
 
+    fn compute_deadline_ms(&self, client: &Client, byte_counts: [u64; 2], unresponsive_count: u64) -> u64 {
+        let unresponsive_count = unresponsive_count.max(client.count_undetected_addresses(&self.directory));
+        self.cloud.now_ms + client.profile.compute_time_limit_ms(byte_counts, unresponsive_count)
+    }
+
     /// Returns each device's deadline for the required bytes in `directions`, from now on.
     fn compute_deadlines_ms(&self, directions: &[usize], unresponsive_count: u64) -> Vec<u64> {
         let compute_deadline_ms = |(index, client): (usize, &Client)| {
             let required_bytes = self.get_required_bytes(index);
             let byte_counts =
                 [UP, DOWN].map(|direction| if directions.contains(&direction) { required_bytes[direction] } else { 0 });
-            self.cloud.now_ms + client.profile.compute_time_limit_ms(byte_counts, unresponsive_count)
+            self.compute_deadline_ms(client, byte_counts, unresponsive_count)
         };
         self.clients.iter().enumerate().map(compute_deadline_ms).collect()
     }
@@ -295,7 +300,7 @@ impl Scenario {
         (1..self.clients.len()).try_for_each(|index| self.submit_action(index, 1))?;
         let compute_deadline_ms = |client: &Client| match client.profile.session_ms {
             None => self.cloud.now_ms + client.profile.compute_decision_limit_ms(),
-            Some(_) => self.cloud.now_ms + client.profile.compute_time_limit_ms([0; 2], 1),
+            Some(_) => self.compute_deadline_ms(client, [0; 2], 1),
         };
         self.run_until("its decision", self.clients.iter().map(compute_deadline_ms).collect(), Self::has_decisions)?;
         self.run_until("the push", self.compute_push_deadlines_ms(1), Self::has_all_items)?;

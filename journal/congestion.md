@@ -85,7 +85,9 @@ Then 96 of seeds 0 to 14,999 exceeded a bound, in five ways:
 | The receiver keeps the whole records of a prefix | Assignments follow the records, and packed keys precede them |
 | Empty sessions that add up to 10 s reset the backoff | An idle device on such a link would reconnect six times as often |
 
-A chunk that mixes larger records with a few small ones, or that loses a superseded write, can still start again once.
+That left 1 seed in 24,000, where compaction dropped a small record from between two large ones. So on a link that has
+shown itself slow, small and large records never share a chunk. A chunk that loses a superseded write still starts again, and
+so can a mixed one in the first session on a link that looks fast.
 
 The terms that were added late:
 

@@ -130,6 +130,7 @@ impl Session {
     /// Puts a download that waits for requests behind a slow upload under the window, because the device's next request
     /// would wait behind all of it. Behind a long upload it starts at once, since the downlink would be idle.
     pub fn record_preview(&mut self, offset: usize, byte_count: usize) {
+        self.download.iter_mut().for_each(|download| download.log_sender.record_slow_upload());
         if self.awaited_request_count > 0
             && byte_count <= MAX_SLOW_PREVIEW_BYTES
             && let Some(download) = self.download.as_mut().filter(|download| download.push_position.is_some())

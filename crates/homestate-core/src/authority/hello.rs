@@ -81,7 +81,7 @@ impl Evaluator<'_> {
             log_sender.omit_superseded(self.overlay.log)?;
         }
         pin_catch_up_end(&mut self.overlay, &mut log_sender, &hello)?;
-        let download = Download::new(log_sender, &hello, &self.household.recent_writes);
+        let mut download = Download::new(log_sender, &hello, &self.household.recent_writes);
         let mut queue_reply =
             |reply| session.unconfirmed_replies.extend(ManifestContext::abridge_reply(manifest, reply));
         if let Some(actors) = hello.reupload {
@@ -93,6 +93,9 @@ impl Evaluator<'_> {
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
         let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
         let partial = self.household.partial_uploads.describe_partial(&mut self.overlay, device)?;
+        if partial.is_some() {
+            download.log_sender.record_slow_upload();
+        }
         let mut welcome = Welcome { features, generation, head, seen: seen.clone(), partial };
         if self.household.restore.is_held() && !seen.is_empty() {
             queue_reply(Message::Staged(std::mem::take(&mut welcome.seen)));

@@ -105,7 +105,11 @@ pub(super) fn is_small(record: &Record) -> bool {
 }
 
 /// Returns how many of `records` one chunk may have: those before the first long run of small ones, or else that run.
-pub(super) fn count_chunk_records(records: &[Record]) -> usize {
+/// A chunk that `may_be_interrupted` has only small records or only others, which compaction seldom changes.
+pub(super) fn count_chunk_records(records: &[Record], may_be_interrupted: bool) -> usize {
+    if may_be_interrupted {
+        return records.chunk_by(|left, right| is_small(left) == is_small(right)).next().map_or(0, <[_]>::len);
+    }
     let mut record_count = 0;
     for run in records.chunk_by(|left, right| is_small(left) && is_small(right)) {
         let run_bytes: usize = run.iter().map(|record| record.batch.get_encoded_bytes()).sum();

@@ -48,6 +48,7 @@ pub struct LogSender {
     initial_head: Position,
     was_interrupted: bool,
     has_low_bandwidth: bool,
+    has_slow_upload: bool,
 }
 
 impl LogSender {
@@ -61,6 +62,7 @@ impl LogSender {
             initial_head: log.get_head()?.position,
             was_interrupted: hello.partial.is_some(),
             has_low_bandwidth: has_low_bandwidth(hello),
+            has_slow_upload: false,
         };
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
@@ -124,6 +126,11 @@ impl LogSender {
     /// Reports whether the receiver has been sent what makes the log at the session's start visible, as far as `limit`.
     pub fn is_caught_up(&self, limit: Position) -> bool {
         self.sent_position >= self.initial_head.min(limit) && self.staging.is_none()
+    }
+
+    /// Records that a message from the receiver has been slow or interrupted.
+    pub fn record_slow_upload(&mut self) {
+        self.has_slow_upload = true;
     }
 
     pub fn add_held(&mut self, versions: impl IntoIterator<Item = Version>) {
@@ -234,7 +241,8 @@ impl LogSender {
         if is_chunk_small && let Some(index) = stored_records.iter().position(|record| !is_small(record)) {
             stored_records.truncate(index.max(1));
         } else if end.is_none() {
-            stored_records.truncate(count_chunk_records(&stored_records));
+            let may_be_interrupted = self.was_interrupted || self.has_low_bandwidth || self.has_slow_upload;
+            stored_records.truncate(count_chunk_records(&stored_records, may_be_interrupted));
         }
         let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());

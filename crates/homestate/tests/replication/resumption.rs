@@ -268,3 +268,23 @@ fn download_resumes_after_storage_has_merged_its_records() {
         assert_eq!(list_values(&network.stores[1]), list_values(&network.stores[0]));
     }
 }
+
+#[test]
+fn download_behind_a_slow_upload_resumes_after_a_small_record_was_compacted() {
+    let mut network = Network::new(2);
+    network.stores[0].put("first", "1").unwrap();
+    network.sync_all();
+    for (key, byte_count) in [("large/0", 8_000), ("small", 10), ("large/1", 30_000), ("small", 20)] {
+        network.stores[0].put(key, generate_value(byte_count as u64, byte_count)).unwrap();
+        network.sync_cloud(0);
+    }
+    network.stores[1].put("upload", generate_value(1, 21_000)).unwrap();
+    let delivered_bytes = run_short_sessions(&mut network, 1, None, |network, session_index| {
+        if session_index == 1 {
+            network.log.compact().unwrap();
+        }
+    });
+    assert_no_repetition(delivered_bytes, 8_000 + 30_000 + 21_000);
+    network.sync_all();
+    assert_eq!(list_values(&network.stores[1]), list_values(&network.stores[0]));
+}

@@ -49,6 +49,12 @@ impl HeldActions {
         })
     }
 
+    /// Takes the unanswered requests of `previous`, which the next round evaluates.
+    pub fn adopt_requests(&mut self, previous: Self) {
+        self.needs_evaluation |= !previous.deferred.is_empty();
+        (self.deferred, self.replies, self.is_probe_due) = (previous.deferred, previous.replies, previous.is_probe_due);
+    }
+
     /// Reports whether an action waits for holders to release.
     pub fn has_recall(&self) -> bool {
         self.has_stored_recall || !self.deferred.is_empty()

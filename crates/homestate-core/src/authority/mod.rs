@@ -115,6 +115,14 @@ impl Household {
         })
     }
 
+    /// Reads the system items again, and keeps what the sessions have sent and the log does not hold.
+    fn reload(&mut self, view: &mut Overlay<'_>) -> Result<()> {
+        let previous = std::mem::replace(self, Self::load(view)?);
+        self.partial_uploads = previous.partial_uploads;
+        self.held.adopt_requests(previous.held);
+        Ok(())
+    }
+
     fn get_deadline_ms(&self) -> Option<i64> {
         self.deadline_ms.into_iter().chain(self.held.get_deadline_ms()).min()
     }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use homestate::action::Reason;
+use homestate::{
+    action::Reason,
+    core::{request::Request, restore, view::ItemView},
+};
 
 use crate::world::*;
 
@@ -115,4 +118,25 @@ fn recall_ends_when_the_awaited_holder_disconnects() {
     world.disconnect(PHONE);
     run_round_trips(&mut world, &[LAPTOP]);
     assert_refused(&world.get_status(LAPTOP, "trip"), Reason::OverBudget);
+}
+
+#[test]
+fn spend_that_awaits_a_release_is_decided_although_a_reupload_ends_meanwhile() {
+    let mut world = World::create_with_shares([200, 200, 200]);
+    let late_reporter = world.enroll_device();
+    let backup = world.log.clone();
+    world.get_store(late_reporter).put("steps", "8000").unwrap();
+    world.sync(late_reporter);
+    world.restore_snapshot(backup);
+    world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
+    [LAPTOP, PHONE, WATCH].into_iter().for_each(|index| world.connect(index));
+
+    submit_booking(&mut world, "trip", 790);
+    assert_held(&world.get_status(LAPTOP, "trip"), Reason::NeedsGate);
+    world.open_link(late_reporter);
+    while world.log.get_item("steps").unwrap().is_absent() {
+        run_round_trips(&mut world, &[late_reporter]);
+    }
+    world.deliver_messages();
+    assert_committed(&world.get_status(LAPTOP, "trip"));
 }

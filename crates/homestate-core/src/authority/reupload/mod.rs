@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::repair::Repair;
 use self::upload::Upload;
-use super::{Household, ingest, overlay::Overlay, round::Evaluator};
+use super::{ingest, overlay::Overlay, round::Evaluator};
 use crate::{
     DeviceId, Error, Position, Principal, Result, Role, contract, membership,
     restore::Input,
@@ -110,7 +110,7 @@ impl Evaluator<'_> {
         })?;
         upload::discard_upload(&mut self.overlay, reupload.principal.device)?;
         self.overlay.replace_private_item(REUPLOAD_KEY, None)?;
-        *self.household = Household::load(&mut self.overlay)?;
+        self.household.reload(&mut self.overlay)?;
         upload::discard_uploads(&mut self.overlay, &self.household.marker_rules.removed_devices)?;
         // A device whose removal was lost may have submitted actions since the restore.
         for device in removed_devices {

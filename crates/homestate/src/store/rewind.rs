@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     StoreTransaction, history,
-    index::{self, KeyRange, Location, RowFilter},
+    index::{self, IndexEntry, KeyRange, Location, RowFilter},
     pending,
     records::{self, RecordBuilder},
 };
@@ -22,7 +22,7 @@ use crate::Result;
 const LOST_POSITIONS_DOCUMENT: &str = "lost_positions";
 
 impl StoreTransaction<'_> {
-    /// Moves the head back to `fork`, and the live writes after it to the front of the pending table.
+    /// Moves the head back to `fork` or before it, and the live writes after that to the front of the pending table.
     pub(super) fn unposition_writes(&mut self, fork: Position) -> Result<()> {
         let head = self.state.head.position;
         self.state.acknowledged = Default::default();
@@ -30,6 +30,7 @@ impl StoreTransaction<'_> {
             return Ok(());
         }
         self.end_local_transaction()?;
+        let fork = self.find_rewind_position(fork)?;
         let live_positions = self.get_live_positions()?;
         let id_offset = pending::get_first_id(self.connection)? - head as i64 - 1;
         let (mut first_sequences, mut read_positions) = (FxHashMap::default(), FxHashMap::default());
@@ -82,6 +83,33 @@ impl StoreTransaction<'_> {
             }
         })?;
         self.reapply_pending_writes()
+    }
+
+    /// Returns `fork`, or the position before a delete that a rewound put conflicts with and seems to have read.
+    ///
+    /// Such a put was moved by an earlier restore, and its `read_position` belongs to an older log. If the authority
+    /// has purged the delete, it flags the put only if the reupload starts below the purge horizon.
+    fn find_rewind_position(&mut self, mut fork: Position) -> Result<Position> {
+        self.flush_index()?;
+        let mut conflicts = Vec::new();
+        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
+            let deletes = row.iter_visible(fork).filter(|entry| entry.value_bytes.is_none());
+            for delete_position in deletes.filter_map(IndexEntry::get_position) {
+                let puts = row.entries.iter().filter(|entry| entry.value_bytes.is_some());
+                conflicts.extend(puts.filter_map(|put| Some((put.get_position()?, delete_position))));
+            }
+            ControlFlow::Continue(())
+        })?;
+        // A lower `fork` rewinds further puts.
+        conflicts.sort_unstable();
+        while let Some((put_position, delete_position)) = conflicts.pop_if(|(position, _)| *position > fork) {
+            let stored = records::read_next_record(self.connection, put_position - 1)?;
+            let mut entries = stored.iter().flat_map(|stored| stored.record.iter_entries());
+            if entries.any(|(position, put)| position == put_position && put.header.read_position >= delete_position) {
+                fork = fork.min(delete_position - 1);
+            }
+        }
+        Ok(fork)
     }
 
     /// Returns every actor seen, with the sequences of its live writes.

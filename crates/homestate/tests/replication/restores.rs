@@ -236,3 +236,46 @@ fn a_delete_that_only_the_lost_log_purged_flags_an_edit_that_the_rewound_device_
         assert_values_everywhere(&network, "other", &["kept"]);
     }
 }
+
+#[test]
+fn a_put_that_two_restores_lose_stays_flagged_if_its_concurrent_delete_is_purged() {
+    for reporter in [PHONE, HUB] {
+        let mut network = Network::new(3);
+        network.stores[LAPTOP].put("grant", "old").unwrap();
+        network.sync_all();
+        let first_backup = network.log.clone();
+        // The edit's read position exceeds the position that the delete gets in the second log.
+        (0..50).for_each(|index| _ = network.stores[PHONE].put(&format!("filler/{index}"), "1").unwrap());
+        network.sync_cloud(PHONE);
+        network.stores[PHONE].put("grant", "edited").unwrap();
+        network.restart_cloud(Some(first_backup));
+        network.stores[LAPTOP].delete("grant").unwrap();
+        network.sync_cloud(LAPTOP);
+        let second_backup = network.log.clone();
+        [PHONE, HUB].into_iter().for_each(|index| network.sync_cloud(index));
+        network.restart_cloud(Some(second_backup));
+        purge_tombstones(&mut network, LAPTOP);
+        network.sync_cloud(reporter);
+        network.sync_all();
+        assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
+    }
+}
+
+#[test]
+fn the_end_of_a_reupload_keeps_the_partial_message_of_another_device() {
+    let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));
+    network.sync_all();
+    let backup = network.log.clone();
+    network.stores[LAPTOP].put("lost", "1").unwrap();
+    network.sync_cloud(LAPTOP);
+    network.restart_cloud(Some(backup));
+    network.stores[PHONE].put("large", generate_value(&mut random, LARGE_VALUE_BYTES)).unwrap();
+    // The session stays open, so the authority has these bytes only in memory.
+    let connection = network.connect(PHONE, None);
+    network.connections[connection].remaining_bytes[0] = LARGE_VALUE_BYTES / 2;
+    while (0..2).fold(false, |has_moved, side| has_moved | network.run_step(connection, side, usize::MAX).unwrap()) {}
+
+    network.sync_cloud(LAPTOP);
+    network.sync_cloud(PHONE);
+    assert_eq!(network.coverage.remainder_count, 1);
+}

@@ -288,3 +288,20 @@ cargo run --release -p homestate-sim -- simulate --seed 0 --count 200
 
 172 of the 200 seeds fail. In the status dumps that were read, every voter of a shard is recovering, with its last entry not
 applied. With `REMOVED_NODE_RETURNS=1` the removed node restarts too, and none fails.
+
+## Five restore seeds of 4f3c3a8
+
+| Seeds | At fault | Cause | Fix |
+|---|---|---|---|
+| 63400901 | Product | A put kept the `read_position` 250 of the first log. The third log gave a concurrent delete the position 170, and the fourth purged it. The put's second reupload then seemed to have read the delete, and got no marker | A store rewinds to before a delete that a lost put conflicts with and seems to have read |
+| 63210641, 63403618 | Product | The end of a reupload loaded the authority's state again, which dropped the partial messages that `Welcome` had described and the log did not hold yet. Reading the code showed that it also dropped the spends that awaited a release, so they got no answer | `Household::reload` keeps both |
+| 63107705, 63402322 | Simulator | A household that stays deleted through a restore has no hold, so the simulator damaged a store that held the only copy of a write or a decision. That combination is outside the promise | A deleted household counts as not yet reported to. No check changed |
+
+Options that lost for 63400901:
+
+- Lowering the put's `read_position` at the rewind. It was built, and the property test failed: replicas then disagree on
+  the header of one version.
+- Counting every uploaded put as read below the horizon if the log has purged anything since the fork. Not built: one
+  routine purge before a report would flag every lost insert.
+
+Wrong guess for the fragments: that another previewed frame of the same session had replaced the partial message.

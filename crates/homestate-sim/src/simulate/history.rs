@@ -39,6 +39,10 @@ impl History {
         self.time_ns
     }
 
+    pub fn is_traced(&self) -> bool {
+        self.trace_label.is_some()
+    }
+
     pub fn log(&self, message: std::fmt::Arguments<'_>) {
         if let Some(label) = self.trace_label {
             eprintln!("{:>15} {label} {message}", self.time_ns);

@@ -70,7 +70,8 @@ impl Household {
         let Some(archive) = cloud.archive.as_mut().filter(|_| self.holds.start_ns.is_some()) else { return Ok(false) };
         let is_held =
             archive.is_from_earlier_cluster || restore::get_awaited_devices(archive.logs.get_log(self.id))?.is_some();
-        Ok(is_held || cloud.has_old_cluster())
+        // A household that stayed deleted through a restore has no hold, and takes no report until it is restored by name.
+        Ok(is_held || archive.logs.households[&self.id].is_deleted || cloud.has_old_cluster())
     }
 
     fn may_combine(&self, loss: DataLoss) -> bool {

@@ -39,8 +39,21 @@ pub fn list_idempotency_key_holders(log: &mut MemoryLog) -> Result<BTreeSet<Acti
 }
 
 impl Household {
+    /// Prints the writes of each cluster's log, if the seed is traced.
+    fn trace_logs(&self, cloud: &Cloud) {
+        let replaced = cloud.lost_logs.iter().map(|(generation, logs)| (*generation, &logs.replaced));
+        for (generation, logs) in replaced.chain([(cloud.cluster.generation, &cloud.cluster.reference)]) {
+            let appends = logs.households.get(&self.id).filter(|_| self.history.is_traced()).map(|log| &log.appends);
+            let records = appends.into_iter().flatten().flat_map(|append| &append.records);
+            for (position, entry) in records.flat_map(|record| record.iter_entries()) {
+                self.history.log(format_args!("generation {generation} has at {position} {:?}", entry.header));
+            }
+        }
+    }
+
     /// Tells the history and the outcome checks which decisions, outcomes and refunds the restores have lost.
     pub(super) fn record_lost_records(&mut self, cloud: &mut Cloud) -> Result<()> {
+        self.trace_logs(cloud);
         let final_statuses = list_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
         for (generation, logs) in &mut cloud.lost_logs {
             let kept = list_decisions(&self.history.outcomes, logs.kept.get_log(self.id))?;

@@ -87,7 +87,8 @@ Then 96 of seeds 0 to 14,999 exceeded a bound, in five ways:
 
 That left 1 seed in 24,000, where compaction dropped a small record from between two large ones. So on a link that has
 shown itself slow, small and large records never share a chunk. A chunk that loses a superseded write still starts again, and
-so can a mixed one in the first session on a link that looks fast.
+so can a mixed one in the first session on a link that looks fast. Seed 32399 was cut 2 bytes before a chunk's end, within
+`required_head`, which had moved. A prefix is now described without its last 16 bytes.
 
 The terms that were added late:
 

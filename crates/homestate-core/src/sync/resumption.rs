@@ -27,6 +27,10 @@ pub const MIN_PREVIEWED_BYTES: usize = 2 << 10;
 /// A partial message that no session continues for this long is discarded.
 pub const PARTIAL_LIFETIME_MS: i64 = 7 * 86_400_000;
 
+/// Covers the last fields of a `Log` or `Writes`, which change between sessions. A prefix may reach into them, so it is
+/// described without this many bytes.
+const VOLATILE_SUFFIX_BYTES: usize = 16;
+
 pub type PrefixHash = [u8; 16];
 
 pub(super) fn compute_hash(bytes: &[u8]) -> PrefixHash {
@@ -112,6 +116,7 @@ pub struct PartialMessage {
 
 impl PartialMessage {
     pub(crate) fn describe(prefix: &[u8]) -> Option<Self> {
+        let prefix = &prefix[..prefix.len().saturating_sub(VOLATILE_SUFFIX_BYTES)];
         let (extent, is_packed) = match postcard::from_bytes(prefix).ok()? {
             Header::Fragment { .. } => return None,
             Header::Log { through } => (Extent::Log { through }, false),
@@ -191,5 +196,27 @@ impl RemotePartial {
             *self = Self::None;
             Message::Fragment(discard)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{EpochId, knowledge::Epoch, wire::LogChunk};
+
+    #[test]
+    fn a_chunk_that_lacks_only_its_last_bytes_resumes_after_the_head_has_moved() {
+        let [sent, rebuilt] = [1 << 30, (1 << 30) + 1].map(|position| {
+            let (through, after, records, assignments, required_writes) = Default::default();
+            let epochs = vec![Epoch { id: EpochId(1), first_position: 1 }; 10];
+            let required_head = Some(Cursor { epoch: EpochId(position), position });
+            Message::Log(LogChunk { through, after, epochs, records, assignments, required_head, required_writes })
+        });
+        let bytes = postcard::to_stdvec(&sent).unwrap();
+        for missing_bytes in 1..20 {
+            let prefix = &bytes[..bytes.len() - missing_bytes];
+            let remainder = PartialMessage::describe(prefix).unwrap().build_remainder(&rebuilt).unwrap().unwrap();
+            assert_eq!(remainder.complete_message(prefix.to_vec()).unwrap(), rebuilt);
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! devices wait. Each stream has its own flow control, so a slow device delays no other.
 
 use std::{
-    io::{self, IoSlice},
+    io,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -23,7 +23,7 @@ use homestate_net::{Connector, DeviceIdentity};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, BufReader, ReadBuf},
+    io::{AsyncRead, AsyncWrite, ReadBuf},
     time::timeout,
 };
 
@@ -36,10 +36,7 @@ const IDENTITY_HEADER: &str = "homestate-device";
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The protocol's maximum, so that stalled sessions do not block the others.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
-/// `h2` makes one system call for each frame that is not tiny.
-const MAX_FRAME_BYTES: u32 = STREAM_WINDOW_BYTES;
-/// TLS decrypts in this buffer. That of `h2` is small and uninitialized, so it would get a copy of a copy.
-const READ_BUFFER_BYTES: usize = 256 << 10;
+const MAX_FRAME_BYTES: u32 = 64 << 10;
 
 /// Applies the settings that the client and server builders share. The peer is an authenticated
 /// node, and it resets every stream of a shard at once, so the limits on resets are lifted.
@@ -98,7 +95,6 @@ fn connect_sessions(executor: &Executor, connector: Connector, address: String) 
     let connection_executor = executor.clone();
     let attempt = executor.spawn(async move {
         let stream = connect_to_node(&connector, &address, Preamble::Sessions).await.ok()?;
-        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let (sender, connection) = configure_builder!(h2::client::Builder::new()).handshake(stream).await.ok()?;
         connection_executor.spawn(connection).detach();
         Some(sender)
@@ -108,7 +104,6 @@ fn connect_sessions(executor: &Executor, connector: Connector, address: String) 
 
 /// Serves the sessions that `peer` relays, until the connection ends.
 pub(super) async fn serve_streams(node: &Arc<Node>, peer: NodeId, stream: Stream) -> Result<(), h2::Error> {
-    let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
     let mut connection = configure_builder!(h2::server::Builder::new()).handshake(stream).await?;
     while let Some((request, response)) = connection.accept().await.transpose()? {
         // An error means that the peer has reset this stream.
@@ -169,30 +164,14 @@ impl AsyncRead for RelayStream {
 }
 
 impl AsyncWrite for RelayStream {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    /// Sends `inputs` as one frame. A log chunk has several for each record.
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        inputs: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let input_bytes = inputs.iter().map(|input| input.len()).sum();
-        self.output.reserve_capacity(input_bytes);
-        while self.output.capacity() == 0 && input_bytes > 0 {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.output.reserve_capacity(bytes.len());
+        while self.output.capacity() == 0 && !bytes.is_empty() {
             ready!(self.output.poll_capacity(context)).ok_or(io::ErrorKind::BrokenPipe)?.map_err(io::Error::other)?;
         }
-        let byte_count = self.output.capacity().min(input_bytes);
-        let mut data = Vec::with_capacity(byte_count);
-        inputs.iter().for_each(|input| data.extend_from_slice(&input[..input.len().min(byte_count - data.len())]));
-        self.output.send_data(data.into(), false).map_err(io::Error::other)?;
+        let byte_count = self.output.capacity().min(bytes.len());
+        self.output.send_data(Bytes::copy_from_slice(&bytes[..byte_count]), false).map_err(io::Error::other)?;
         Poll::Ready(Ok(byte_count))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     /// The connection's task writes what the streams have queued.

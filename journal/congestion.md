@@ -90,6 +90,11 @@ shown itself slow, small and large records never share a chunk. A chunk that los
 so can a mixed one in the first session on a link that looks fast. Seed 32399 was cut 2 bytes before a chunk's end, within
 `required_head`, which had moved. A prefix is now described without its last 16 bytes.
 
+**Open:** 2 of the 12,000 seeds from 40,000 (50799 and 51023) still exceed the byte bound. Their chunk has merged records and
+then fewer than 8 small ones, which storage merges next. Ending every chunk before its last small records made
+`backlog_of_many_processes_crosses_in_sessions_that_are_shorter_than_its_hello` deliver about 190 KB, for a limit of 125 KB.
+That was not traced, and the change was dropped.
+
 The terms that were added late:
 
 | Term | Review |
@@ -108,4 +113,16 @@ One 8-core VM, with up to five runs at once.
 | `hard-to-reach.toml` with no cohort exempt, seeds 4104, 5201 and 5202 | All met: worst excess 4.7, 2.3 and 2.4 s, worst decision 2.9, 3.6 and 2.4 s |
 | `storm-capacity.toml` at scale 0.5, server CPU per reconnect, one run each | 6.74 ms before and 6.64 ms with the first version. Behind one shared address 10.9 ms, and 8.5 ms with `routes_by_name` on a later build |
 
-The relay's cost was not reduced.
+## The relay's cost
+
+It was not reduced. Under `perf`, one run each of `storm-capacity.toml` at scale 0.5 took 10.4 ms per reconnect directly and
+12.2 ms behind one address. No function stands out: `sendto`, `recvfrom` and `epoll_wait` add 0.6 ms, the second encryption
+0.25 ms, and copies 0.2 ms. The relay runs on the executor, so it has no hop to another thread. At scale 0.1 a reconnect
+takes 19 `sendto` calls directly, and 37 behind one address.
+
+The commit "Relay a session's output in fewer and larger HTTP/2 frames" gathered a chunk's slices into one frame of up to
+256 KiB, and let TLS decrypt in a 256 KiB read buffer. **Wrong guess:** that this would save time. Alternating, it took 9.52,
+9.20 and 8.82 ms, against 8.87, 9.15 and 8.18 ms without it, while the VM was getting faster. It was removed.
+
+Not tried: a larger stream window, which costs memory for each slow device, and sending `Hello` before the leader has
+accepted the stream.

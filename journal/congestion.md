@@ -123,6 +123,7 @@ takes 19 `sendto` calls directly, and 37 behind one address.
 The commit "Relay a session's output in fewer and larger HTTP/2 frames" gathered a chunk's slices into one frame of up to
 256 KiB, and let TLS decrypt in a 256 KiB read buffer. **Wrong guess:** that this would save time. Alternating, it took 9.52,
 9.20 and 8.82 ms, against 8.87, 9.15 and 8.18 ms without it, while the VM was getting faster. It was removed.
+It had cut the 37 calls to 32. A direct run right after the last of these took 6.27 ms, so the relay adds about 30%.
 
 Not tried: a larger stream window, which costs memory for each slow device, and sending `Hello` before the leader has
 accepted the stream.

@@ -90,10 +90,9 @@ shown itself slow, small and large records never share a chunk. A chunk that los
 so can a mixed one in the first session on a link that looks fast. Seed 32399 was cut 2 bytes before a chunk's end, within
 `required_head`, which had moved. A prefix is now described without its last 16 bytes.
 
-**Open:** 2 of the 12,000 seeds from 40,000 (50799 and 51023) still exceed the byte bound. Their chunk has merged records and
-then fewer than 8 small ones, which storage merges next. Ending every chunk before its last small records made
-`backlog_of_many_processes_crosses_in_sessions_that_are_shorter_than_its_hello` deliver about 190 KB, for a limit of 125 KB.
-That was not traced, and the change was dropped.
+Then 2 of the 12,000 seeds from 40,000 failed (50799 and 51023). Their chunk had merged records and then fewer than 8 small
+ones, which storage merged next. So a chunk ends before its last small records, unless the receiver holds all that precedes
+them. Without that exception, a chunk of positions just below 2 KiB was never previewed, and did not fit sessions of 2,500 bytes.
 
 The terms that were added late:
 

@@ -106,7 +106,7 @@ pub(super) fn is_small(record: &Record) -> bool {
 
 /// Returns how many of `records` one chunk may have: those before the first long run of small ones, or else that run.
 /// A chunk that `may_be_interrupted` has only small records or only others, which compaction seldom changes.
-pub(super) fn count_chunk_records(records: &[Record], may_be_interrupted: bool) -> usize {
+pub(super) fn count_chunk_records(records: &[Record], held: &VersionVector, may_be_interrupted: bool) -> usize {
     if may_be_interrupted {
         return records.chunk_by(|left, right| is_small(left) == is_small(right)).next().map_or(0, <[_]>::len);
     }
@@ -118,7 +118,10 @@ pub(super) fn count_chunk_records(records: &[Record], may_be_interrupted: bool) 
         }
         record_count += run.len();
     }
-    record_count
+    // Storage merges the small records at the end of the log soonest. A record in `held` adds few bytes to lose.
+    let is_sent = |record: &Record| !record.batch.versions.iter_last_versions().all(|version| held.contains(version));
+    let last_large_index = records.iter().rposition(|record| !is_small(record));
+    last_large_index.filter(|index| records[..=*index].iter().any(is_sent)).map_or(record_count, |index| index + 1)
 }
 
 pub(super) fn build_content(

@@ -242,7 +242,7 @@ impl LogSender {
             stored_records.truncate(index.max(1));
         } else if end.is_none() {
             let may_be_interrupted = self.was_interrupted || self.has_low_bandwidth || self.has_slow_upload;
-            stored_records.truncate(count_chunk_records(&stored_records, may_be_interrupted));
+            stored_records.truncate(count_chunk_records(&stored_records, &self.held, may_be_interrupted));
         }
         let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());

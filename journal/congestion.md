@@ -94,6 +94,8 @@ Then 2 of the 12,000 seeds from 40,000 failed (50799 and 51023). Their chunk had
 ones, which storage merged next. So a chunk ends before its last small records, unless the receiver holds all that precedes
 them. Without that exception, a chunk of positions just below 2 KiB was never previewed, and did not fit sessions of 2,500 bytes.
 
+**Open:** 772001 and 775694, of the 12,000 seeds from 770,000, failed with that rule before it had the exception.
+
 The terms that were added late:
 
 | Term | Review |

@@ -33,7 +33,9 @@ async fn run_clients<C: Client>(
 ) -> Result<(Vec<f64>, f64)> {
     let draw_read_sets = |index| {
         let rng = &mut derive_rng(environment.work.workload.seed, "gate", index as u64);
-        (0..READ_SET_COUNT).map(|_| environment.work.draw_read_ranks(rng, environment.arguments.gate_item_count)).collect::<Vec<_>>()
+        (0..READ_SET_COUNT)
+            .map(|_| environment.work.draw_read_ranks(rng, environment.arguments.gate_item_count))
+            .collect::<Vec<_>>()
     };
     let read_sets: Vec<_> = (0..clients.len()).map(draw_read_sets).collect();
     let start = Instant::now();

@@ -32,7 +32,8 @@ impl gate::Client for GateClient {
 pub async fn run_gate(environment: &Environment) -> Result<Measurements> {
     let client_count = environment.arguments.client_count;
     let cluster = start_preloaded(environment, client_count, environment.arguments.gate_item_count).await?;
-    let keys: Arc<[String]> = (0..environment.arguments.gate_item_count as u32).map(|index| environment.work.format_key(index)).collect();
+    let keys: Arc<[String]> =
+        (0..environment.arguments.gate_item_count as u32).map(|index| environment.work.format_key(index)).collect();
     let mut clients = Vec::new();
     for household in 0..client_count as i32 {
         let client = cluster.connect(0).await?;

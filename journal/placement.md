@@ -55,7 +55,9 @@ the existing connections, and the reports return along its paths.
 
 The first start of 990 nodes on eight machines collapsed, with 360 to 1,500 sockets for each node. A lookup of a leader doubled
 the nodes that it asked every 100 ms for as long as nobody answered, so overload connected every node to every other. Only
-replies now widen a lookup.
+replies now widen a lookup. A node then had about 165 sockets, but eight machines were still saturated, their tunnels first, and
+peers kept timing out. On 30 machines the cluster settled; `docs/consensus.md` has the figures. Every node of a new cluster still
+connects to the metadata leader, which had 1,688 sockets. Of a node's memory, the anonymous part grows from 3.4 MB at six nodes to 19.
 
 ## Not built
 

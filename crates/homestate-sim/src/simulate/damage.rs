@@ -37,6 +37,7 @@ impl Household {
         let (device, random) = (&mut self.devices[index], &mut self.random);
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
+        device.forgotten_actions.extend(device.held.keys());
         // A refusal that the store has lost is not final, so the application does not repeat such an action.
         let store = &device.store;
         let is_refused =

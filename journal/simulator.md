@@ -305,3 +305,14 @@ Options that lost for 63400901:
   routine purge before a report would flag every lost insert.
 
 Wrong guess for the fragments: that another previewed frame of the same session had replaced the partial message.
+
+## 180,000 seeds on 1230cf7
+
+6,000 seeds from each of 30 starts between 70700000 and 74800000. Four failed, so a million was not tried.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 73900316 | P2, after damage in a deleted household | Probably the gap that 4d1b3ea closed. Not rerun |
+| 73801009 | A commit with no outcome | The simulator did not step to the expiry of a restored store's action that damage lost. Changed, not rerun |
+| 74601376 | A link's bound on bytes | Not traced here |
+| 74303175 | A shard stalled with two voters, of which one had an empty disk | **Not traced.** It is not known how the third voter was removed |

@@ -124,14 +124,25 @@ model-labelled. It wrote the two fixes, which nobody else has reviewed. [Actions
 | It was removed, and the error was "unable to open database file" | The same. No rebuild starts, because the open connection can still upload | `a_database_that_is_removed_while_open_…` |
 
 The script was changed in two places after a failure. It accepts the documented error for two lost copies of the identity.
-Its count of dying connections was 38 against its limit of 30 while the hub still lacked writes, whose arrival rightly resets the
-delay. With nothing to exchange it is 16.
+Its dying connections no longer have writes to exchange, which was a wrong guess: with a lifetime of 30 ms on a loaded VM it
+still counts 34 to 39 in 20 s, against its own limit of 30, and otherwise 16. A session that happens to synchronize restarts the
+delay, from a value that grows each time.
 
-**Left.** `simulate --links` exceeded a bound in 12 of 1,500 seeds from 770000, and every device that was traced converged.
+At `1230cf7` and `7602775` the whole audit ran again: 609 damage trials, and 3 runs under load with 9,000 decided actions.
+
+- **Not fixed.** In 2 trials the WAL and `store.lock` were both damaged. The store showed an older state with exit 0, and one
+  trial lost its unsent writes and a held action with no report. An unreadable `store.lock` counts as one with no commit. Beside
+  a WAL with an invalid tail it should cause a rebuild with `is_incomplete`.
+- A fourth run under load ended because `serve` said "a daemon already runs" just after that daemon's SIGKILL. The likely cause
+  is a handler between its fork and its exec, which shares the lock on `daemon.json`.
+- A decision behind 400 KB at 32 kbit/s took 1.6 to 4.6 s. Slow links took 1.04 to 1.06 times their minimum.
+
+At `5c09cd4`, `simulate --links` exceeded a bound in 12 of 1,500 seeds from 770000. At `7602775` none does, after their author's
+fixes and changes to the bounds.
 
 | Seeds | Excess | Cause |
 |---|---|---|
-| 8, such as 771304, 770504 and 770180 | 113 to 141 KB down for 81 KB | In those three, the cloud merged a chunk's small records between two sessions, so the chunk started again. That costs at most one chunk for each merge. Smaller chunks would cost every catch-up compression, and were not measured |
+| 8, such as 771304, 770504 and 770180 | 113 to 141 KB down for 81 KB | In those three, the cloud merged a chunk's small records between two sessions, so the chunk started again. |
 | 3 | Up to 3% too many bytes down | Not traced |
 | 770872 | No decision after 7.7 s, in 3 s sessions | Not traced |
 

@@ -94,6 +94,47 @@ The checker had no finding in any of them. A first attempt on one-core machines 
 - Wrong guess: a download amplification of 2.8 looked like retries. The bytes per reconnect are the same in every wave.
   A household's devices return within 0.2 s, so their siblings' uploads reach them but are not required bytes.
 
+## The knee and real faults after the new data path
+
+Six two-core servers, and six 8-core machines with three workers each and their stores in `/dev/shm`. The columns are as
+above. The checker had no finding in any run, and the load generator's lag was at most 2.2 ms at p99.
+
+| Build | Last wave offers | 60 | 80 | 100 | 120 | 140 | Rate at 140 | Rate in the last wave | Its online gate p99 | CPU per reconnect |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A rehearsal, about 20 minutes before 1230cf7 | 333 | 0.4 | 0.4 | 0.8 | 2.8 | 3.9 | 662 | 686 | 86 ms | 7.8 ms |
+| 1230cf7 | 333 | 0.3 | 0.5 | 0.5 | 2.3 | 2.7 | 729 | 804 | 70 ms | 7.3 ms |
+| 1230cf7 | 667 | 0.4 | 0.5 | 0.8 | 2.3 | 3.3 | 702 | 785 | 59 ms | 7.2 ms |
+
+- The knee rose from 80 to 100, against a target of 240. Release 0.1.0 was not run on these machines, so part of the gain
+  may be their speed.
+- Throughput no longer falls under overload. The workload's last wave is only 2.5 times the new peak, so the third run
+  shortened it to 1.5 s.
+- In the second run's last wave the machines were 13% to 21% idle, with 5% to 13% stolen. The server's main thread took
+  53% to 69% of a core, and the tunnel and the machine's own agent about 60% together. Only the server is pinned, so
+  those may have used its core too. No profile was taken.
+- Thirty other machines of the same network were removed during the second run.
+
+`storm-external-faults.toml` ran at 1230cf7 at full size, with `homestate server` started directly. The checker had no
+finding in 4,397,437 writes, 1,758,816 reads, 58,360 commits (26,107 linearized, each with its effect), 54,363 refusals and
+32,000 final states. No server exited by itself or logged an error. Each partition hit both the lowest and the highest
+node id, because the lower id of a pair opens their shared connection. The waits are the `gate_excess_ms` of the
+always-online households, for submissions from 1 s before a fault until the next.
+
+| Time, s | Fault | Longest gate wait | Waits above 2 s |
+|---|---|---|---|
+| 0 to 24 | None | 22 ms | 0 of 1,106 |
+| 25 to 35 | Node 1 receives nothing | 1.1 s | 0 of 1,529 |
+| 55 to 65 | What node 6 sends to the other servers is lost | 1.0 s | 0 of 1,570 |
+| 85 to 95 | Node 3 is paused | 0.9 s | 0 of 1,527 |
+| 115 to 121 | Node 4 loses power | 0.6 s | 0 of 1,388 |
+| 143 to 149 | All servers lose power, and restart after 5.4 s | 7.5 s | 226 of 2,058 |
+| 183 to 193 | Node 6 receives nothing | 1.2 s | 0 of 1,512 |
+| 213 to 223 | What node 1 sends to the other servers is lost | 1.9 s | 0 of 1,353 |
+
+The longest reconnect took 7.9 s and the longest propagation 19 s, both across the total power loss. The 1.9 s is above
+the 1.0 to 1.4 s of [runs 5 to 7](real-machine-faults.md) for that fault. One sample cannot show whether the shared
+connection causes it.
+
 ## Adding and draining a node
 
 `steady.toml` on six two-core servers. A seventh is added at 40 s, receives 15 replicas (1 GB), and is drained at 85 s.

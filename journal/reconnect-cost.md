@@ -239,3 +239,14 @@ are left out, since the profile includes its start.
 | Total | 9,414 | 3,768 | 5,396 |
 
 Of the 5.6 ms above the best prototype, 2.7 are work that it does not do, 1.6 the disk, 0.6 sending, and 0.7 the rest.
+
+## A saturated VM, 86d276d against 9e4b577
+
+`storm-capacity.toml` at scale 0.4, with servers and devices on one 8-core VM, in three alternating runs:
+
+| | 86d276d | 9e4b577 |
+|---|---|---|
+| Server CPU per reconnect, ms | 11.43, 11.15, 12.06 | 9.58, 11.51, 11.10 |
+| `reconnect_excess_ms` p99 | 3,018, 2,372, 2,471 | 3,093, 3,853, 3,611 |
+
+The CPU ranges overlap. The p99 is worse in each pair, and the cause is not traced.

@@ -316,3 +316,6 @@ Wrong guess for the fragments: that another previewed frame of the same session 
 | 73801009 | A commit with no outcome | The simulator did not step to the expiry of a restored store's action that damage lost. Changed, not rerun |
 | 74601376 | A link's bound on bytes | Not traced here |
 | 74303175 | A shard stalled with two voters, of which one had an empty disk | **Not traced.** It is not known how the third voter was removed |
+
+30,000 new seeds from 80000000 on 9e4b577 had no violation. At the earlier rate of 4 in 180,000, that sample would have none
+about half the time, so it does not show that those failures are gone.

@@ -99,3 +99,6 @@ The chosen row gave 197 and 260 ms, and 198 and 260 ms, in two later runs at a l
 that the session began with, and a test shows that this case is fixed. But the slowest watches did not move. They
 download 1.2 to 1.3 times their 300 KB of required bytes, which is 200 ms on their link. Not tried: dropping superseded
 values at a lower threshold on slow links, and starting the download while the upload is still running.
+
+At 9e4b577, after the last change to chunk boundaries, `short-sessions.toml` and `hard-to-reach.toml` met every criterion on an
+8-core VM, in one run each.

@@ -38,17 +38,39 @@ earlier commit gave 1,797 for homestate and 1,845 for PostgreSQL. A profile of t
 flat: 43% in the kernel, led by context switches and wakeups; by thread, 39% in the workers, 37% in
 Raft and 21% in the WAL.
 
-## Against release 0.1.0
+## The published runs
+
+Commit 1230cf7, release 0.1.0 (0f8d324) and PostgreSQL 18.6 ran alternately on one idle 32-core VM, three times each, with no wrong
+answer and no failed run. `docs/performance.md` has the runs. `storm-steady.toml` ran at scale 0.4 for lack of time. The VM waited
+at most 5 s for its host's CPUs in a round, but 52 s in the last, which ended with the one run of `storm.toml`. That run's reconnect
+and held decision p99 (116 and 115 ms) are worse than the release's on another VM (102 and 106 ms; 96 and 100 ms), and its online gate
+p99 is better (7.1 and 10.6 ms against 9.0 to 9.3 and 12.8 to 13.7 ms). One run on another VM establishes neither change.
+
+A trial on another 32-core VM alternated aeafb6a with the baseline, bba76eb. Its `storm.toml` run hit the trial's timeout and has no result.
+
+| | aeafb6a | bba76eb | PostgreSQL |
+|---|---|---|---|
+| Gate commits per server CPU second | 5,915, 5,052, 4,887 | 1,897, 1,807, 1,753 | 3,644 |
+| Gate commits per second | 7,601, 7,053, 6,952 | 5,773, 5,210, 5,164 | 7,437 |
+| Gate p99, ms | 17.5, 18.9, 19.1 | 21.9, 24.1, 24.5 | 20.7 |
+| `storm-capacity`, ms per reconnect | 4.38 | 5.03 | |
+| `storm-steady` with the archive, scale 0.25 | 7.12 | | 38.9; 36.3 without its vacuum |
+| The same at full scale | 5.85 | | 37.3; 34.4 without its vacuum |
+
+A smaller scale raises homestate's figure more than PostgreSQL's: the ratio is 5.5 at 0.25, 6.1 at 0.4 and 6.4 at full scale.
+
+## An earlier comparison with release 0.1.0
 
 Commit fd2f302, 0f8d324 and PostgreSQL 18.6 ran alternately on one idle 32-core VM, three times each, with no wrong answer.
-`docs/performance.md` has the runs. The VM waited 36 s for its host's CPUs in the release's second run, and at most 9 s in the others.
+A reconnect of `storm-capacity.toml` cost 4.41, 5.30 and 4.64 ms, against 5.19, 5.77 and 5.36 ms for the release and 28.3, 31.5 and
+28.1 ms for PostgreSQL. The VM waited 36 s for its host's CPUs in the release's second run, and at most 9 s in the others.
 
 PostgreSQL's figure now includes its vacuum, which adds a fifth. The like-for-like ratio per reconnect, without it, rose from
 4.4 to 5.1. On 8-core VMs at scale 0.2, commit 92170b4 and the release did not differ: 9.33, 9.01, 8.13, 8.77, 7.84 and 10.15 ms
 against 10.47, 9.24, 7.52, 8.74, 8.96 and 7.52 ms.
 
 **Wrong guess: the executor's gain of a third on the gate (`threads.md`) would show against the release.** The medians are 4,507 and
-4,658 commits per CPU second, and the closed loop fell from 8,132 to 6,621 commits a second. The cause was not traced.
+4,658 commits per CPU second, and the closed loop fell from 8,132 to 6,621 commits a second. `gate-cost.md` continues this.
 
 ## Choices and wrong guesses
 

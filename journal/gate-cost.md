@@ -165,7 +165,8 @@ three servers, which needed `rustix`'s `use-libc-auxv` to start under it.
 
 Thin clients that wait 1 to 2 ms reproduced it: 6,550 to 6,800 commits a second at a median of 9.1 to 9.9 ms. The executor slept
 for the whole 2 ms cycle, so a commit waited for a cycle's end at the request, at the follower, after the follower's sync and
-at the acknowledgement. The other suspects were not changed, and the regression is gone without them. The benchmark's devices have their guard in memory.
+at the acknowledgement. The other suspects were not changed, and with thin clients the regression is gone without them. With real
+devices it is smaller but remains: 7% fewer commits a second than 0.1.0, and a p99 43% higher (peers.md). The benchmark's devices have their guard in memory.
 
 Now only proposals and the WAL write wait, cycles start together on all nodes, and the executor sleeps only with nothing in
 flight. A trace of system calls shows 1.06 syncs per node and cycle. The earlier aligned batches failed because a peer's append

@@ -1,5 +1,7 @@
 //! Damage to a store's files ends in the right answer or in an error that names it, and a sync repairs it.
 
+mod commits;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,

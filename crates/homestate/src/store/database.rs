@@ -66,7 +66,11 @@ pub(super) fn enable_wal(connection: &Connection) -> Result<()> {
 
 /// Returns 0 for a database without a schema.
 pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
-    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+    check_format_version(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+pub(super) fn check_format_version(version: u32) -> Result<u32> {
+    match version {
         version @ 0..=FORMAT_VERSION => Ok(version),
         found => Err(Error::UnsupportedFormat { found, supported: FORMAT_VERSION }),
     }
@@ -76,6 +80,8 @@ pub(super) fn read_format_version(connection: &Connection) -> Result<u32> {
 pub(super) fn create_schema(connection: &Connection, initialize: impl FnOnce() -> Result<()>) -> Result<()> {
     connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
     enable_wal(connection)?;
+    // The VFS confirms a commit at its sync.
+    set_sync_to_disk(connection, true)?;
     let transaction = connection.unchecked_transaction()?;
     connection.execute_batch(SCHEMA)?;
     connection.execute_batch(SCHEMA_2)?;

@@ -5,10 +5,7 @@ use std::{
     io,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -17,7 +14,7 @@ use rusqlite::{Connection, config::DbConfig};
 use super::{
     database::{self, FORMAT_VERSION},
     integrity::{
-        self, Monitor,
+        self, LOCK_FILE, Monitor,
         page::{self, Condition, PAGE_BYTES, RESERVED_BYTES_OFFSET},
         spare::{self, SPARE_FILE},
         vfs,
@@ -40,7 +37,6 @@ const USER_VERSION_OFFSET: usize = 60;
 pub(super) struct Files {
     pub directory: PathBuf,
     cache_kib: u32,
-    pub sync_to_disk: AtomicBool,
     /// Closing any descriptor of the database would release SQLite's POSIX locks on it.
     database: Mutex<Option<File>>,
     pub monitor: Arc<Monitor>,
@@ -51,9 +47,8 @@ impl Files {
         let files = Self {
             directory: std::path::absolute(directory)?,
             cache_kib: options.cache_kib,
-            sync_to_disk: options.sync_to_disk.into(),
             database: Mutex::new(None),
-            monitor: Arc::new(Monitor::lock_directory(directory)?),
+            monitor: Arc::new(Monitor::lock_directory(directory, options.sync_to_disk)?),
         };
         install_replacement(directory, &files.monitor)?;
         Ok(files)
@@ -73,6 +68,8 @@ impl Files {
         files.monitor.reset_files()?;
         let connection = files.connect(options.cache_kib)?;
         vfs::reserve_checksum_bytes(&connection);
+        // The VFS does not see the rollback journal, which SQLite uses until the schema enables the WAL.
+        database::set_sync_to_disk(&connection, options.sync_to_disk)?;
         Ok((connection, files))
     }
 
@@ -89,6 +86,7 @@ impl Files {
         let path = self.directory.join(DATABASE_FILE);
         let mut first_page = integrity::read_page_at(integrity::open_existing(&path)?.as_ref(), 0)?;
         if page::check_page(&mut first_page, 1) != Condition::Damaged {
+            database::check_format_version(page::read_u32(&first_page, USER_VERSION_OFFSET))?;
             return match self.open_database_checked() {
                 Err(Error::Damaged(cause)) => {
                     tracing::warn!(cause, "rebuilding the damaged store");
@@ -102,9 +100,12 @@ impl Files {
         if first_page.starts_with(SQLITE_MAGIC) && version < 2 && first_page[RESERVED_BYTES_OFFSET] == 0 {
             self.migrate_database(&path)?;
             self.open_database_checked()
-        } else if first_page.starts_with(SQLITE_MAGIC) && (FORMAT_VERSION + 1..=u8::MAX.into()).contains(&version) {
+        } else if first_page.starts_with(SQLITE_MAGIC)
+            && (FORMAT_VERSION + 1..=u8::MAX.into()).contains(&version)
+            && !has_damaged_version(first_page)
+        {
             Err(Error::UnsupportedFormat { found: version, supported: FORMAT_VERSION })
-        } else if has_spare || first_page != [0; PAGE_BYTES] || self.monitor.get_witness().commit_count > 0 {
+        } else if has_spare || first_page != [0; PAGE_BYTES] || self.get_confirmed_count() > Some(0) {
             self.rebuild_database()
         } else {
             Err(self.build_not_joined_error())
@@ -115,15 +116,17 @@ impl Files {
         Error::NotJoined { directory: self.directory.clone() }
     }
 
-    /// Changes no file unless it succeeds.
+    fn get_confirmed_count(&self) -> Option<u64> {
+        self.monitor.get_witness().map(|witness| witness.commit_count)
+    }
+
+    /// Changes no confirmed commit's pages unless it succeeds.
     fn open_database_checked(&self) -> Result<Connection> {
-        if integrity::is_wal_damaged(&self.get_wal_path())? {
-            return Err(Error::from_corruption(format!("{WAL_FILE} fails its checksums")));
-        }
+        let wal_end = integrity::prepare_wal(&self.directory, &self.monitor)?;
         let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-        self.configure_connection(&connection, self.cache_kib)?;
-        let expected_count = self.monitor.get_witness().commit_count;
+        database::configure_connection(&connection, self.cache_kib)?;
+        let expected_count = self.get_confirmed_count().unwrap_or(0);
         if database::read_format_version(&connection)? == 0 {
             let was_created = expected_count > 0 || self.directory.join(SPARE_FILE).exists();
             return Err(if was_created {
@@ -132,13 +135,18 @@ impl Files {
                 self.build_not_joined_error()
             });
         }
-        let commit_count = State::load(&connection)?.commit_count;
+        let state = State::load(&connection)?;
+        let commit_count = state.commit_count;
+        if commit_count > 0 && self.get_confirmed_count().is_none() {
+            return Err(Error::from_corruption(format!("{LOCK_FILE} is damaged or missing, so a commit may be lost")));
+        }
         if commit_count < expected_count {
             return Err(Error::from_corruption(format!("it has {commit_count} of its {expected_count} commits")));
         }
         // No session can start without these.
         spare::list_documents(&connection)?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+        self.monitor.confirm_recovery(state.build_witness(None), wal_end, &self.get_wal_path());
         Ok(connection)
     }
 
@@ -150,6 +158,7 @@ impl Files {
     }
 
     fn migrate_database(&self, path: &Path) -> Result<()> {
+        integrity::discard_migrated_wal(&self.directory)?;
         let original = vfs::open_unchecked(path)?;
         original.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         if database::read_format_version(&original)? == 0 {
@@ -172,7 +181,7 @@ impl Files {
     /// Opens another connection.
     pub fn connect(&self, cache_kib: u32) -> Result<Connection> {
         let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
-        self.configure_connection(&connection, cache_kib).map(|()| connection)
+        database::configure_connection(&connection, cache_kib).map(|()| connection)
     }
 
     /// Fails if the database was removed or emptied since the open. A connection to an empty file would delete the WAL.
@@ -190,11 +199,6 @@ impl Files {
         }
     }
 
-    fn configure_connection(&self, connection: &Connection, cache_kib: u32) -> Result<()> {
-        database::configure_connection(connection, cache_kib)?;
-        database::set_sync_to_disk(connection, self.sync_to_disk.load(Relaxed))
-    }
-
     /// Returns the database as a plain file, or `None` if it is missing.
     pub fn open_database(&self) -> Result<MutexGuard<'_, Option<File>>> {
         let mut database = self.database.lock();
@@ -210,10 +214,16 @@ impl Files {
 
     /// The store works without its spare, so a failure is only logged.
     pub fn update_spare(&self, connection: &Connection) {
-        if let Err(error) = spare::update_spare(connection, &self.directory, self.sync_to_disk.load(Relaxed)) {
+        if let Err(error) = spare::update_spare(connection, &self.directory, self.monitor.is_sync_enabled()) {
             tracing::warn!(%error, "{SPARE_FILE} is out of date");
         }
     }
+}
+
+/// Reports whether `first_page` passes its check once it names this release's format.
+fn has_damaged_version(mut first_page: page::Page) -> bool {
+    first_page[USER_VERSION_OFFSET..][..4].copy_from_slice(&FORMAT_VERSION.to_be_bytes());
+    page::check_page(&mut first_page, 1) != Condition::Damaged
 }
 
 /// Creates or empties a file that only the user can read, as it will hold a private key.

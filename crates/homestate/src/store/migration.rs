@@ -44,6 +44,8 @@ fn extend_state(connection: &Connection) -> Result<()> {
     bytes.resize(bytes.len() + size_of::<State>(), 0);
     let mut state: State = postcard::from_bytes(&bytes)?;
     state.journal.restart_range(connection, &state.unpositioned)?;
+    // Only a database without commits opens without a witness.
+    state.commit_count = 1;
     state.save(connection)
 }
 

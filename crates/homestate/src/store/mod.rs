@@ -250,8 +250,7 @@ impl Store {
     pub fn set_sync_to_disk(&self, is_enabled: bool) -> Result<()> {
         let writer = self.writer.lock();
         let connection = writer.get_idle_connection()?;
-        database::set_sync_to_disk(connection, is_enabled)?;
-        self.files.iter().for_each(|files| files.sync_to_disk.store(is_enabled, Ordering::Relaxed));
+        self.files.iter().for_each(|files| files.monitor.set_sync_enabled(is_enabled));
         if is_enabled {
             // The checkpoint of any changed page syncs the whole database file.
             connection.pragma_update(None, "user_version", FORMAT_VERSION)?;

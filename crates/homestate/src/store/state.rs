@@ -5,7 +5,7 @@ use homestate_core::{
     knowledge::VersionVector,
     wire::{EarlyLedger, StagedCatchUp},
 };
-use rusqlite::Connection;
+use rusqlite::{Connection, types::ValueRef};
 use serde::{Deserialize, Serialize};
 
 use super::{documents::compute_checksum, history::ActorTable, integrity::Witness, journal::Journal};
@@ -73,8 +73,9 @@ impl State {
         Witness { commit_count: self.commit_count, head: self.head.position, pending }
     }
 
-    /// Returns `None` unless `bytes` and `checksum` are an intact row of the table `state`.
-    pub fn decode_row(bytes: &[u8], checksum: i64) -> Option<Self> {
+    /// Returns `None` unless `columns` are an intact row of the table `state`.
+    pub fn from_columns(columns: &[ValueRef<'_>]) -> Option<Self> {
+        let &[ValueRef::Null, ValueRef::Blob(bytes), ValueRef::Integer(checksum)] = columns else { return None };
         (compute_checksum(ROW_NAME, bytes) == checksum).then(|| postcard::from_bytes(bytes).ok())?
     }
 

@@ -105,11 +105,14 @@ impl Writer {
                 *is_compaction_due = transaction.is_compaction_due()?;
                 // A failed commit may still be on disk, so its versions must not be used again.
                 *last_local_version = None;
-                database::run_statement(connection, "COMMIT")?;
-                transaction.publish_caller_writes();
-                if let Some(files) = &store.files {
-                    files.monitor.record_commit(transaction.state.build_witness(transaction.last_local_version));
+                let commit = || database::run_statement(connection, "COMMIT");
+                match &store.files {
+                    Some(files) => files
+                        .monitor
+                        .run_commit(transaction.state.build_witness(transaction.last_local_version), commit)?,
+                    None => commit()?,
                 }
+                transaction.publish_caller_writes();
             }
             (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
             Ok((value, has_changed))

@@ -2,13 +2,20 @@
 
 use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, path::Path};
 
+use rustix::io::Errno;
+
 use super::{
+    Monitor,
     page::{self, Condition, LOCK_PAGE_NUMBER, PAGE_BYTES, Page, USABLE_BYTES},
-    wal::{self, Frame},
+    wal::{self, Frame, Salt, Wal},
+    witness::WalStatus,
 };
+use crate::Result;
 
 /// Of the number of pages, in the first page.
 const PAGE_COUNT_OFFSET: usize = 28;
+/// A read error that lasts for this many attempts is damage.
+const READ_ATTEMPT_COUNT: usize = 3;
 
 /// The pages from which rows can be salvaged.
 pub(super) trait PageSource {
@@ -21,11 +28,12 @@ pub(super) trait PageSource {
 
 pub(super) struct Image<'a> {
     database: Option<&'a File>,
-    wal: Option<File>,
-    frames: Vec<Frame>,
-    /// The frames through the last commit.
-    committed_count: usize,
-    /// The newest valid committed frame of each page that has one.
+    pub wal: Wal,
+    /// The number of frames that are part of the image.
+    pub selected_count: usize,
+    /// A confirmed frame is damaged or missing, or the WAL extends another database. A page may then be outdated.
+    pub is_wal_damaged: bool,
+    /// The newest valid selected frame of each page that has one.
     frame_indexes: BTreeMap<u32, usize>,
     pub page_count: u32,
 }
@@ -38,13 +46,23 @@ pub fn open_existing(path: &Path) -> io::Result<Option<File>> {
     }
 }
 
-/// Bytes past the end of the file read as zeros.
+/// Bytes past the end of the file read as zeros, and so does a range that the disk cannot read.
+pub(super) fn read_bytes_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    for _ in 0..READ_ATTEMPT_COUNT {
+        bytes.fill(0);
+        match file.read_exact_at(bytes, offset) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
+}
+
+/// As [`read_bytes_at`]. A missing file reads as zeros.
 pub fn read_page_at(file: Option<&File>, offset: u64) -> io::Result<Page> {
     let mut page = [0; PAGE_BYTES];
-    match file.map_or(Ok(()), |file| file.read_exact_at(&mut page, offset)) {
-        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
-        _ => Ok(page),
-    }
+    file.map_or(Ok(()), |file| read_bytes_at(file, &mut page, offset)).map(|()| page)
 }
 
 pub fn get_page_offset(page_number: u32) -> u64 {
@@ -52,33 +70,53 @@ pub fn get_page_offset(page_number: u32) -> u64 {
 }
 
 impl<'a> Image<'a> {
-    pub fn load(database: Option<&'a File>, wal_path: &Path) -> io::Result<Self> {
-        let wal = open_existing(wal_path)?;
-        let frames = wal.as_ref().map(wal::read_frames).transpose()?.unwrap_or_default();
-        let last_commit = frames.iter().rposition(|frame| frame.is_valid && frame.page_count > 0);
-        let committed_count = last_commit.map_or(0, |index| index + 1);
-        let valid_frames = frames[..committed_count].iter().enumerate().filter(|(_, frame)| frame.is_valid);
-        let frame_indexes = valid_frames.map(|(index, frame)| (frame.page_number, index)).collect();
-        let mut image = Self { database, wal, frames, committed_count, frame_indexes, page_count: 0 };
-        image.page_count = match (last_commit, image.read_page(1)?) {
-            (Some(index), _) => image.frames[index].page_count,
+    /// Returns an image that has none of the WAL's frames yet.
+    pub fn open(database: Option<&'a File>, wal_path: &Path, expected_salt: Option<Salt>) -> io::Result<Self> {
+        let wal = open_existing(wal_path)?.map(|file| wal::read_wal(file, expected_salt)).transpose()?;
+        let (wal, frame_indexes) = (wal.unwrap_or_default(), BTreeMap::new());
+        Ok(Self { database, wal, selected_count: 0, is_wal_damaged: false, frame_indexes, page_count: 0 })
+    }
+
+    /// Returns the image of the last confirmed commit.
+    pub fn load(database: Option<&'a File>, wal_path: &Path, monitor: &Monitor) -> Result<Self> {
+        let record = monitor.get_record().unwrap_or_default();
+        let expected_salt = if let Some(WalStatus::Required(end)) = record.wal { Some(end.salt) } else { None };
+        let mut image = Self::open(database, wal_path, expected_salt)?;
+        image.is_wal_damaged = image.select_confirmed_frames(&record)?;
+        let frames = &image.wal.frames[..image.selected_count];
+        let last_commit = frames.iter().rposition(|frame| frame.is_valid && frame.is_commit());
+        let page_count = match (last_commit, image.read_page(1)?) {
+            (Some(index), _) => frames[index].page_count,
             (None, (_, Condition::Damaged)) => {
                 let file_bytes = database.map(File::metadata).transpose()?.map_or(0, |metadata| metadata.len());
                 file_bytes.div_ceil(PAGE_BYTES as u64).max(1) as u32
             }
             (None, (page, _)) => page::read_u32(&page, PAGE_COUNT_OFFSET),
         };
+        // A commit whose last frame is damaged may have added pages.
+        let later_frames = frames[last_commit.map_or(0, |index| index + 1)..].iter().filter(|frame| frame.is_valid);
+        image.page_count = later_frames.map(|frame| frame.page_number).fold(page_count, u32::max);
         Ok(image)
+    }
+
+    /// Makes the first `frame_count` frames part of the image.
+    pub fn select_frames(&mut self, frame_count: usize) {
+        if frame_count < self.selected_count {
+            (self.selected_count, self.frame_indexes) = Default::default();
+        }
+        let valid_indexes = (self.selected_count..frame_count).filter(|index| self.wal.frames[*index].is_valid);
+        self.frame_indexes.extend(valid_indexes.map(|index| (self.wal.frames[index].page_number, index)));
+        self.selected_count = frame_count;
     }
 
     pub fn iter_page_numbers(&self) -> impl Iterator<Item = u32> + use<> {
         (1..=self.page_count).filter(|page_number| *page_number != LOCK_PAGE_NUMBER)
     }
 
-    /// Counts the committed frames that fail their check, or 1 if only a salt or the header does.
+    /// Counts the committed frames that fail their check, or 1 if the WAL has other damage.
     pub fn count_damaged_frames(&self) -> usize {
-        let invalid_count = self.frames[..self.committed_count].iter().filter(|frame| !frame.is_valid).count();
-        if wal::has_unrecoverable_commit(&self.frames) { invalid_count.max(1) } else { 0 }
+        let invalid_count = self.wal.frames[..self.selected_count].iter().filter(|frame| !frame.is_valid).count();
+        if self.is_wal_damaged { invalid_count.max(1) } else { 0 }
     }
 
     /// Calls `visit` with the committed pages, the oldest writes first. For a damaged frame, that is
@@ -91,7 +129,7 @@ impl<'a> Image<'a> {
             let (page, condition) = self.read_page(page_number)?;
             visit(&page, condition)?;
         }
-        for (index, frame) in self.frames[..self.committed_count].iter().enumerate() {
+        for (index, frame) in self.wal.frames[..self.selected_count].iter().enumerate() {
             let is_replaced = self.frame_indexes.get(&frame.page_number).is_some_and(|newest| *newest > index);
             if !is_replaced && (frame.page_number <= self.page_count || !frame.is_valid) {
                 let (page, condition) = self.read_frame(frame)?;
@@ -101,28 +139,9 @@ impl<'a> Image<'a> {
         Ok(())
     }
 
-    /// Adds the frames after the last valid commit, and calls `visit` with them. They are those of a
-    /// saved transaction only if the witness counts more commits than the other pages do.
-    pub fn visit_tail<E: From<io::Error>>(
-        &mut self,
-        mut visit: impl FnMut(&Self, &Page, Condition) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let tail = self.frames.iter().enumerate().skip(self.committed_count);
-        self.frame_indexes
-            .extend(tail.filter(|(_, frame)| frame.is_valid).map(|(index, frame)| (frame.page_number, index)));
-        for frame in &self.frames[self.committed_count..] {
-            let (page, condition) = self.read_frame(frame)?;
-            visit(self, &page, condition)?;
-            if frame.page_count > 0 {
-                break;
-            }
-        }
-        Ok(())
-    }
-
     fn read_frame(&self, frame: &Frame) -> io::Result<(Page, Condition)> {
         let condition = if frame.is_valid { Condition::Intact } else { Condition::Damaged };
-        Ok((read_page_at(self.wal.as_ref(), frame.offset)?, condition))
+        Ok((read_page_at(self.wal.file.as_ref(), frame.offset)?, condition))
     }
 }
 
@@ -133,7 +152,7 @@ impl PageSource for Image<'_> {
 
     fn read_page(&self, page_number: u32) -> io::Result<(Page, Condition)> {
         if let Some(&index) = self.frame_indexes.get(&page_number) {
-            return self.read_frame(&self.frames[index]);
+            return self.read_frame(&self.wal.frames[index]);
         }
         let mut page = read_page_at(self.database, get_page_offset(page_number))?;
         let condition = page::check_page(&mut page, page_number);

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | One bit of a page | the [`vfs`], at each read | corrected in memory at once, and on disk by the next sync |
 //! | More of a page | the same | a rebuild |
-//! | A damaged, truncated or missing WAL or database | the [`monitor`]'s witness and [`wal`], at open | a rebuild |
+//! | A damaged, truncated or missing WAL or database | the [`witness`] and [`recovery`], at open | a rebuild |
 //!
 //! A rebuild [`salvage`]s what has no other copy, the documents and the pending writes, into a new
 //! database with an empty log. That store shows nothing until a sync has fetched the log again and
@@ -14,30 +14,26 @@ mod cells;
 mod image;
 mod monitor;
 pub(super) mod page;
+mod recovery;
 mod repair;
 mod replay;
 mod salvage;
 pub(super) mod spare;
 pub(super) mod vfs;
 mod wal;
-
-use std::path::Path;
+mod witness;
 
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) use self::{
     image::{get_page_offset, open_existing, read_page_at},
-    monitor::{Monitor, Witness},
+    monitor::{LOCK_FILE, Monitor},
+    recovery::{discard_migrated_wal, prepare_wal},
     salvage::rebuild_files,
+    witness::Witness,
 };
 use crate::Result;
-
-/// Reports whether SQLite would silently drop a saved transaction from the WAL at `path`.
-pub(super) fn is_wal_damaged(path: &Path) -> Result<bool> {
-    let frames = open_existing(path)?.as_ref().map(wal::read_frames).transpose()?;
-    Ok(frames.is_some_and(|frames| wal::has_unrecoverable_commit(&frames)))
-}
 
 /// Appends a checksum to the encoding of `value`.
 fn encode_checked(value: &impl Serialize) -> Result<Vec<u8>> {

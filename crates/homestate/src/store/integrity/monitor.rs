@@ -1,40 +1,39 @@
 //! The directory's lock, and what a store knows about its files from outside them.
-//!
-//! SQLite takes a damaged, truncated or missing WAL for an earlier end of the log. So each commit
-//! also leaves a [`Witness`] in the lock file, after the commit's sync and without one of its own. A
-//! witness can therefore lag the database, and is ahead of it only if the database has lost a commit.
 
 use std::{
     fs::{File, TryLockError},
-    os::unix::fs::FileExt,
-    path::Path,
+    io,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use homestate_core::{Position, knowledge::VersionVector};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use super::page::{self, Condition, Page};
+use super::{
+    page::{self, Condition, Page},
+    wal::WalEnd,
+    witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
+};
 use crate::{Error, Result};
 
 pub const LOCK_FILE: &str = "store.lock";
-/// One sector, which is written whole or not at all.
-const WITNESS_BYTES: usize = 512;
 
-/// A summary of the last commit.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Witness {
-    pub commit_count: u64,
-    pub head: Position,
-    /// The last versions of the actors that have a pending write, or of those that wrote last.
-    pub pending: VersionVector,
+#[derive(Default)]
+struct Commits {
+    /// `None` if the lock file and its copy are both damaged or missing.
+    confirmed: Option<CommitRecord>,
+    /// A write of the lock file has failed, so it may hold another record than `confirmed`.
+    is_file_outdated: bool,
+    /// Of the commit in progress, unless that leaves the state unchanged.
+    next_witness: Option<Witness>,
 }
 
 pub struct Monitor {
     lock_file: File,
-    witness: Mutex<Witness>,
-    /// A page has failed its check since the last repair. It is stored with the witness.
+    copy_path: PathBuf,
+    sync_to_disk: AtomicBool,
+    commits: Mutex<Commits>,
+    /// A copy of the record's flag, readable during a sync.
     is_damaged: AtomicBool,
     /// By frame.
     wal_checksums: Mutex<Vec<Option<u64>>>,
@@ -42,7 +41,7 @@ pub struct Monitor {
 
 impl Monitor {
     /// Takes the store's advisory lock. The kernel releases it when the file closes or the process dies.
-    pub fn lock_directory(directory: &Path) -> Result<Self> {
+    pub fn lock_directory(directory: &Path, sync_to_disk: bool) -> Result<Self> {
         let path = directory.join(LOCK_FILE);
         let lock_file = File::options().create(true).truncate(false).read(true).write(true).open(path)?;
         match lock_file.try_lock() {
@@ -50,20 +49,98 @@ impl Monitor {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked { directory: directory.to_owned() }),
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
-        let mut bytes = [0; WITNESS_BYTES];
-        let stored = lock_file.read_exact_at(&mut bytes, 0).ok().and_then(|()| super::decode_checked(&bytes));
-        let (witness, is_damaged) = stored.unwrap_or_default();
-        let (witness, is_damaged) = (Mutex::new(witness), AtomicBool::new(is_damaged));
-        Ok(Self { lock_file, witness, is_damaged, wal_checksums: Mutex::default() })
+        let copy_path = std::path::absolute(directory.join(COPY_FILE))?;
+        let confirmed = CommitRecord::load(&lock_file, &copy_path);
+        Ok(Self {
+            lock_file,
+            copy_path,
+            sync_to_disk: sync_to_disk.into(),
+            is_damaged: confirmed.as_ref().is_some_and(|record| record.is_damaged).into(),
+            commits: Mutex::new(Commits { confirmed, ..Commits::default() }),
+            wal_checksums: Mutex::default(),
+        })
     }
 
-    pub fn get_witness(&self) -> Witness {
-        self.witness.lock().clone()
+    pub fn is_sync_enabled(&self) -> bool {
+        self.sync_to_disk.load(SeqCst)
     }
 
-    pub fn record_commit(&self, witness: Witness) {
-        *self.witness.lock() = witness;
-        self.try_store_witness();
+    pub fn set_sync_enabled(&self, is_enabled: bool) {
+        self.sync_to_disk.store(is_enabled, SeqCst);
+    }
+
+    pub(super) fn get_record(&self) -> Option<CommitRecord> {
+        self.commits.lock().confirmed.clone()
+    }
+
+    /// Returns `None` if the store cannot show which commit it confirmed last.
+    pub fn get_witness(&self) -> Option<Witness> {
+        self.get_record().map(|record| record.witness)
+    }
+
+    /// Runs `commit`, whose result `witness` summarizes.
+    pub fn run_commit(&self, witness: Witness, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.commits.lock().next_witness = Some(witness);
+        let result = commit();
+        self.commits.lock().next_witness = None;
+        result
+    }
+
+    /// Confirms the synced commit that ends at `end`. If that fails, the commit must fail.
+    pub(super) fn confirm_commit(&self, end: WalEnd) -> io::Result<()> {
+        let mut commits = self.commits.lock();
+        let witness = commits.next_witness.take();
+        self.store_record(&mut commits, witness, WalStatus::Required(end))
+    }
+
+    /// Records that the database file is synced and has every commit. If that fails, the WAL must stay.
+    pub(super) fn confirm_checkpoint(&self) -> io::Result<()> {
+        self.store_record(&mut self.commits.lock(), None, WalStatus::Obsolete)
+    }
+
+    /// Records what an open has recovered, unless both files have that. A full disk postpones it to the first write.
+    pub fn confirm_recovery(&self, witness: Witness, end: Option<WalEnd>, wal_path: &Path) {
+        let mut commits = self.commits.lock();
+        let is_current =
+            |record: &CommitRecord| record.wal.is_some() && record.witness.commit_count == witness.commit_count;
+        if commits.confirmed.as_ref().is_some_and(is_current) && self.copy_path.exists() {
+            return;
+        }
+        // A killed process may not have synced its last commit.
+        let result = end.filter(|_| self.is_sync_enabled()).map_or(Ok(()), |_| File::open(wal_path)?.sync_data());
+        let status = end.map_or(WalStatus::Obsolete, WalStatus::Required);
+        if let Err(error) = result.and_then(|()| self.store_record(&mut commits, Some(witness), status)) {
+            tracing::debug!(%error, "the witness in {LOCK_FILE} stays behind the database");
+        }
+    }
+
+    /// A `witness` of `None` keeps the current one.
+    fn store_record(&self, commits: &mut Commits, witness: Option<Witness>, wal: WalStatus) -> io::Result<()> {
+        let previous = commits.confirmed.clone().unwrap_or_default();
+        let starts_wal = matches!((previous.wal, wal), (None | Some(WalStatus::Obsolete), WalStatus::Required(_)));
+        let witness = witness.unwrap_or(previous.witness);
+        let record = CommitRecord { witness, wal: Some(wal), is_damaged: self.is_damaged() };
+        if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
+            commits.is_file_outdated = true;
+            let _ = self.rewrite_outdated_file(commits);
+            return Err(error);
+        }
+        record.write_copy(&self.copy_path, starts_wal && self.is_sync_enabled());
+        (commits.confirmed, commits.is_file_outdated) = (Some(record), false);
+        Ok(())
+    }
+
+    /// Fails while the lock file may name a failed commit, whose frames the next write would overwrite.
+    pub(super) fn prepare_wal_write(&self) -> io::Result<()> {
+        self.rewrite_outdated_file(&mut self.commits.lock())
+    }
+
+    fn rewrite_outdated_file(&self, commits: &mut Commits) -> io::Result<()> {
+        if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_file_outdated) {
+            record.write_file(&self.lock_file, self.is_sync_enabled())?;
+            commits.is_file_outdated = false;
+        }
+        Ok(())
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -71,31 +148,21 @@ impl Monitor {
     }
 
     pub fn set_damaged(&self, is_damaged: bool) {
-        if self.is_damaged.swap(is_damaged, SeqCst) != is_damaged {
-            self.try_store_witness();
+        if self.is_damaged.swap(is_damaged, SeqCst) != is_damaged
+            && let Some(record) = &mut self.commits.lock().confirmed
+        {
+            record.is_damaged = self.is_damaged();
+            if let Err(error) = record.write_file(&self.lock_file, false) {
+                tracing::debug!(%error, "cannot store the damage flag in {LOCK_FILE}");
+            }
         }
     }
 
     /// Durably forgets the files, which are closed and about to be replaced.
     pub fn reset_files(&self) -> Result<()> {
-        (*self.witness.lock(), *self.wal_checksums.lock()) = Default::default();
+        self.wal_checksums.lock().clear();
         self.is_damaged.store(false, SeqCst);
-        if self.lock_file.metadata()?.len() > 0 {
-            self.lock_file.set_len(0)?;
-            self.lock_file.sync_all()?;
-        }
-        Ok(())
-    }
-
-    fn try_store_witness(&self) {
-        let witness = self.witness.lock();
-        let result = super::encode_checked(&(&*witness, self.is_damaged())).and_then(|mut bytes| {
-            bytes.resize(WITNESS_BYTES, 0);
-            Ok(self.lock_file.write_all_at(&bytes, 0)?)
-        });
-        if let Err(error) = result {
-            tracing::debug!(%error, "the witness in {LOCK_FILE} stays behind the database");
-        }
+        Ok(self.store_record(&mut self.commits.lock(), Some(Witness::default()), WalStatus::Obsolete)?)
     }
 
     /// `page` is `None` after a failed write.
@@ -125,5 +192,46 @@ impl Drop for Monitor {
     /// Closing is not enough: a child process shares the descriptor between its fork and its exec.
     fn drop(&mut self) {
         let _ = self.lock_file.unlock();
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::{
+        fs::File,
+        mem::ManuallyDrop,
+        os::fd::{AsRawFd, FromRawFd, OwnedFd},
+        sync::Arc,
+    };
+
+    use crate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard};
+
+    #[test]
+    fn a_commit_fails_unsaved_if_the_lock_file_cannot_be_synced() {
+        let (directory, killed_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let store = Store::create(directory.path(), principal, &options).unwrap();
+        let assert_keys = |expected: &[&str]| {
+            for entry in directory.path().read_dir().unwrap().map(Result::unwrap) {
+                std::fs::copy(entry.path(), killed_directory.path().join(entry.file_name())).unwrap();
+            }
+            for store in [&store, &Store::open(&killed_directory, &options).unwrap()] {
+                assert_eq!(Vec::from_iter(store.list("").unwrap().items.into_iter().map(|item| item.key)), expected);
+            }
+        };
+        let lock_file = &store.files.as_ref().unwrap().monitor.lock_file;
+        // SAFETY: the descriptor is open until the end of the test, and only `lock_file` closes it.
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file.as_raw_fd()) });
+        let mut redirect = |file: &File| rustix::io::dup2(file, &mut descriptor).unwrap();
+        store.put("before", "saved").unwrap();
+        let original = lock_file.try_clone().unwrap();
+        // It accepts writes, and fails every sync.
+        redirect(&File::create("/dev/null").unwrap());
+        store.put("failed", "unsaved").unwrap_err();
+        assert_keys(&["before"]);
+        redirect(&original);
+        store.put("later", "saved").unwrap();
+        assert_keys(&["before", "later"]);
     }
 }

@@ -68,7 +68,7 @@ impl Store {
         if let Some(files) = &self.files {
             let has_damaged_frame = empty_wal(&writer);
             let database = files.open_database()?;
-            let image = Image::load(database.as_ref(), &files.get_wal_path())?;
+            let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
             let Scan { corrected_pages, damaged_count } = scan_image(&image)?;
             let damaged_count = damaged_count.max(has_damaged_frame.into());
             verification.checked_pages = image.page_count.into();
@@ -77,7 +77,7 @@ impl Store {
             files.monitor.set_damaged(verification.repair.is_some());
             if damaged_count > 0 {
                 let target = Connection::open_in_memory()?;
-                salvage::salvage_image(image, &files.directory, &files.monitor.get_witness(), &target)?;
+                salvage::salvage_image(&image, &files.directory, files.monitor.get_witness(), &target)?;
                 return Ok(Verification {
                     repair: Some(Repair::Download),
                     lost: self.predict_losses(&target)?,
@@ -140,7 +140,7 @@ impl Store {
         let (mut writer, mut reader) = (self.writer.lock(), self.reader.lock());
         if !empty_wal(&writer) {
             let database = files.open_database()?;
-            let image = Image::load(database.as_ref(), &files.get_wal_path())?;
+            let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
             if let (Scan { corrected_pages, damaged_count: 0 }, Some(database)) = (scan_image(&image)?, &*database) {
                 for page_number in corrected_pages {
                     let mut page = image.read_page(page_number)?.0;

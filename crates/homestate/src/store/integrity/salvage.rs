@@ -67,9 +67,9 @@ impl Collector<'_> {
                     documents::write_bytes(self.target, name, bytes)?;
                 }
             }
-            (Some(_), &[Null, Blob(bytes), Integer(checksum)]) => {
+            (Some(_), &[Null, Blob(_), Integer(_)]) => {
                 let commit_count = self.state.as_ref().map(|state| state.commit_count);
-                let newer = State::decode_row(bytes, checksum).filter(|state| Some(state.commit_count) > commit_count);
+                let newer = State::from_columns(columns).filter(|state| Some(state.commit_count) > commit_count);
                 self.state = newer.or(self.state.take());
             }
             // A row of `actors`.
@@ -90,12 +90,10 @@ impl Collector<'_> {
         Ok(())
     }
 
-    fn is_behind(&self, witness: &Witness) -> bool {
-        self.state.as_ref().is_none_or(|state| state.commit_count < witness.commit_count)
-    }
-
-    fn finish(self, witness: &Witness, spare: spare::Documents) -> Result<()> {
-        let is_behind = self.is_behind(witness);
+    fn finish(self, witness: Option<Witness>, spare: spare::Documents) -> Result<()> {
+        let counts = self.state.as_ref().zip(witness.as_ref());
+        let is_behind = counts.is_none_or(|(state, witness)| state.commit_count < witness.commit_count);
+        let witness = witness.unwrap_or_default();
         let Self { target, mut salvage, state, document_names } = self;
         for (name, bytes) in spare {
             if documents::read_bytes(target, &name)?.is_none() {
@@ -141,13 +139,13 @@ impl Collector<'_> {
                 && statement.exists((version.actor.0 as i64, version.sequence)) != Ok(true)
         });
         documents::write_document(target, DOCUMENT_NAME, &salvage)?;
-        State { is_repairing: true, ..State::default() }.save(target)
+        State { is_repairing: true, commit_count: 1, ..State::default() }.save(target)
     }
 }
 
 fn create_target(
     target: &Connection,
-    witness: &Witness,
+    witness: Option<Witness>,
     spare: spare::Documents,
     collect: impl FnOnce(&mut Collector<'_>) -> Result<()>,
 ) -> Result<()> {
@@ -161,29 +159,25 @@ fn create_target(
 
 /// Makes the empty database `target` a store that awaits its repair.
 pub(super) fn salvage_image(
-    mut image: Image<'_>,
+    image: &Image<'_>,
     directory: &Path,
-    witness: &Witness,
+    witness: Option<Witness>,
     target: &Connection,
 ) -> Result<()> {
     create_target(target, witness, spare::read_spare(directory)?, |collector| {
-        image.visit_pages(|page, condition| collector.collect_page(&image, page, condition))?;
-        if collector.is_behind(witness) {
-            image.visit_tail(|image, page, condition| collector.collect_page(image, page, condition))?;
-        }
-        Ok(())
+        image.visit_pages(|page, condition| collector.collect_page(image, page, condition))
     })
 }
 
 /// Replaces the closed, damaged database in `directory` with what can be salvaged from it.
 pub fn rebuild_files(directory: &Path, monitor: &Monitor) -> Result<()> {
     let database = open_existing(&directory.join(files::DATABASE_FILE))?;
-    let image = Image::load(database.as_ref(), &directory.join(files::WAL_FILE))?;
+    let image = Image::load(database.as_ref(), &directory.join(files::WAL_FILE), monitor)?;
     files::replace_database(directory, monitor, |path| {
         let target = super::vfs::open_unchecked(path)?;
         super::vfs::reserve_checksum_bytes(&target);
         database::configure_connection(&target, files::BULK_CACHE_KIB)?;
-        salvage_image(image, directory, &monitor.get_witness(), &target)?;
+        salvage_image(&image, directory, monitor.get_witness(), &target)?;
         Ok(target)
     })
 }
@@ -217,7 +211,7 @@ pub(super) fn salvage_copy(
     let mut damaged = original.to_vec();
     damage(&mut damaged);
     let image = MemoryImage { original: original.as_chunks().0, damaged: damaged.as_chunks().0 };
-    create_target(target, &witness, spare, |collector| {
+    create_target(target, Some(witness), spare, |collector| {
         (1..=image.original.len() as u32).try_for_each(|page_number| {
             let (page, condition) = image.read_page(page_number)?;
             collector.collect_page(&image, &page, condition)

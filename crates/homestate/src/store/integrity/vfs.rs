@@ -3,9 +3,13 @@
 //! A page of the database file ends with its checksum. The WAL keeps SQLite's format, which SQLite
 //! checks only when it opens the file, so the checksums of its pages are in the [`Monitor`]. The VFS
 //! wraps `unix-excl`, which keeps the WAL index on the heap and so saves a descriptor and a file.
+//!
+//! The sync that ends a commit or a checkpoint also stores the [witness](super::witness), so SQLite shows
+//! no commit that is not confirmed. SQLite therefore always requests its syncs, and the VFS omits them.
 
 use std::{
     ffi::{CStr, c_int, c_void},
+    io,
     path::Path,
     sync::{Arc, Once},
 };
@@ -18,7 +22,7 @@ use rusqlite::{
 use super::{
     Monitor,
     page::{self, Condition, PAGE_BYTES, Page, RESERVED_BYTES, RESERVED_BYTES_OFFSET},
-    wal,
+    wal::{self, WalEnd},
 };
 use crate::Result;
 
@@ -33,6 +37,8 @@ struct CheckedFile {
     /// `None` only while SQLite opens the database and reads its header.
     monitor: Option<Arc<Monitor>>,
     is_wal: bool,
+    /// The commit whose frames were written last, until its sync or a failure.
+    unsynced_commit: Option<WalEnd>,
 }
 
 /// Opens the database at `path`. All its connections must have the same `monitor`.
@@ -104,7 +110,7 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xRead: Some(read_file),
     xWrite: Some(write_file),
     xTruncate: forward_to_parent!(xTruncate(size: i64) -> c_int),
-    xSync: forward_to_parent!(xSync(flags: c_int) -> c_int),
+    xSync: Some(sync_file),
     xFileSize: forward_to_parent!(xFileSize(size: *mut i64) -> c_int),
     xLock: forward_to_parent!(xLock(level: c_int) -> c_int),
     xUnlock: forward_to_parent!(xUnlock(level: c_int) -> c_int),
@@ -143,6 +149,7 @@ unsafe extern "C" fn open_file(
                 base: sqlite3_file { pMethods: &METHODS },
                 monitor,
                 is_wal,
+                unsynced_commit: None,
             });
         }
         code
@@ -162,15 +169,22 @@ unsafe extern "C" fn get_characteristics(file: *mut sqlite3_file) -> c_int {
 }
 
 unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
-    let read = |buffer: *mut c_void, length: usize, offset: u64| unsafe {
-        call_parent!(file, xRead, buffer, length as c_int, offset as i64)
+    let CheckedFile { monitor, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
+    // SQLite writes a commit's header again after it has read its frames.
+    *unsynced_commit = None;
+    let read = |buffer: *mut c_void, length: usize, offset: u64| {
+        let code = unsafe { call_parent!(file, xRead, buffer, length as c_int, offset as i64) };
+        // The parent's code for `EIO`. The repair reads the page again, and rebuilds the store only if that fails too.
+        if let (Some(monitor), ffi::SQLITE_IOERR_CORRUPTFS) = (&monitor, code) {
+            monitor.set_damaged(true);
+        }
+        code
     };
-    let CheckedFile { monitor, is_wal, .. } = unsafe { &*file.cast::<CheckedFile>() };
     let (length, offset) = (length as usize, offset as u64);
     let condition = if *is_wal {
         let code = read(buffer, length, offset);
         let (Some(monitor), Some(index), SQLITE_OK | SQLITE_IOERR_SHORT_READ) =
-            (monitor, wal::find_page(offset, length), code)
+            (&monitor, wal::find_page(offset, length), code)
         else {
             return code;
         };
@@ -200,13 +214,20 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
 
 unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, length: c_int, offset: i64) -> c_int {
     let write = |bytes: &[u8]| unsafe { call_parent!(file, xWrite, bytes.as_ptr().cast(), length, offset) };
-    let CheckedFile { monitor, is_wal, .. } = unsafe { &*file.cast::<CheckedFile>() };
+    let CheckedFile { monitor, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
     let bytes = unsafe { std::slice::from_raw_parts(buffer.cast::<u8>(), length as usize) };
     if *is_wal {
-        let code = write(bytes);
-        if let (Some(monitor), Some(index)) = (monitor, wal::find_page(offset as u64, bytes.len())) {
-            monitor.record_wal_page(index, bytes.last_chunk().filter(|_| code == SQLITE_OK));
+        let code = match monitor.as_ref().map_or(SQLITE_OK, |monitor| convert_result(monitor.prepare_wal_write())) {
+            SQLITE_OK => write(bytes),
+            code => code,
+        };
+        match (monitor, wal::find_page(offset as u64, bytes.len())) {
+            (Some(monitor), Some(index)) => {
+                monitor.record_wal_page(index, bytes.last_chunk().filter(|_| code == SQLITE_OK))
+            }
+            _ => *unsynced_commit = wal::parse_commit_header(offset as u64, bytes),
         }
+        unsynced_commit.take_if(|_| code != SQLITE_OK);
         return code;
     }
     match Page::try_from(bytes) {
@@ -215,6 +236,27 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
             write(&page)
         }
         _ => ffi::SQLITE_IOERR_WRITE,
+    }
+}
+
+/// In WAL mode SQLite syncs the database file only at the end of a complete checkpoint.
+unsafe extern "C" fn sync_file(file: *mut sqlite3_file, flags: c_int) -> c_int {
+    let CheckedFile { monitor, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
+    let is_enabled = monitor.as_ref().is_none_or(|monitor| monitor.is_sync_enabled());
+    let code = if is_enabled { unsafe { call_parent!(file, xSync, flags) } } else { SQLITE_OK };
+    match (monitor, code, unsynced_commit.take()) {
+        (Some(monitor), SQLITE_OK, Some(end)) => convert_result(monitor.confirm_commit(end)),
+        (Some(monitor), SQLITE_OK, None) if !*is_wal => convert_result(monitor.confirm_checkpoint()),
+        _ => code,
+    }
+}
+
+/// Returns SQLite's code for the `result` of storing the witness.
+fn convert_result(result: io::Result<()>) -> c_int {
+    match result.map_err(|error| error.kind()) {
+        Ok(()) => SQLITE_OK,
+        Err(io::ErrorKind::StorageFull) => ffi::SQLITE_FULL,
+        Err(_) => ffi::SQLITE_IOERR_FSYNC,
     }
 }
 

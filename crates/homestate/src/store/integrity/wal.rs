@@ -3,9 +3,14 @@
 //! The format is in section 4 of <https://www.sqlite.org/fileformat2.html>. A frame's checksum continues
 //! that of the frame before it, which is stored there, so each frame can be checked by itself.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{fs::File, io};
 
-use super::page::{PAGE_BYTES, read_u32};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    image::read_bytes_at,
+    page::{PAGE_BYTES, read_u32},
+};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
@@ -22,6 +27,44 @@ pub(super) struct Frame {
     pub is_valid: bool,
     /// SQLite's recovery would accept this frame and all before it.
     pub is_recoverable: bool,
+}
+
+impl Frame {
+    pub fn is_commit(&self) -> bool {
+        self.page_count > 0
+    }
+}
+
+/// Each restart of the WAL takes a new one.
+pub(super) type Salt = [u32; 2];
+
+/// The end of a commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WalEnd {
+    pub(super) salt: Salt,
+    pub(super) frame_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Wal {
+    pub file: Option<File>,
+    pub salt: Option<Salt>,
+    /// Those written since the last restart. Older ones have another salt.
+    pub frames: Vec<Frame>,
+}
+
+impl Wal {
+    pub fn truncate_frames(&self, frame_count: usize) -> io::Result<()> {
+        let length = if frame_count == 0 { 0 } else { HEADER_BYTES + frame_count * FRAME_BYTES };
+        self.file.as_ref().map_or(Ok(()), |file| file.set_len(length as u64))
+    }
+}
+
+/// Returns the end of a commit if `bytes`, written at `offset`, are the header of its last frame.
+pub(super) fn parse_commit_header(offset: u64, bytes: &[u8]) -> Option<WalEnd> {
+    let start = (offset as usize).checked_sub(HEADER_BYTES)?;
+    (bytes.len() == FRAME_HEADER_BYTES && start.is_multiple_of(FRAME_BYTES) && read_u32(bytes, 4) > 0)
+        .then(|| WalEnd { salt: read_pair(bytes, 8), frame_count: start / FRAME_BYTES + 1 })
 }
 
 /// Returns the index of the frame whose page is the end of the `length` bytes at `offset`.
@@ -43,24 +86,25 @@ fn read_pair(bytes: &[u8], offset: usize) -> [u32; 2] {
     [read_u32(bytes, offset), read_u32(bytes, offset + 4)]
 }
 
-/// Returns the frames written since the WAL was last restarted. Older ones have another salt.
-pub(super) fn read_frames(file: &File) -> io::Result<Vec<Frame>> {
+/// `expected_salt` replaces that of a damaged header.
+pub(super) fn read_wal(file: File, expected_salt: Option<Salt>) -> io::Result<Wal> {
     let frame_count = (file.metadata()?.len() as usize).saturating_sub(HEADER_BYTES) / FRAME_BYTES;
     let (mut header, mut bytes, mut frames) = ([0; HEADER_BYTES], [0; FRAME_BYTES], Vec::new());
     if frame_count == 0 {
-        return Ok(frames);
+        return Ok(Wal::default());
     }
-    file.read_exact_at(&mut header, 0)?;
+    read_bytes_at(&file, &mut header, 0)?;
     // A frame continues the previous checksum as stored or, if that is what was damaged, as computed.
     let mut previous = [read_pair(&header, 24), extend_checksum([0, 0], &header[..24])];
     let mut is_recoverable = previous[0] == previous[1];
-    let (mut salt, mut current_count) = (is_recoverable.then(|| read_pair(&header, 16)), 0);
+    let (mut salt, mut current_count) = (is_recoverable.then(|| read_pair(&header, 16)).or(expected_salt), 0);
     for index in 0..frame_count {
         let offset = (HEADER_BYTES + index * FRAME_BYTES) as u64;
-        file.read_exact_at(&mut bytes, offset)?;
+        read_bytes_at(&file, &mut bytes, offset)?;
         let compute = |start| extend_checksum(extend_checksum(start, &bytes[..8]), &bytes[FRAME_HEADER_BYTES..]);
         let (stored, computed) = (read_pair(&bytes, 16), compute(previous[0]));
-        let is_chained = stored == computed;
+        // Zeros after zeros match their checksum, but no page has the number 0.
+        let is_chained = stored == computed && read_u32(&bytes, 0) > 0;
         let is_valid = is_chained || (previous[0] != previous[1] && stored == compute(previous[1]));
         let has_salt = *salt.get_or_insert(read_pair(&bytes, 8)) == read_pair(&bytes, 8);
         if has_salt || (is_valid && current_count == index) {
@@ -72,11 +116,5 @@ pub(super) fn read_frames(file: &File) -> io::Result<Vec<Frame>> {
         frames.push(Frame { page_number, page_count, offset, is_valid, is_recoverable });
     }
     frames.truncate(current_count);
-    Ok(frames)
-}
-
-/// Reports whether recovery would drop a transaction that another one follows. A power loss can tear
-/// only the last, because the next starts after its sync.
-pub(super) fn has_unrecoverable_commit(frames: &[Frame]) -> bool {
-    frames.iter().filter(|frame| frame.is_valid && !frame.is_recoverable && frame.page_count > 0).count() > 1
+    Ok(Wal { file: Some(file), salt, frames })
 }

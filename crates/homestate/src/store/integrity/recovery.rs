@@ -1,0 +1,126 @@
+//! Decides which frames of a WAL belong to the store's confirmed commits, and removes the others before SQLite opens it.
+//!
+//! The frames of a failed or rolled-back transaction pass their checksums too, and stay in the file until later commits
+//! overwrite them. A WAL may also be left over from a store that a backup has replaced.
+
+use std::path::Path;
+
+use super::{
+    Monitor, cells,
+    image::{Image, PageSource, open_existing},
+    wal::{Frame, WalEnd},
+    witness::{CommitRecord, WalStatus},
+};
+use crate::{
+    Error, Result,
+    store::{
+        files::{DATABASE_FILE, WAL_FILE},
+        state::State,
+    },
+};
+
+/// The root of the table `state`, in a new and in a migrated database.
+const STATE_PAGE_NUMBERS: [u32; 2] = [3, 4];
+
+impl Image<'_> {
+    /// Selects the confirmed frames. Returns whether the WAL is damaged: SQLite would not recover them all, or they
+    /// extend another state of the database.
+    pub(super) fn select_confirmed_frames(&mut self, record: &CommitRecord) -> Result<bool> {
+        let (expected_count, file_count) = (record.witness.commit_count, self.read_commit_count(0)?);
+        let recoverable_end = find_recoverable_end(&self.wal.frames);
+        let (mut end, mut is_damaged) = match record.wal.filter(|_| file_count <= Some(expected_count)) {
+            Some(WalStatus::Obsolete) => (0, false),
+            Some(WalStatus::Required(WalEnd { salt, .. })) if self.wal.salt != Some(salt) => (0, true),
+            Some(WalStatus::Required(WalEnd { frame_count, .. })) => {
+                (frame_count.min(self.wal.frames.len()), recoverable_end < frame_count)
+            }
+            None => self.estimate_confirmed_end(expected_count).map(|end| (end, end > recoverable_end))?,
+        };
+        if let Some(file_count) = file_count
+            && !self.may_extend(end.min(recoverable_end), file_count)?
+        {
+            if file_count >= expected_count {
+                (end, is_damaged) = (0, false);
+            } else {
+                is_damaged = true;
+            }
+        }
+        self.select_frames(end);
+        Ok(is_damaged)
+    }
+
+    /// Reports whether the first `end` frames can follow a database file that has `file_count` commits.
+    fn may_extend(&mut self, end: usize, file_count: u64) -> Result<bool> {
+        let added_count = self.wal.frames[..end].iter().filter(|frame| frame.is_commit()).count() as u64;
+        Ok(self.read_commit_count(end)? <= Some(file_count + added_count))
+    }
+
+    /// Returns the number of confirmed frames of a store that has confirmed at least `min_count` commits.
+    ///
+    /// A failed or torn commit counts at most one more than the last confirmed one, so a higher count shows damage.
+    fn estimate_confirmed_end(&mut self, min_count: u64) -> Result<usize> {
+        let recoverable_end = find_recoverable_end(&self.wal.frames);
+        let (mut end, mut count) = (recoverable_end, self.read_commit_count(recoverable_end)?);
+        let unconfirmed_count = count.map_or(min_count, |count| count.max(min_count)) + 1;
+        for index in recoverable_end..self.wal.frames.len() {
+            if self.wal.frames[index].is_commit()
+                && let later_count = self.read_commit_count(index + 1)?
+                && later_count > count
+                && later_count != Some(unconfirmed_count)
+            {
+                (end, count) = (index + 1, later_count);
+            }
+        }
+        let lacks_commit = count.is_some_and(|count| count < min_count);
+        Ok(if lacks_commit { end + count_damaged_commit_frames(&self.wal.frames[end..]) } else { end })
+    }
+
+    /// Selects the first `end` frames, and returns the commit count of the state that they leave, if that is intact.
+    fn read_commit_count(&mut self, end: usize) -> Result<Option<u64>> {
+        self.select_frames(end);
+        let mut count = None;
+        for page_number in STATE_PAGE_NUMBERS {
+            let (page, condition) = self.read_page(page_number)?;
+            cells::visit_rows(self, &page, condition, |row| {
+                count = count.max(State::from_columns(row.columns).map(|state| state.commit_count));
+                Ok(())
+            })?;
+        }
+        Ok(count)
+    }
+}
+
+/// Returns the number of frames that SQLite's recovery accepts.
+fn find_recoverable_end(frames: &[Frame]) -> usize {
+    frames.iter().rposition(|frame| frame.is_recoverable && frame.is_commit()).map_or(0, |index| index + 1)
+}
+
+/// Counts the frames of the damaged commit with which `frames` start. A second invalid frame may begin a failed commit.
+fn count_damaged_commit_frames(frames: &[Frame]) -> usize {
+    let commit_end = frames.iter().position(Frame::is_commit).map_or(frames.len(), |index| index + 1);
+    (0..commit_end).filter(|index| !frames[*index].is_valid).nth(1).unwrap_or(commit_end)
+}
+
+/// Makes SQLite recover exactly the confirmed commits of the closed store in `directory`, or fails with
+/// [`Error::Damaged`] and changes nothing. Returns their end, if the WAL has any.
+pub fn prepare_wal(directory: &Path, monitor: &Monitor) -> Result<Option<WalEnd>> {
+    let database = open_existing(&directory.join(DATABASE_FILE))?;
+    let image = Image::load(database.as_ref(), &directory.join(WAL_FILE), monitor)?;
+    if image.is_wal_damaged {
+        return Err(Error::from_corruption(format!("{WAL_FILE} is damaged, missing or not that of {DATABASE_FILE}")));
+    }
+    let frame_count = image.selected_count;
+    if find_recoverable_end(&image.wal.frames) > frame_count {
+        image.wal.truncate_frames(frame_count)?;
+    }
+    Ok(image.wal.salt.filter(|_| frame_count > 0).map(|salt| WalEnd { salt, frame_count }))
+}
+
+/// Empties the WAL beside a database of format version 1 if a later version wrote it. Only that has a state with a checksum.
+pub fn discard_migrated_wal(directory: &Path) -> Result<()> {
+    let mut image = Image::open(None, &directory.join(WAL_FILE), None)?;
+    if image.read_commit_count(find_recoverable_end(&image.wal.frames))?.is_some() {
+        image.wal.truncate_frames(0)?;
+    }
+    Ok(())
+}

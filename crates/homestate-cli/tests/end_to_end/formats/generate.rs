@@ -32,7 +32,7 @@ fn restart_node(fixture: &mut Fixture) {
 #[test]
 #[ignore = "writes the fixtures of a new release"]
 fn write_fixtures() {
-    let output_directory = get_fixture_directory(env!("CARGO_PKG_VERSION"));
+    let output_directory = get_fixture_directory(&std::env::var("RELEASE").expect("RELEASE names the directory"));
     assert!(!output_directory.exists(), "{} exists, and a release's fixtures never change", output_directory.display());
     let secrets = ClusterSecrets {
         admin_token: "test-only-admin-token-that-is-public".to_owned(),
@@ -44,7 +44,7 @@ fn write_fixtures() {
     let mut fixture = start_node(&output_directory, None);
     fixture.household = fixture.run_admin_command(&CREATE_HOUSEHOLD)["household"].as_str().unwrap().to_owned();
     let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
-    let backup_directory = output_directory.join("backup");
+    let backup_directory = fixture.get_path("backup");
     fs::create_dir(&backup_directory).unwrap();
     let create_backup = ["cluster", "backup", "--location", backup_directory.to_str().unwrap()];
     write_history(&laptop, &phone);
@@ -55,9 +55,15 @@ fn write_fixtures() {
     wait_until("the node has stopped", || !fixture.cluster.reap_exited().unwrap().is_empty());
     restart_node(&mut fixture);
     laptop.call(&["delete", "deleted"]);
-    laptop.call(&["put", "latest", "after the checkpoint"]);
     laptop.call(&["sync"]);
     fixture.run_admin_command(&create_backup);
+    // This write is only in the archive. A join returns once the archive has it.
+    laptop.call(&["put", "latest", "after the checkpoint"]);
+    laptop.call(&["sync"]);
+    fixture.join_household(&fixture.household, "watch", "member");
+    copy_directory(&backup_directory, &output_directory.join("backup"));
+    // The stored node must not write to the location of this run.
+    fixture.run_admin_command(&["cluster", "stop-archive"]);
     fixture.cluster.kill_node(1).unwrap();
     let cluster = fixture.cluster.get_directory();
     copy_directory(&cluster.get_data_directory(1), &output_directory.join("node-data"));
@@ -68,6 +74,7 @@ fn write_fixtures() {
     action.as_object_mut().unwrap().remove("executor");
     laptop.submit_action(&action, &["--offline"]).expect_json(3);
     copy_directory(&laptop.directory, &output_directory.join("test-only-device"));
+    fs::copy(laptop.directory.join("store.lock"), output_directory.join("test-only-device/store.lock")).unwrap();
     copy_directory(&fixture.get_path("state/homestate/guards"), &output_directory.join("guards"));
 
     restart_node(&mut fixture);

@@ -3,6 +3,7 @@
 mod actions;
 mod generate;
 mod session;
+mod version_2;
 
 use std::{
     fs,
@@ -18,6 +19,7 @@ use serde_json::json;
 use crate::support::*;
 
 const RELEASE: &str = "0.1.0";
+const RELEASES: [&str; 2] = [RELEASE, version_2::RELEASE];
 const CREDENTIALS_DIRECTORY: &str = "test-only-credentials";
 /// Returns the existing household, because of the external id.
 const CREATE_HOUSEHOLD: [&str; 6] = ["household", "create", "--name", "test-only", "--external-id", "customer-1"];
@@ -45,13 +47,25 @@ fn start_node(fixtures: &Path, data_directory: Option<&Path>) -> Fixture {
 }
 
 fn start_stored_node() -> Fixture {
-    let fixtures = get_fixture_directory(RELEASE);
+    start_release_node(RELEASE)
+}
+
+fn start_release_node(release: &str) -> Fixture {
+    let fixtures = get_fixture_directory(release);
     start_node(&fixtures, Some(&fixtures.join("node-data")))
 }
 
 fn copy_stored_device(fixture: &Fixture) -> Device {
+    copy_release_device(fixture, RELEASE)
+}
+
+fn copy_release_device(fixture: &Fixture, release: &str) -> Device {
     let device = fixture.get_device("laptop");
-    copy_directory(&get_fixture_directory(RELEASE).join("test-only-device"), &device.directory);
+    copy_directory(&get_fixture_directory(release).join("test-only-device"), &device.directory);
+    if release != RELEASE {
+        let lock_path = get_fixture_directory(release).join("test-only-device/store.lock");
+        fs::copy(lock_path, device.directory.join("store.lock")).unwrap();
+    }
     device
 }
 
@@ -84,11 +98,13 @@ fn check_household(device: &Device) {
 
 #[test]
 fn node_starts_from_its_checkpoint_and_wal() {
-    let fixture = start_stored_node();
-    check_household(&join_new_device(&fixture));
-    let config = get_fixture_directory(RELEASE).join("node.toml");
-    let checked = fixture.get_device("operator").call(&["server", "--check", "--config", config.to_str().unwrap()]);
-    assert_eq!(checked["cluster"]["initial_shard_count"], 2);
+    for release in RELEASES {
+        let fixture = start_release_node(release);
+        check_household(&join_new_device(&fixture));
+        let config = get_fixture_directory(release).join("node.toml");
+        let checked = fixture.get_device("operator").call(&["server", "--check", "--config", config.to_str().unwrap()]);
+        assert_eq!(checked["cluster"]["initial_shard_count"], 2);
+    }
 }
 
 #[test]
@@ -143,17 +159,19 @@ fn incremental_backup_is_restored() {
 
 #[test]
 fn device_store_opens_and_uploads_its_unsynced_write() {
-    let fixture = start_stored_node();
-    let laptop = copy_stored_device(&fixture);
-    check_household(&laptop);
-    let status = laptop.call(&["status"]);
-    assert_eq!((&status["unsynced_writes"], &status["held_actions"]), (&json!(1), &json!(1)));
-    let booked = laptop.call(&["action", "status", "booked"]);
-    assert_eq!((&booked["outcome"], &booked["charged"]), (&json!("succeeded"), &json!(10_000)));
+    for release in RELEASES {
+        let fixture = start_release_node(release);
+        let laptop = copy_release_device(&fixture, release);
+        check_household(&laptop);
+        let status = laptop.call(&["status"]);
+        assert_eq!((&status["unsynced_writes"], &status["held_actions"]), (&json!(1), &json!(1)));
+        let booked = laptop.call(&["action", "status", "booked"]);
+        assert_eq!((&booked["outcome"], &booked["charged"]), (&json!("succeeded"), &json!(10_000)));
 
-    let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
-    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
-    assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+        let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+        fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+        assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+    }
 }
 
 #[test]
@@ -177,14 +195,16 @@ fn restore_hold_and_rewind_continue_after_the_upgrade() {
 
 #[test]
 fn rollback_guard_lists_the_local_commit() {
-    let directory = tempfile::tempdir().unwrap();
-    copy_directory(&get_fixture_directory(RELEASE).join("guards"), directory.path());
-    let guard = FileGuard::new(directory.path());
-    let has_commit = |entry: fs::DirEntry| {
-        let holder = HolderId(u64::from_str_radix(entry.file_name().to_str().unwrap(), 16).unwrap());
-        Fingerprint::find(&guard.inspect_state(holder).unwrap().unwrap().commits, "timer").is_some()
-    };
-    assert!(fs::read_dir(directory.path()).unwrap().map(Result::unwrap).any(has_commit));
+    for release in RELEASES {
+        let directory = tempfile::tempdir().unwrap();
+        copy_directory(&get_fixture_directory(release).join("guards"), directory.path());
+        let guard = FileGuard::new(directory.path());
+        let has_commit = |entry: fs::DirEntry| {
+            let holder = HolderId(u64::from_str_radix(entry.file_name().to_str().unwrap(), 16).unwrap());
+            Fingerprint::find(&guard.inspect_state(holder).unwrap().unwrap().commits, "timer").is_some()
+        };
+        assert!(fs::read_dir(directory.path()).unwrap().map(Result::unwrap).any(has_commit));
+    }
 }
 
 #[test]

@@ -122,6 +122,7 @@ impl Server {
             let target = Target::open(&self.directory)?;
             // A call that has started is finished, so that an effect's outcome is recorded.
             anyhow::ensure!(!context.ct.is_cancelled(), "the request was cancelled before it started");
+            session.cancellation = context.ct.clone();
             Ok(serde_json::to_string(&tool(&mut session, &target, input).await?)?)
         };
         match run.await {

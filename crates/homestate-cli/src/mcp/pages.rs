@@ -1,7 +1,8 @@
 //! Splits a read into pages that fit a model's context.
 //!
 //! The position stays in the server and each page is returned once, so a model that has the last
-//! page has had them all. Until then the read can make an action stale, but covers no required read.
+//! page has had them all. Until then the read can make an action stale, but covers no required read
+//! and replaces no earlier one.
 
 use std::collections::VecDeque;
 
@@ -10,7 +11,7 @@ use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts};
 use homestate_core::token::{Coverage, ReadToken};
 use serde_json::{Value, json};
 
-use super::reads::ReadLog;
+use super::reads::{ReadId, ReadLog};
 use crate::target::Target;
 
 /// About 20,000 tokens of JSON.
@@ -34,6 +35,8 @@ enum PageRequest {
 
 #[derive(Default)]
 pub struct PagedRead {
+    /// `None` for a listing of conflicts, which is not declared.
+    pub id: Option<ReadId>,
     entries: VecDeque<Entry>,
     /// The request for the items after `entries`.
     next_request: Option<PageRequest>,
@@ -45,16 +48,16 @@ pub struct PagedRead {
 impl PagedRead {
     pub async fn start_key(target: &Target, reads: &mut ReadLog, key: String) -> Result<Self> {
         let item = target.call(Get { key }).await?;
-        reads.declare_read(item.token.clone().with_coverage(Coverage::NoItems));
+        let id = Some(reads.begin_read(item.token.clone().with_coverage(Coverage::NoItems)));
         let token = Some(item.token.clone());
-        Ok(Self { entries: split_item(item).into(), token, is_single_key: true, next_request: None })
+        Ok(Self { id, entries: split_item(item).into(), token, is_single_key: true, next_request: None })
     }
 
     pub async fn start_prefix(target: &Target, reads: &mut ReadLog, prefix: String) -> Result<Self> {
         // A change cursor is a read of the prefix that returned no items.
         let changes = target.call(Changes { prefix: prefix.clone(), ..Changes::default() }).await?;
-        reads.declare_read(changes.cursor.parse()?);
-        Ok(Self { next_request: Some(PageRequest::Prefix(List { prefix, ..List::default() })), ..Self::default() })
+        let id = Some(reads.begin_read(changes.cursor.parse()?));
+        Ok(Self { id, next_request: Some(PageRequest::Prefix(List { prefix, ..List::default() })), ..Self::default() })
     }
 
     pub async fn start_conflicts(target: &Target) -> Result<Self> {
@@ -87,10 +90,15 @@ impl PagedRead {
         self.entries.is_empty() && self.next_request.is_none()
     }
 
-    pub async fn take_page(&mut self, target: &Target, reads: &mut ReadLog) -> Result<Value> {
+    pub async fn fetch_page(&mut self, target: &Target) -> Result<()> {
         if let Some(request) = self.next_request.clone().filter(|_| self.entries.is_empty()) {
             self.fetch_entries(target, request).await?;
         }
+        Ok(())
+    }
+
+    /// Returns the fetched page, and records that the model has it.
+    pub fn take_page(&mut self, reads: &mut ReadLog) -> Value {
         let (mut documents, mut byte_count) = (Vec::new(), 0);
         while let Some(entry) =
             self.entries.pop_front_if(|entry| byte_count == 0 || byte_count + entry.byte_count <= MAX_PAGE_BYTES)
@@ -103,7 +111,7 @@ impl PagedRead {
             self.token.take().into_iter().for_each(|token| reads.declare_read(token));
         }
         let is_whole_item = self.is_single_key && documents[0].get("part").is_none();
-        Ok(if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) })
+        if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) }
     }
 }
 

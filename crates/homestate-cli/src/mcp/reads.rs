@@ -1,6 +1,6 @@
 //! The record of what the model has read in this session.
 //!
-//! A read is never dropped. It is replaced only when the model reads the same key or prefix again,
+//! A read is never dropped. It is replaced only when the model has all of a later read of its key or prefix,
 //! or when everything that changed under it is what the model itself wrote.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -17,11 +17,12 @@ use crate::target::Target;
 
 /// The key and the version of a write of the model.
 pub type OwnWrite = (String, Version);
+/// A read's name, and whether the name is a prefix.
+pub type ReadId = (String, bool);
 
 #[derive(Default)]
 pub struct ReadLog {
-    /// The declared reads, by name and by whether the name is a prefix.
-    declared: BTreeMap<(String, bool), ReadToken>,
+    declared: BTreeMap<ReadId, ReadToken>,
     /// The latest read of each key, by any tool. A write supersedes exactly that.
     item_tokens: HashMap<String, ReadToken>,
     /// By request id, the keys of the model's actions whose writes may still appear.
@@ -31,8 +32,14 @@ pub struct ReadLog {
 impl ReadLog {
     /// Declares a read in every later action.
     pub fn declare_read(&mut self, token: ReadToken) {
-        let is_prefix = matches!(token.read.selector, Selector::Prefix(_));
-        self.declared.insert((token.read.get_name().to_owned(), is_prefix), token);
+        self.declared.insert(build_read_id(&token), token);
+    }
+
+    /// Declares a read whose pages have yet to be returned, unless an earlier one of its key or prefix is declared.
+    pub fn begin_read(&mut self, token: ReadToken) -> ReadId {
+        let id = build_read_id(&token);
+        self.declared.entry(id.clone()).or_insert(token);
+        id
     }
 
     /// Notes that the model knows `item`.
@@ -46,6 +53,11 @@ impl ReadLog {
 
     pub fn get_item_token(&self, key: &str) -> Option<ReadToken> {
         self.item_tokens.get(key).cloned()
+    }
+
+    /// Returns the declared read of `key`. Without an item token, that is an unfinished one.
+    pub fn get_key_token(&self, key: &str) -> Option<ReadToken> {
+        self.declared.get(&(key.to_owned(), false)).cloned()
     }
 
     /// Returns the read of the longest prefix of `key`. If the model has no item token, it saw `key` absent.
@@ -107,7 +119,9 @@ impl ReadLog {
             let item = target.call(Get { key: key.clone() }).await?;
             if is_own(&item) {
                 self.record_item_token(item.token);
-            } else if let Some(mut token) = self.get_item_token(key).or_else(|| self.get_prefix_token(key)) {
+            } else {
+                let read = self.get_item_token(key).or_else(|| self.get_prefix_token(key));
+                let mut token = read.unwrap_or_else(|| ReadToken::for_prefix(key, false, item.token.point.clone()));
                 // The model's next write supersedes this version and those that it has seen, but no other.
                 let mut versions = get_versions(&item.token).to_vec();
                 versions.retain(|live| live == version || get_versions(&token).contains(live));
@@ -136,6 +150,10 @@ impl ReadLog {
         }
         Ok(())
     }
+}
+
+fn build_read_id(token: &ReadToken) -> ReadId {
+    (token.read.get_name().to_owned(), matches!(token.read.selector, Selector::Prefix(_)))
 }
 
 /// Returns the versions that the read of a key saw. A prefix token names none.

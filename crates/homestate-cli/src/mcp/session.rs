@@ -10,6 +10,7 @@ use homestate_core::{
 };
 use serde::Serialize;
 use serde_json::{Value, json};
+use tokio_util::sync::CancellationToken;
 
 use super::{pages::PagedRead, reads::ReadLog, rights::WriteRights};
 use crate::{exec::EffectCommand, target::Target};
@@ -17,6 +18,8 @@ use crate::{exec::EffectCommand, target::Target};
 const MAX_UNFINISHED_READS: usize = 16;
 
 pub struct Session {
+    /// That of the current tool call.
+    pub cancellation: CancellationToken,
     reads: ReadLog,
     /// The reads that were attached to each submitted request id. A retry must have the same content.
     attached_reads: HashMap<String, Vec<ReadToken>>,
@@ -40,8 +43,8 @@ pub struct PresentedStatus {
 
 impl Session {
     pub fn new(rights: WriteRights, effect_command: Option<EffectCommand>, is_offline: bool) -> Self {
-        let (reads, attached_reads, unfinished_reads) = Default::default();
-        Self { reads, attached_reads, unfinished_reads, rights, effect_command, is_offline }
+        let (cancellation, reads, attached_reads, unfinished_reads) = Default::default();
+        Self { cancellation, reads, attached_reads, unfinished_reads, rights, effect_command, is_offline }
     }
 
     pub async fn recall(&mut self, target: &Target, key: Option<String>, prefix: Option<String>) -> Result<Value> {
@@ -66,7 +69,12 @@ impl Session {
     }
 
     async fn present_page(&mut self, target: &Target, mut read: PagedRead) -> Result<Value> {
-        let mut document = read.take_page(target, &mut self.reads).await?;
+        read.fetch_page(target).await?;
+        // The client discards the result of a cancelled call.
+        ensure!(!self.cancellation.is_cancelled(), "the request was cancelled");
+        // The remaining pages of an earlier read would show older values than this one declares.
+        self.unfinished_reads.retain(|(_, earlier)| read.id.is_none() || earlier.id != read.id);
+        let mut document = read.take_page(&mut self.reads);
         if !read.is_finished() {
             let next_page = format!("{:08x}", rand::random::<u32>());
             document["next_page"] = next_page.as_str().into();
@@ -96,7 +104,8 @@ impl Session {
             let is_flagged = replaces.as_ref().is_some_and(|token| token.read.is_flagged);
             ensure!(!is_flagged, "{key:?} is in conflict; call resolve_conflict");
         }
-        let replaces = replaces.or_else(|| self.reads.get_prefix_token(&key));
+        let replaces =
+            replaces.or_else(|| self.reads.get_key_token(&key)).or_else(|| self.reads.get_prefix_token(&key));
         let is_covered = replaces.as_ref().is_none_or(|token| token.read.coverage == Coverage::AllItems);
         ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };

@@ -1,6 +1,7 @@
 //! `homestate mcp`, through the client of the official Rust SDK.
 
 mod raw;
+mod renewal;
 
 use rmcp::{
     RoleClient, ServiceExt, model::CallToolRequestParams, service::RunningService, transport::TokioChildProcess,

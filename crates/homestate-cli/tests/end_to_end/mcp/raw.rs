@@ -91,3 +91,28 @@ fn cancelled_request_that_is_queued_does_not_run() {
     assert_eq!(fixture.read_effects(), ["running", "later"]);
     assert_eq!(laptop.call(&["action", "list"])["actions"].as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn recall_that_is_cancelled_while_it_runs_renews_nothing() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let signal_daemon = |signal| assert_eq!(unsafe { libc::kill(daemon.get_pid() as i32, signal) }, 0);
+    let mut agent = RawAgent::connect(&laptop, "true");
+    let ping = |agent: &mut RawAgent| {
+        agent.send_line(r#"{"jsonrpc": "2.0", "method": "ping", "id": 3}"#);
+        while agent.read_message()["id"] != 3 {}
+    };
+    agent.call_tool("recall", r#"{"key": "seat"}"#);
+    laptop.call(&["put", "seat", "unseen"]);
+    signal_daemon(libc::SIGSTOP);
+    assert!(unsafe { libc::waitpid(daemon.get_pid() as i32, &mut 0, libc::WUNTRACED) } > 0);
+    agent.send_call(2, "recall", r#"{"key": "seat"}"#);
+    (0..20).for_each(|_| ping(&mut agent));
+    agent.send_line(r#"{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 2}}"#);
+    ping(&mut agent);
+    signal_daemon(libc::SIGCONT);
+    agent.send_call(4, "remember", r#"{"key": "seat", "value": "planned"}"#);
+    while agent.read_message()["id"] != 4 {}
+    assert_eq!(laptop.get_values("seat"), ["planned", "unseen"]);
+}

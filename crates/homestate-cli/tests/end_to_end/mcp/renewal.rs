@@ -1,0 +1,64 @@
+//! A read is renewed only when the model has all of it.
+
+use serde_json::{Value, json};
+
+use super::Agent;
+use crate::support::*;
+
+const KEY: &str = "note/large";
+
+/// Saves a value of several pages.
+fn put_large_value(device: &Device, text: &str) {
+    device.run_with_input(&["put", KEY, "--file", "-"], text.repeat(50_000)).expect_json(0);
+}
+
+fn read_remaining_pages(agent: &Agent, mut page: Value) {
+    while !page["next_page"].is_null() {
+        page = agent.call_tool("recall", json!({ "page": page["next_page"] }));
+    }
+    assert!(page["error"].is_null(), "{page}");
+}
+
+#[test]
+fn the_first_page_of_a_repeated_recall_renews_nothing() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for (selector, name) in [("prefix", "note/"), ("key", KEY)] {
+        let agent = Agent::connect(&laptop);
+        let start_recall = || agent.call_tool("recall", json!({ selector: name }));
+        let submit = |step| {
+            agent.call_tool("submit_action", json!({ "request_id": format!("{selector}-{step}"), "kind": "book" }))
+        };
+        put_large_value(&laptop, "old");
+        read_remaining_pages(&agent, start_recall());
+        put_large_value(&laptop, "new");
+        let first_page = start_recall();
+        assert_eq!(submit("partial")["reason"], "stale_read");
+        read_remaining_pages(&agent, first_page);
+        assert_eq!(submit("complete")["state"], "committed");
+    }
+}
+
+#[test]
+fn a_repeated_recall_ends_the_pages_of_the_earlier_one() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect(&laptop);
+    put_large_value(&laptop, "old");
+    let old_page = agent.call_tool("recall", json!({ "prefix": "note/" }));
+    put_large_value(&laptop, "new");
+    read_remaining_pages(&agent, agent.call_tool("recall", json!({ "prefix": "note/" })));
+    assert!(agent.call_tool("recall", json!({ "page": old_page["next_page"] }))["error"].is_string());
+}
+
+#[test]
+fn a_key_whose_recall_is_unfinished_is_not_overwritten() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect(&laptop);
+    put_large_value(&laptop, "old");
+    agent.call_tool("recall", json!({ "key": KEY }));
+    laptop.call(&["put", KEY, "unseen"]);
+    assert!(agent.call_tool("remember", json!({ "key": KEY, "value": "edited" }))["error"].is_string());
+    assert_eq!(laptop.get_values(KEY), ["unseen"]);
+}

@@ -26,7 +26,7 @@ use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Result, Scope};
 
 /// A full transaction, with room for JSON escapes and read tokens.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
-const CHANGE_STREAM_PATH: &str = "changes/stream";
+pub const CHANGE_STREAM_PATH: &str = "changes/stream";
 
 impl IntoResponse for Error {
     fn into_response(self) -> HttpResponse {

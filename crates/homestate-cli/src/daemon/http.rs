@@ -20,8 +20,8 @@ use futures::StreamExt;
 use homestate_api::{
     Error, ErrorCode, Result, Scope,
     http::{
-        MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_connection, serve_operation,
-        verify_bearer_token,
+        CHANGE_STREAM_PATH, MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_connection,
+        serve_operation, verify_bearer_token,
     },
 };
 use tokio::{net::TcpListener, time::timeout};
@@ -87,10 +87,13 @@ impl FromRequestParts<LocalBackend> for CallerBackend {
 }
 
 async fn handle_operation(
+    State(anonymous_backend): State<LocalBackend>,
     CallerBackend(backend): CallerBackend,
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response> {
+    // A write may cross an event on its way to the caller, so an event is no read.
+    let backend = if name == CHANGE_STREAM_PATH { anonymous_backend } else { backend };
     serve_operation(backend, Scope::Device, &name, request).await
 }
 

@@ -24,7 +24,8 @@ impl Callers {
         }
         let mut callers = self.0.lock();
         let known = callers.iter().position(|(other, _)| other == name).and_then(|index| callers.remove(index));
-        let (name, caller) = known.unwrap_or_else(|| (name.to_vec(), Arc::new(Caller::new(MAX_READS_PER_CALLER))));
+        let (name, caller) =
+            known.unwrap_or_else(|| (name.to_vec(), Arc::new(Caller::with_name(name, MAX_READS_PER_CALLER))));
         if callers.len() >= MAX_CALLER_COUNT {
             callers.pop_front();
         }

@@ -95,3 +95,63 @@ fn an_export_is_a_read_of_its_caller() {
     planner.post("import", json!({ "key": "seat", "value": "edited" }));
     assert_eq!(laptop.get_values("seat"), ["edited", "unseen"]);
 }
+
+fn connect_caller(daemon: &Daemon, name: &str) -> HttpClient {
+    HttpClient::for_daemon(daemon).with_header("homestate-caller", name)
+}
+
+#[test]
+fn an_event_of_the_change_stream_is_no_read() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let planner = connect_caller(&daemon, "planner");
+    let mut stream = planner.open_stream("changes/stream");
+    planner.post("get", json!({ "key": "seat" }));
+    laptop.call(&["put", "seat", "unseen"]);
+    // The daemon has sent the event, and cannot tell whether the put follows from it.
+    stream.read_event("item");
+    planner.post("put", json!({ "key": "seat", "value": "planned" }));
+    assert_eq!(laptop.get_values("seat"), ["planned", "unseen"]);
+}
+
+#[test]
+fn a_caller_that_the_daemon_has_forgotten_supersedes_only_its_own_writes() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for is_restart in [true, false] {
+        let [read_key, written_key] = ["read", "written"].map(|name| format!("{name}/{is_restart}"));
+        let mut daemon = laptop.start_daemon(&["--offline"]);
+        let planner = connect_caller(&daemon, "planner");
+        planner.post("get", json!({ "key": read_key }));
+        planner.post("put", json!({ "key": written_key, "value": "draft" }));
+        connect_caller(&daemon, "editor").post("put", json!({ "key": read_key, "value": "unseen" }));
+        if is_restart {
+            drop(daemon);
+            daemon = laptop.start_daemon(&["--offline"]);
+        } else {
+            (0..64).for_each(|index| _ = connect_caller(&daemon, &index.to_string()).post("status", json!({})));
+        }
+        for key in [&read_key, &written_key] {
+            connect_caller(&daemon, "planner").post("put", json!({ "key": key, "value": "planned" }));
+        }
+        assert_eq!(laptop.get_values(&read_key), ["planned", "unseen"]);
+        assert_eq!(laptop.get_values(&written_key), ["planned"]);
+    }
+}
+
+#[test]
+fn a_put_supersedes_the_version_that_a_middle_page_returned() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let planner = connect_caller(&daemon, "planner");
+    ["a", "b", "c"].iter().for_each(|key| _ = laptop.call(&["put", key, "old"]));
+    let mut page = planner.post("list", json!({ "limit": 1 }));
+    laptop.call(&["put", "b", "new"]);
+    while !page["next_page"].is_null() {
+        page = planner.post("list", json!({ "limit": 1, "page": page["next_page"] }));
+    }
+    planner.post("put", json!({ "key": "b", "value": "edited" }));
+    assert_eq!(laptop.get_values("b"), ["edited"]);
+}

@@ -64,7 +64,7 @@ impl Store {
         let status = self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let evaluation = evaluate_action(step, entries, action)?;
-            step.transaction.record_action_writes(action);
+            step.transaction.record_action_writes(action)?;
             let (submission, decision) = match evaluation {
                 Evaluation::Known(status) => return Ok(*status),
                 Evaluation::Untracked(submission, status) => {

@@ -2,12 +2,14 @@
 //!
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
+mod authorship;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use homestate_core::{
     Cursor, Knowledge, Version,
     contract::{self, Action, ActionId},
-    item::{Basis, Item},
+    item::{Basis, Item, PreparedWrite},
     token::{Coverage, Read, ReadPoint, ReadToken, Selector},
     view::ItemView,
 };
@@ -16,7 +18,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::StoreTransaction;
+use super::{StoreTransaction, Write};
 use crate::Result;
 
 /// Each write without a token is compared with every remembered listing.
@@ -25,6 +27,7 @@ const MAX_LISTING_COUNT: usize = 256;
 /// The reads and writes of one client of a store. The store's own methods use one that belongs to its handle.
 pub struct Caller {
     capacity: usize,
+    name_hash: Option<u64>,
     table: Mutex<Table>,
     writes: Mutex<OwnWrites>,
 }
@@ -71,6 +74,7 @@ struct Table {
     keys: FxHashMap<u64, KeyRead>,
     /// Oldest first.
     listings: Vec<Listing>,
+    evicted: EvictedReads,
 }
 
 struct KeyRead {
@@ -97,7 +101,15 @@ impl Caller {
     /// Remembers the reads of at least the last `capacity / 2` keys, and of at most `capacity`. It also remembers the
     /// last `capacity` transactions, and as many writes of actions.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, table: Mutex::default(), writes: Mutex::default() }
+        Self { capacity, name_hash: None, table: Mutex::default(), writes: Mutex::default() }
+    }
+
+    /// As [`Self::new`], for a client that may have read through an earlier `Caller` with this `name`, as before a
+    /// restart. Until it reads a key, it supersedes only the versions that were put, deleted or imported under `name`.
+    pub fn with_name(name: &[u8], capacity: usize) -> Self {
+        let caller = Self { name_hash: Some(xxh3_64(name)), ..Self::new(capacity) };
+        caller.table.lock().evicted.add_read(0, Cursor::default());
+        caller
     }
 
     /// Records a read of a key, or of every item under a prefix.
@@ -121,7 +133,8 @@ impl Caller {
         self.record_with(|table, number| {
             table.listings.retain(|old| old.bounds != bounds || old.token.read.get_name() != token.read.get_name());
             if table.listings.len() >= MAX_LISTING_COUNT {
-                table.listings.remove(0);
+                let oldest = table.listings.remove(0);
+                table.evicted.add_read(oldest.number, oldest.token.point.knowledge.cursor);
             }
             table.listings.push(Listing { number, token: token.clone().with_coverage(Coverage::AllItems), bounds });
         });
@@ -148,27 +161,49 @@ impl Caller {
 }
 
 impl Table {
-    /// The listings of that age go too, because they would stand in for the newer reads of their keys.
+    /// The listings of that age go too.
     fn forget_older_half(&mut self) {
         let mut numbers: Vec<u64> = self.keys.values().map(|read| read.number).collect();
         let median = *numbers.select_nth_unstable((self.keys.len() - 1) / 2).1;
-        self.keys.retain(|_, read| read.number > median);
-        self.listings.retain(|listing| listing.number > median);
+        let keys = self.keys.extract_if(|_, read| read.number <= median).map(|(_, read)| (read.number, read.cursor));
+        let listings = self.listings.extract_if(.., |listing| listing.number <= median);
+        let reads = keys.chain(listings.map(|listing| (listing.number, listing.token.point.knowledge.cursor)));
+        reads.for_each(|(number, cursor)| self.evicted.add_read(number, cursor));
     }
 
-    /// Returns the last read that covers `key`. The caller sets the token's origin.
-    fn find_read(&self, key: &str) -> Option<ReadToken> {
-        let listing = self.listings.iter().rfind(|listing| listing.covers_key(key));
-        match self.keys.get(&xxh3_64(key.as_bytes())) {
-            Some(read) if listing.is_none_or(|listing| listing.number < read.number) => {
-                let selector =
-                    Selector::Key { key: key.to_owned(), versions: read.versions[..].into(), is_absent: false };
-                let point = ReadPoint::from(Knowledge { cursor: read.cursor, ..Knowledge::default() });
-                Some(ReadToken { read: Read { selector, is_flagged: false, coverage: Coverage::AllItems }, point })
-            }
-            _ => listing.map(|listing| listing.token.clone()),
-        }
+    /// Returns the last read of `key` and the last listing that covers it. The caller sets the tokens' origin.
+    fn find_reads(&self, key: &str) -> [Option<ReadToken>; 2] {
+        let key_read = self.keys.get(&xxh3_64(key.as_bytes())).map(|read| {
+            let selector = Selector::Key { key: key.to_owned(), versions: read.versions[..].into(), is_absent: false };
+            build_token(selector, read.cursor)
+        });
+        [key_read, self.listings.iter().rfind(|listing| listing.covers_key(key)).map(|listing| listing.token.clone())]
     }
+}
+
+/// A lower bound of what the evicted reads saw.
+#[derive(Default)]
+struct EvictedReads {
+    /// The number and the cursor of the earliest one.
+    first: Option<(u64, Cursor)>,
+    min_position: u64,
+}
+
+impl EvictedReads {
+    fn add_read(&mut self, number: u64, cursor: Cursor) {
+        self.min_position = self.first.map_or(cursor.position, |_| self.min_position.min(cursor.position));
+        self.first = self.first.filter(|(first_number, _)| *first_number < number).or(Some((number, cursor)));
+    }
+
+    /// A later read has a lower position if the cloud was restored. The two cursors are then not comparable.
+    fn get_cursor(&self) -> Option<Cursor> {
+        self.first.map(|(_, cursor)| if cursor.position == self.min_position { cursor } else { Cursor::default() })
+    }
+}
+
+fn build_token(selector: Selector, cursor: Cursor) -> ReadToken {
+    let point = ReadPoint::from(Knowledge { cursor, ..Knowledge::default() });
+    ReadToken { read: Read { selector, is_flagged: false, coverage: Coverage::AllItems }, point }
 }
 
 impl StoreTransaction<'_> {
@@ -178,12 +213,36 @@ impl StoreTransaction<'_> {
     }
 
     /// Attributes the writes of `action`, whenever it commits, to this transaction's caller.
-    pub(crate) fn record_action_writes(&self, action: &Action) {
-        let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return };
+    pub(crate) fn record_action_writes(&mut self, action: &Action) -> Result<()> {
+        if self.get_caller().capacity == 0 {
+            return Ok(());
+        }
+        for write in &action.writes {
+            let basis = self.prepare_write(&Write::delete(&write.key))?.basis;
+            self.record_basis(&write.key, &basis);
+        }
+        let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return Ok(()) };
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
         let keys = action.writes.iter().map(|write| xxh3_64(write.key.as_bytes()));
         writes.action_writes.extend(keys.map(|key_hash| (key_hash, request_id.clone())));
         truncate_front(&mut writes.action_writes, caller.capacity);
+        Ok(())
+    }
+
+    /// Records a put or delete of this transaction's caller.
+    pub(super) fn record_item_write(&self, write: &PreparedWrite, version: Version) -> Result<()> {
+        self.record_basis(&write.key, &write.basis);
+        self.get_caller().name_hash.map_or(Ok(()), |name_hash| self.record_author(name_hash, write, version))
+    }
+
+    /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That
+    /// also holds if this write is rolled back or refused.
+    fn record_basis(&self, key: &str, basis: &Basis) {
+        let (caller, head) = (self.get_caller(), self.state.head);
+        if !caller.table.lock().keys.contains_key(&xxh3_64(key.as_bytes())) {
+            let cursor = if basis.read_position == head.position { head } else { Cursor::default() };
+            caller.record_versions(key, cursor, &basis.supersedes);
+        }
     }
 
     /// Attributes `version` to this transaction's caller, which learns of it at the commit.
@@ -209,6 +268,11 @@ impl StoreTransaction<'_> {
         {
             return Ok(true);
         }
+        if let Some(name_hash) = caller.name_hash
+            && self.is_author(name_hash, key, version)?
+        {
+            return Ok(true);
+        }
         let key_hash = xxh3_64(key.as_bytes());
         let request_ids: Vec<Arc<str>> = {
             let writes = caller.writes.lock();
@@ -229,15 +293,29 @@ impl StoreTransaction<'_> {
         self.caller.as_deref().unwrap_or(&self.store.caller)
     }
 
-    /// Returns the basis of a write to `item` that names no read, if the caller's last read of it is remembered.
+    /// Returns the basis of a write to `item` that names no read, unless the caller has neither read nor written it.
     pub(super) fn find_remembered_basis(&mut self, item: &Item) -> Result<Option<Basis>> {
-        let Some(mut token) = self.get_caller().table.lock().find_read(&item.key) else { return Ok(None) };
-        token.point.origin = Some(self.get_household().into());
-        let mut basis = match token.get_basis(self, item) {
-            // A restored cloud has lost what the caller read.
-            Err(homestate_core::Error::InvalidInput(_)) => Basis { supersedes: Vec::new(), read_position: 0 },
-            basis => basis?,
-        };
+        let table = self.get_caller().table.lock();
+        let (mut tokens, evicted_cursor) = (table.find_reads(&item.key), table.evicted.get_cursor());
+        drop(table);
+        if tokens.iter().all(Option::is_none) {
+            let Some(cursor) = evicted_cursor else { return Ok(None) };
+            // The caller may never have read the key, so this resolves no conflict.
+            let cursor = if item.is_conflict() { Cursor::default() } else { cursor };
+            tokens[0] = Some(build_token(Selector::Prefix(String::new()), cursor));
+        }
+        let mut basis = Basis::default();
+        for mut token in tokens.into_iter().flatten() {
+            token.point.origin = Some(self.get_household().into());
+            let seen = match token.get_basis(self, item) {
+                // A restored cloud has lost what the caller read.
+                Err(homestate_core::Error::InvalidInput(_)) => continue,
+                seen => seen?,
+            };
+            basis.supersedes.retain(|version| !seen.supersedes.contains(version));
+            basis.supersedes.extend(seen.supersedes);
+            basis.read_position = basis.read_position.max(seen.read_position);
+        }
         if item.versions.iter().any(|live| !basis.supersedes.contains(&live.version)) {
             let (device, mut known) = (self.store.get_principal().device, Vec::new());
             for live in self.get_item(&item.key)?.versions {

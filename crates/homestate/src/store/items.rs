@@ -23,7 +23,7 @@ pub struct Write {
     /// `None` for a delete.
     pub value: Option<Bytes>,
     /// The write supersedes exactly what this read saw. Without it, the write supersedes what its caller
-    /// last read or, if that is not known, the item's only version or, in a conflict, only this device's own.
+    /// last read or wrote. If it has done neither, that is the only version or, in a conflict, this device's own.
     pub replaces: Option<ReadToken>,
 }
 
@@ -144,7 +144,8 @@ impl StoreTransaction<'_> {
         let principal = self.store.get_principal();
         contract::check_write_permission(self, principal, std::slice::from_ref(&write))?;
         self.check_quota(std::slice::from_ref(&write))?;
-        self.add_local_write(&write)
+        let version = self.add_local_write(&write)?;
+        self.record_item_write(&write, version).map(|()| version)
     }
 
     /// Determines what `write` supersedes, without saving it.

@@ -69,17 +69,51 @@ fn a_delete_and_the_write_of_an_action_keep_it_too() {
 }
 
 #[test]
-fn a_key_that_was_not_read_or_is_forgotten_is_overwritten() {
+fn a_key_that_was_not_read_is_overwritten() {
     let mut network = create_network();
     let read_first_page =
         |store: &Store| drop(store.list_page("seat/", &PageRequest { after_key: None, limit: Some(1) }));
     run_race(&mut network, "seat/b", read_first_page, |store| _ = store.put("seat/b", "laptop").unwrap());
     assert_values_everywhere(&network, "seat/b", &["laptop"]);
+}
 
-    reopen_laptop(&mut network, 8);
-    let read_many = |store: &Store| "abcdefghijk".chars().for_each(|name| drop(store.get(&format!("seat/{name}"))));
-    run_race(&mut network, "seat/a", read_many, |store| _ = store.put("seat/a", "laptop").unwrap());
-    assert_values_everywhere(&network, "seat/a", &["laptop"]);
+#[test]
+fn a_write_that_arrives_after_a_forgotten_read_is_kept() {
+    let reads: [fn(&Store, &str); 2] = [|store, key| drop(store.get(key)), |store, prefix| drop(store.list(prefix))];
+    for (read, evict) in reads.into_iter().flat_map(|read| reads.map(|evict| (read, evict))) {
+        let mut network = create_network();
+        reopen_laptop(&mut network, 8);
+        let read_many = |store: &Store| {
+            ["seat/a", "seat/b"].iter().for_each(|key| read(store, key));
+            (0..300).for_each(|index| evict(store, &format!("other/{index}")));
+        };
+        let put_both =
+            |store: &Store| ["seat/a", "seat/b"].iter().for_each(|key| _ = store.put(key, "laptop").unwrap());
+        run_race(&mut network, "seat/a", read_many, put_both);
+        assert_values_everywhere(&network, "seat/a", &["laptop", "phone"]);
+        assert_values_everywhere(&network, "seat/b", &["laptop"]);
+    }
+}
+
+#[test]
+fn a_write_that_arrives_after_any_kind_of_own_write_is_kept() {
+    let writes: [fn(&Store); 4] = [
+        |store| _ = store.put("seat/a", "first").unwrap(),
+        |store| _ = store.delete("seat/a").unwrap(),
+        |store| _ = store.import(&br#"{"key": "seat/a", "value": "first"}"#[..]).unwrap(),
+        |store| {
+            let writes = vec![ActionWrite { key: "seat/a".into(), value: Some("first".into()) }];
+            store.submit_action(Action { writes, ..Action::new("trip", "book") }).unwrap();
+        },
+    ];
+    for write in writes {
+        let mut network = create_network();
+        write(&network.stores[LAPTOP]);
+        network.sync_all();
+        network.stores[PHONE].get("seat/a").unwrap();
+        run_race(&mut network, "seat/a", |_| {}, |store| _ = store.put("seat/a", "laptop").unwrap());
+        assert_values_everywhere(&network, "seat/a", &["laptop", "phone"]);
+    }
 }
 
 #[test]

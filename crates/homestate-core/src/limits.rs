@@ -14,6 +14,8 @@ pub const MAX_NAME_BYTES: usize = 256;
 pub const MAX_PAGE_VALUE_BYTES: usize = 4 << 20;
 /// Bounds the decompressed values of one batch: one full transaction after a full batch.
 pub const MAX_BATCH_VALUE_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+/// Bounds an action's reads, writes and payload together. The gate stores them in one batch, with its own indexes.
+pub const MAX_ACTION_BYTES: usize = MAX_BATCH_VALUE_BYTES - MAX_VALUE_BYTES;
 /// Bounds one encoded [`crate::wire::Message`].
 pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_TRANSACTION_BYTES;
 

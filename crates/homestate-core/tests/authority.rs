@@ -1,5 +1,7 @@
 //! The authority's handling of sessions, driven message by message over an in-memory log.
 
+mod size_limits;
+
 use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Principal, Result, Role, Version,
     authority::{Authority, Round, SessionId},
@@ -119,6 +121,7 @@ impl Cloud {
         messages.into_iter().for_each(|message| self.authority.receive(session, message));
         while let Some(round) = self.authority.prepare_round(&mut self.log, 0).unwrap() {
             if let Round::Append(append) = round {
+                size_limits::assert_within_limits(&append);
                 assert!(self.log.apply(&append).unwrap());
             }
             self.authority.finish_round(&mut self.log).unwrap();

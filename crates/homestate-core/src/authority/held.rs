@@ -31,6 +31,8 @@ pub(super) struct HeldActions {
     is_probe_due: bool,
     /// An action may be due although the next round changes nothing.
     needs_evaluation: bool,
+    /// The last round was full before it reached the due actions, so the next one evaluates no message.
+    pub needs_own_round: bool,
     deadline_ms: Option<i64>,
 }
 
@@ -45,6 +47,7 @@ impl HeldActions {
             has_stored_recall: false,
             is_probe_due: false,
             needs_evaluation: !is_index_empty,
+            needs_own_round: false,
             deadline_ms: None,
         })
     }
@@ -71,6 +74,16 @@ impl HeldActions {
 }
 
 impl Evaluator<'_> {
+    /// Gives the deferred requests their records if `request` finds an action only by its record. All have one
+    /// afterwards, unless the round is full.
+    pub fn log_deferred_requests_before(&mut self, request: &contract::Request) -> Result<()> {
+        if let contract::Request::Cancel { .. } | contract::Request::GetStatus { .. } = request {
+            self.household.held.deferred.iter_mut().for_each(|(_, _, request)| request.end_deferral());
+            self.resume_deferred_requests()?;
+        }
+        Ok(())
+    }
+
     /// Returns `None` if [`Self::resume_held_actions`] answers the request later.
     pub fn evaluate_contract_request(
         &mut self,
@@ -78,11 +91,6 @@ impl Evaluator<'_> {
         id: u64,
         request: contract::Request,
     ) -> Result<Option<Response>> {
-        if let contract::Request::Cancel { .. } | contract::Request::GetStatus { .. } = request {
-            // These find an action only by its record.
-            self.household.held.deferred.iter_mut().for_each(|(_, _, request)| request.end_deferral());
-            self.resume_deferred_requests()?;
-        }
         if let contract::Request::SetPolicy(_) = request {
             self.household.marker_rules.policy.take();
         }
@@ -112,8 +120,13 @@ impl Evaluator<'_> {
         let is_relevant = has_holds || write_count > self.decision_write_count;
         let is_due = is_timer_due || held.needs_evaluation || (is_relevant && self.overlay.has_system_writes());
         if is_due && !self.household.is_reupload_running {
+            let was_full = !self.overlay.has_room();
             self.resume_deferred_requests()?;
             self.resume_stored_actions(sessions)?;
+            let held = &mut self.household.held;
+            if !self.overlay.has_room() && (!held.is_index_empty || !held.deferred.is_empty()) {
+                (held.deadline_ms, held.needs_own_round) = (Some(self.overlay.now_ms), was_full);
+            }
             if std::mem::take(&mut self.household.held.is_probe_due) {
                 sessions.iter_mut().for_each(|session| session.start_probe());
             }
@@ -134,6 +147,10 @@ impl Evaluator<'_> {
         for (session, id, request) in std::mem::take(&mut self.household.held.deferred) {
             let principal = request.get_principal().clone();
             if self.household.marker_rules.removed_devices.contains(&principal.device) {
+                continue;
+            }
+            if !self.overlay.has_room() {
+                self.household.held.deferred.push((session, id, request));
                 continue;
             }
             let result =
@@ -163,7 +180,7 @@ impl Evaluator<'_> {
                 };
                 if !is_overdue && !self.connected_devices.contains(&id.device) && sessions.iter().any(is_uploading) {
                     is_backlog_awaited = true;
-                } else if resumed_count < MAX_RESUMED_PER_ROUND {
+                } else if resumed_count < MAX_RESUMED_PER_ROUND && self.overlay.has_room() {
                     let previous_count = self.overlay.get_write_count();
                     let submitter = Principal { device: id.device, ..operator.clone() };
                     match self.run_step(&submitter, |context| contract::resume_action(context, &id)) {

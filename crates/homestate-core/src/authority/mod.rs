@@ -22,6 +22,7 @@ mod hello;
 mod ingest;
 mod item_cache;
 mod maintenance;
+mod markers;
 mod overlay;
 mod partial_uploads;
 mod probe;
@@ -77,6 +78,8 @@ struct Household {
     marker_rules: MarkerRules,
     repair_horizon: Position,
     is_reupload_running: bool,
+    /// For the next batch of the reupload.
+    copied_versions: markers::CopiedVersions,
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
     held: HeldActions,
@@ -105,6 +108,7 @@ impl Household {
             },
             repair_horizon: system::get_repair_horizon(view)?,
             is_reupload_running: is_reupload_running(view)?,
+            copied_versions: Default::default(),
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
             aging: Aging::default(),
@@ -292,8 +296,9 @@ impl Authority {
         sessions.sort_by_cached_key(|session| session.inbox.iter().map(Message::get_bulk_bytes).sum::<usize>());
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;
         let mut has_device_input = false;
-        for session in sessions.iter_mut().filter(|session| !session.inbox.is_empty() && !session.is_withheld(progress))
-        {
+        let takes_input = !std::mem::take(&mut evaluator.household.held.needs_own_round);
+        let has_input = |session: &Session| takes_input && !session.inbox.is_empty() && !session.is_withheld(progress);
+        for session in sessions.iter_mut().filter(|session| has_input(session)) {
             evaluator.evaluate_inbox(session)?;
             match session.principal.device {
                 DeviceId::CLOUD => evaluator.household.watches.is_current = false,
@@ -326,7 +331,11 @@ impl Authority {
         (self.growth, self.item_cache) = (growth, overlay.take_item_cache()?);
         let (expected_head, append) = (overlay.get_knowledge()?.cursor, overlay.finish());
         // A `Welcome` states only committed facts, which hold even if this leader has been deposed.
-        if append.is_none() && has_only_hellos && self.sessions.values().all(|session| session.has_at_most_welcome()) {
+        if append.is_none()
+            && has_only_hellos
+            && takes_input
+            && self.sessions.values().all(|session| session.has_at_most_welcome())
+        {
             self.sessions.values_mut().for_each(|session| session.confirm_replies());
             return Ok(None);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     growth::{count_raw_bytes, count_write_bytes},
@@ -23,6 +23,11 @@ use crate::{
 
 /// The authority's writes are split into batches at the first transaction boundary after this.
 const MAX_BATCH_RAW_BYTES: usize = 256 << 10;
+/// A round takes no further request, upload, held action or marker once it has this size. The largest such step, a
+/// relayed transaction of 12 MiB with a marker for each value, then still fits a Raft entry of 32 MiB.
+const MAX_ROUND_BYTES: u64 = 4 << 20;
+/// A larger transaction omits the values of the system writes that it supersedes itself.
+const MAX_UNELIDED_TRANSACTION_BYTES: u64 = 256 << 10;
 
 /// A write of the authority that is not in a record yet.
 struct PendingWrite {
@@ -66,6 +71,8 @@ pub(super) struct Overlay<'a> {
     /// The position of the last record's last write. `writes` follow it.
     record_head: Position,
     writes: Vec<PendingWrite>,
+    /// The size of the uploaded batches as they are encoded, and of the authority's writes before compression.
+    round_bytes: u64,
     sequences: FxHashMap<ActorId, u64>,
     /// The device to which user writes are attributed.
     device: DeviceId,
@@ -86,6 +93,7 @@ impl<'a> Overlay<'a> {
             records: Vec::with_capacity(1),
             record_head: committed_head.position,
             writes: Vec::new(),
+            round_bytes: 0,
             sequences: FxHashMap::default(),
             device: DeviceId::CLOUD,
         })
@@ -114,6 +122,15 @@ impl<'a> Overlay<'a> {
 
     pub fn get_write_count(&self) -> u64 {
         self.get_head_position() - self.committed_head.position
+    }
+
+    /// Reports whether the round may take a further step whose size depends on a user's input.
+    pub fn has_room(&self) -> bool {
+        self.count_free_bytes() > 0
+    }
+
+    pub fn count_free_bytes(&self) -> u64 {
+        MAX_ROUND_BYTES.saturating_sub(self.round_bytes)
     }
 
     /// Calls `visit` for the writes of this round that match `selectors`.
@@ -145,7 +162,7 @@ impl<'a> Overlay<'a> {
 
     /// Runs `step` as one transaction on behalf of `device`. An error discards its writes.
     pub fn run_transaction<T>(&mut self, device: DeviceId, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let write_count = self.writes.len();
+        let (write_count, round_bytes) = (self.writes.len(), self.round_bytes);
         self.device = device;
         let result = step(self);
         if result.is_err() {
@@ -153,9 +170,25 @@ impl<'a> Overlay<'a> {
             for write in self.writes.drain(write_count..).rev() {
                 self.sequences.insert(write.version.actor, write.version.sequence - 1);
             }
+            self.round_bytes = round_bytes;
+        } else if self.round_bytes - round_bytes > MAX_UNELIDED_TRANSACTION_BYTES {
+            self.elide_system_values(write_count);
         }
         self.writes.last_mut().into_iter().for_each(|write| write.ends_transaction = true);
         result
+    }
+
+    /// Drops the value of each system put from `first_index` on that a later one supersedes. A transaction that ends many
+    /// actions rewrites an index or a ledger for each, so its size would be quadratic in their number.
+    fn elide_system_values(&mut self, first_index: usize) {
+        let mut superseded = FxHashSet::default();
+        for write in self.writes.iter_mut().skip(first_index).rev().filter(|write| is_system_key(&write.key)) {
+            if write.operation == Operation::Put && superseded.contains(&write.version) {
+                write.operation = Operation::Retire;
+                self.round_bytes -= std::mem::take(&mut write.value).len() as u64;
+            }
+            superseded.extend(write.basis.supersedes.iter().copied());
+        }
     }
 
     /// Adds a write that supersedes `version` of `key` and is not live itself.
@@ -201,6 +234,7 @@ impl<'a> Overlay<'a> {
             }
         }
         self.sequences.extend(batch.versions.iter_last_versions().map(|version| (version.actor, version.sequence)));
+        self.round_bytes += batch.get_encoded_bytes() as u64;
         self.push_record(batch);
     }
 
@@ -231,6 +265,7 @@ impl<'a> Overlay<'a> {
         self.sequences.insert(actor, version.sequence);
         let write = PendingWrite { version, device, operation, key, value, basis, ends_transaction: false };
         self.item_cache.apply_write(&write.get_header(self.now_ms), self.get_head_position() + 1, &write.value)?;
+        self.round_bytes += count_write_bytes(&write.key, write.value.len());
         self.writes.push(write);
         Ok(version)
     }

@@ -148,7 +148,8 @@ impl PartialUploads {
         self.unstored.values().any(|unstored| unstored.due_at_ms.is_none())
     }
 
-    /// Stores the parts that are due and fit the quota, and discards the uploads of `removed_devices` and the expired ones.
+    /// Stores the parts that are due and fit the round and the quota, and discards the uploads of `removed_devices` and
+    /// the expired ones.
     pub fn update_items(
         &mut self,
         overlay: &mut Overlay<'_>,
@@ -156,8 +157,9 @@ impl PartialUploads {
         removed_devices: &[DeviceId],
     ) -> Result<()> {
         let now_ms = overlay.now_ms;
-        let due: Vec<_> = self.unstored.extract_if(.., |_, unstored| unstored.due_at_ms <= Some(now_ms)).collect();
-        for (slot, UnstoredPart { part, .. }) in due {
+        while overlay.has_room() {
+            let due = self.unstored.extract_if(.., |_, unstored| unstored.due_at_ms <= Some(now_ms)).next();
+            let Some((slot, UnstoredPart { part, .. })) = due else { break };
             if !growth.has_room(overlay, part.bytes.len() as u64, Limit::Upload)? {
                 continue;
             }

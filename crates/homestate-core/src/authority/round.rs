@@ -65,12 +65,7 @@ impl<'a> Evaluator<'a> {
     /// failure is an error; any other failure closes the session.
     pub fn evaluate_inbox(&mut self, session: &mut Session) -> Result<()> {
         let (mut has_seen_request, mut read_bytes) = (false, 0);
-        while let Some(message) = session.inbox.pop_front_if(|message| match message {
-            _ if self.household.is_reupload_running => false,
-            _ if message.get_request().is_some() => read_bytes < MAX_SESSION_READ_BYTES,
-            Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
-            _ => true,
-        }) {
+        while let Some(message) = self.take_message(session, read_bytes)? {
             if self.household.marker_rules.removed_devices.contains(&session.principal.device) {
                 break;
             }
@@ -93,6 +88,22 @@ impl<'a> Evaluator<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the session's next message if the round has room for it. The round has unpacked `read_bytes` of its reads.
+    fn take_message(&mut self, session: &mut Session, read_bytes: usize) -> Result<Option<Message>> {
+        if self.household.is_reupload_running {
+            return Ok(None);
+        }
+        if let Some((Request::Contract(request), _)) = session.inbox.front().and_then(Message::get_request) {
+            self.log_deferred_requests_before(request)?;
+        }
+        Ok(session.inbox.pop_front_if(|message| match message {
+            _ if !self.overlay.has_room() => false,
+            _ if message.get_request().is_some() => read_bytes < MAX_SESSION_READ_BYTES,
+            Message::Writes(_) | Message::Packed(_) => self.upload_bytes < MAX_ROUND_UPLOAD_BYTES,
+            _ => true,
+        }))
     }
 
     pub fn handle_event(&mut self, principal: &Principal, event: contract::Event) -> Result<()> {
@@ -202,7 +213,12 @@ impl<'a> Evaluator<'a> {
         }
         check_sequences(&mut self.overlay, &batch)?;
         session.record_upload(&batch);
-        let system_keys = ingest::ingest_batch(&mut self.overlay, &self.household.marker_rules, batch)?;
+        let (rules, copied_versions) = (&self.household.marker_rules, &mut session.copied_versions);
+        let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, rules, batch.clone(), copied_versions)? else {
+            session.inbox.push_front(Message::Writes(Writes { cursor, batch }));
+            session.queue_keepalive();
+            return Ok(());
+        };
         if system_keys.is_empty() {
             return Ok(());
         }

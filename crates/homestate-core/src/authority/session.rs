@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use super::{
-    Household, SessionId, archive::ArchiveWait, download::Download, overlay::Overlay, probe::Probe,
-    reupload::upload::Upload,
+    Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, overlay::Overlay,
+    probe::Probe, reupload::upload::Upload,
 };
 use crate::{
     Principal, Result,
@@ -49,6 +49,8 @@ pub(super) struct Session {
     pub probe: Probe,
     /// The last message was a preview, so the next whole message is the one that it belongs to.
     pub is_previewed: bool,
+    /// For the upload at the front of `inbox`.
+    pub copied_versions: CopiedVersions,
 }
 
 impl Session {
@@ -70,6 +72,7 @@ impl Session {
             archive_wait: ArchiveWait::default(),
             probe: Probe::default(),
             is_previewed: false,
+            copied_versions: CopiedVersions::default(),
         }
     }
 

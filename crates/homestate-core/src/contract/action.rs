@@ -170,6 +170,7 @@ impl Action {
             payload: self.payload.clone(),
         };
         submission.validate()?;
+        submission.validate_total_size()?;
         Ok(submission)
     }
 }
@@ -215,6 +216,12 @@ impl Submission {
         limits::validate_transaction(self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
         let read_bytes = postcard::serialize_with_flavor(&self.reads, postcard::ser_flavors::Size::default())?;
         validate_size("reads", read_bytes, limits::MAX_TRANSACTION_BYTES)
+    }
+
+    /// The gate answers a failure with a refusal, because a device may have saved the action.
+    pub(super) fn validate_total_size(&self) -> Result<()> {
+        let byte_count = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())?;
+        validate_size("the action with its reads, writes and payload", byte_count, limits::MAX_ACTION_BYTES)
     }
 }
 

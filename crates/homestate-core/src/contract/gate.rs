@@ -181,6 +181,9 @@ fn check_action(
     if is_expired {
         return Ok(CheckResult::Refuse(build_expiry_cause()));
     }
+    if let Err(error) = submission.validate_total_size() {
+        return Ok(CheckResult::Refuse(Cause::new(Reason::Policy, error.to_string())));
+    }
     if let Some(cause) = terms.violation.clone().or_else(|| find_flagged_reads(submission)) {
         return Ok(CheckResult::Refuse(cause));
     }

@@ -125,16 +125,23 @@ impl Evaluator<'_> {
         // Whatever their read positions, the writers saw this log only through the fork.
         let has_purged_since_fork = reupload.fork < reupload.initial_purge_horizon;
         let purge_horizon = if has_purged_since_fork { Position::MAX } else { reupload.initial_purge_horizon };
-        while reupload.appended_batch_count < reupload.batch_count && self.upload_bytes < MAX_ROUND_BYTES {
-            let batch =
-                upload::take_batch(&mut self.overlay, reupload.principal.device, reupload.appended_batch_count)?;
-            reupload.appended_batch_count += 1;
+        while reupload.appended_batch_count < reupload.batch_count
+            && self.upload_bytes < MAX_ROUND_BYTES
+            && self.overlay.has_room()
+        {
+            let (device, index) = (reupload.principal.device, reupload.appended_batch_count);
+            let batch = upload::read_batch(&mut self.overlay, device, index)?;
             self.upload_bytes += batch.get_encoded_bytes();
             let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
             // The batch may hold a later policy.
             self.household.marker_rules.policy.take();
             let rules = ingest::MarkerRules { purge_horizon, removed_devices, ..Default::default() };
-            let system_keys = ingest::ingest_batch(&mut self.overlay, &rules, batch)?;
+            let copied_versions = &mut self.household.copied_versions;
+            let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, &rules, batch, copied_versions)? else {
+                break;
+            };
+            upload::delete_batch(&mut self.overlay, device, index)?;
+            reupload.appended_batch_count += 1;
             if system_keys.is_empty() {
                 continue;
             }

@@ -154,12 +154,12 @@ impl Upload {
     }
 }
 
-/// Removes a batch of the device's upload from the private items, and returns it.
-pub(super) fn take_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<Batch> {
-    let key = build_batch_key(device, index);
-    let batch = require_private(overlay, &key)?;
-    overlay.replace_private_item(&key, None)?;
-    Ok(batch)
+pub(super) fn read_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<Batch> {
+    require_private(overlay, &build_batch_key(device, index))
+}
+
+pub(super) fn delete_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<()> {
+    overlay.replace_private_item(&build_batch_key(device, index), None)
 }
 
 /// Returns the actor table of a finished upload.

@@ -1,0 +1,170 @@
+//! Selects the markers of an uploaded batch.
+//!
+//! A marker of an unauthorized write copies a value that the write supersedes, so a batch of a few deletes may need more
+//! markers than one round holds. The batch then waits while earlier rounds commit them. Until it follows, such an item
+//! has its value twice, and no reader sees the write without its markers. The log itself shows which values are
+//! copied, so another session or leader continues.
+
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{growth::count_write_bytes, overlay::Overlay};
+use crate::{
+    DeviceId, Error, Result, Version,
+    batch::{Batch, BatchBuilder, Operation},
+    item::LiveVersion,
+    view::ItemView,
+};
+
+/// The versions that have a marker for the batch that is waiting. It only spares later rounds their lookups.
+pub(super) type CopiedVersions = FxHashSet<Version>;
+
+/// A write that may need a marker.
+pub(super) struct Candidate {
+    pub version: Version,
+    pub key: String,
+    pub supersedes: Vec<Version>,
+    pub operation: Operation,
+    /// Its device was removed, or the policy does not let it write the key.
+    pub is_unauthorized: bool,
+    /// The index in the batch of the first write of its transaction.
+    pub transaction_index: usize,
+}
+
+/// A marker that precedes the write at `index` of a batch.
+struct Marker<'a> {
+    index: usize,
+    key: &'a str,
+    value: Option<Bytes>,
+}
+
+/// Appends `batch` with the markers of its `candidates`. Returns `false` if the round has room only for markers.
+pub(super) fn append_with_markers(
+    overlay: &mut Overlay<'_>,
+    batch: Batch,
+    candidates: &[Candidate],
+    copied_versions: &mut CopiedVersions,
+) -> Result<bool> {
+    // The items are read first, because a read costs more with each write of the round.
+    let (mut markers, is_complete) = copy_logged_values(overlay, &batch, candidates, copied_versions)?;
+    if is_complete {
+        let batch_values = find_overwritten_values(&batch, candidates)?;
+        markers.extend(select_markers(overlay, candidates, &batch_values, std::mem::take(copied_versions))?);
+        markers.sort_by_key(|marker| marker.index);
+    }
+    let add_marker = |overlay: &mut Overlay<'_>, Marker { key, value, .. }: Marker<'_>| {
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), value))
+    };
+    if markers.iter().all(|marker| marker.index == 0) {
+        markers.into_iter().try_for_each(|marker| add_marker(overlay, marker))?;
+        if is_complete {
+            overlay.append_batch(batch);
+        }
+        return Ok(is_complete);
+    }
+    let (mut markers, mut builder) = (markers.into_iter().peekable(), BatchBuilder::default());
+    batch.visit_writes(|entry, value| {
+        while let Some(marker) = markers.next_if(|marker| marker.index == entry.index) {
+            if !builder.is_empty() {
+                overlay.append_batch(std::mem::take(&mut builder).finish());
+            }
+            add_marker(overlay, marker)?;
+        }
+        builder.push(&entry.header, value);
+        Ok::<_, Error>(())
+    })?;
+    overlay.append_batch(builder.finish());
+    Ok(true)
+}
+
+/// Returns a marker for each value of the log that an unauthorized write supersedes, as far as the round has room, and
+/// whether all then have one.
+fn copy_logged_values<'a>(
+    overlay: &mut Overlay<'_>,
+    batch: &Batch,
+    candidates: &'a [Candidate],
+    copied_versions: &mut CopiedVersions,
+) -> Result<(Vec<Marker<'a>>, bool)> {
+    let (mut markers, mut free_bytes) = (Vec::new(), overlay.count_free_bytes());
+    let mut unauthorized = candidates.iter().filter(|candidate| candidate.is_unauthorized).peekable();
+    if unauthorized.peek().is_none() {
+        return Ok((markers, true));
+    }
+    let batch_supersedes: FxHashSet<_> = batch.iter_entries().flat_map(|entry| entry.header.supersedes).collect();
+    for Candidate { key, supersedes, .. } in unauthorized {
+        if supersedes.iter().all(|version| copied_versions.contains(version)) {
+            continue;
+        }
+        let versions = overlay.get_item(key)?.versions;
+        for original in versions.iter().filter(|live| live.value.is_some() && supersedes.contains(&live.version)) {
+            let is_earlier_copy = |live: &LiveVersion| {
+                live.device == DeviceId::CLOUD
+                    && live.position > original.position
+                    && !batch_supersedes.contains(&live.version)
+                    && live.value == original.value
+            };
+            if !copied_versions.contains(&original.version) && !versions.iter().any(is_earlier_copy) {
+                if free_bytes == 0 {
+                    return Ok((markers, false));
+                }
+                let value = original.value.clone();
+                free_bytes = free_bytes.saturating_sub(count_write_bytes(key, value.as_ref().map_or(0, Bytes::len)));
+                markers.push(Marker { index: 0, key, value });
+            }
+            copied_versions.insert(original.version);
+        }
+    }
+    Ok((markers, true))
+}
+
+/// Returns the authorized puts of `batch` that one of its unauthorized writes supersedes.
+fn find_overwritten_values(batch: &Batch, candidates: &[Candidate]) -> Result<FxHashMap<Version, Bytes>> {
+    let unauthorized = || candidates.iter().filter(|candidate| candidate.is_unauthorized);
+    let mut versions: FxHashSet<_> = unauthorized().flat_map(|candidate| &candidate.supersedes).collect();
+    unauthorized().for_each(|candidate| _ = versions.remove(&candidate.version));
+    let mut values = FxHashMap::default();
+    if !versions.is_empty() {
+        batch.visit_writes(|entry, value| {
+            if entry.header.operation == Operation::Put && versions.contains(&entry.header.version) {
+                values.insert(entry.header.version, Bytes::copy_from_slice(value));
+            }
+            Ok::<_, Error>(())
+        })?;
+    }
+    Ok(values)
+}
+
+/// Returns the markers that copy `batch_values` or have no value. Together they are about as large as the batch at most.
+fn select_markers<'a>(
+    overlay: &mut Overlay<'_>,
+    candidates: &'a [Candidate],
+    batch_values: &FxHashMap<Version, Bytes>,
+    mut copied_versions: CopiedVersions,
+) -> Result<Vec<Marker<'a>>> {
+    let (mut settled_keys, mut markers) = (FxHashSet::default(), Vec::new());
+    for Candidate { key, supersedes, operation, is_unauthorized, transaction_index, .. } in candidates {
+        // Every value that an unauthorized write supersedes stays beside it.
+        for version in supersedes.iter().filter(|_| *is_unauthorized) {
+            if let Some(value) = batch_values.get(version).filter(|_| copied_versions.insert(*version)) {
+                // At the start of the batch, the copy would be visible before the dependencies of its original.
+                markers.push(Marker { index: *transaction_index, key, value: Some(value.clone()) });
+            }
+        }
+        if settled_keys.contains(&(key, is_unauthorized)) {
+            continue;
+        }
+        let supersedes_value = match is_unauthorized {
+            true => supersedes.iter().any(|version| copied_versions.contains(version)),
+            false => !overlay.find_superseded_values(key, supersedes)?.is_empty(),
+        };
+        if !supersedes_value {
+            if *operation != Operation::Put {
+                continue;
+            }
+            // The put may bring back an item whose tombstone was purged.
+            markers.push(Marker { index: 0, key, value: None });
+        }
+        settled_keys.insert((key, is_unauthorized));
+    }
+    Ok(markers)
+}

@@ -43,8 +43,8 @@ pub trait LogSource: ItemView {
     fn get_compaction_horizon(&mut self) -> Result<Position>;
 
     /// Returns the next records that have a position greater than `after`, in order, stopping at
-    /// the first transaction boundary after `max_bytes`. The first record may start at or before
-    /// `after`. The result is empty only if no held write follows `after`.
+    /// the first transaction boundary after `max_bytes`, or anywhere below the compaction horizon. The first record may
+    /// start at or before `after`. The result is empty only if no held write follows `after`.
     fn read_records(&mut self, after: Position, max_bytes: usize) -> Result<Vec<Record>>;
 
     /// Calls `visit`, in causal order, with the key of each put or delete under `prefix` that `seen` does not cover.
@@ -152,7 +152,7 @@ pub trait HouseholdLog: LogSource {
 pub trait Replica: LogSource {
     /// Returns the next writes without a position that `excluded` does not cover, in the order of
     /// their arrival here, superseded ones included, stopping at the first transaction boundary
-    /// after `max_raw_bytes`.
+    /// after `max_raw_bytes`. A reupload may stop within a transaction.
     fn read_unpositioned(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> Result<Option<Batch>>;
 
     /// Applies writes that have no position. This replica has their dependencies, unless an actor's sequences do not

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     EpochId, Error, Position, Result, Version,
-    batch::{Batch, Entry, Operation, VersionColumn, find_entries, varint},
+    batch::{Batch, BatchBuilder, Entry, Operation, VersionColumn, find_entries, varint},
     item::LiveVersion,
+    limits::MAX_BATCH_VALUE_BYTES,
     token::SelectorSet,
 };
 
@@ -69,7 +70,8 @@ impl Positions {
     }
 }
 
-/// A non-empty batch in the log.
+/// A non-empty batch in the log. Its methods accept any size, so a receiver first calls
+/// [`crate::batch::ValueColumn::validate_length`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     pub positions: Positions,
@@ -81,14 +83,40 @@ impl Record {
         self.positions.iter().zip(self.batch.iter_entries())
     }
 
+    /// Reports whether the record must be sent in parts. A stored transaction has no size limit.
+    pub fn is_oversized(&self) -> bool {
+        self.batch.keys.get_encoded_bytes() + self.batch.values.get_raw_length() as usize > MAX_BATCH_VALUE_BYTES
+    }
+
     /// As [`Batch::visit_writes`], with each write's position.
     pub fn visit_writes<E: From<Error>>(
         &self,
+        visit: impl FnMut(Position, Entry<'_>, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.visit_selected_writes(|_, _| true, visit)
+    }
+
+    /// As [`Self::visit_writes`], for the writes that `is_selected` accepts. Values above the limit of a batch are
+    /// decompressed one frame at a time, and only where a write is selected.
+    pub fn visit_selected_writes<E: From<Error>>(
+        &self,
+        mut is_selected: impl FnMut(Position, &Entry<'_>) -> bool,
         mut visit: impl FnMut(Position, Entry<'_>, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.positions.validate(self.batch.get_write_count())?;
+        if self.batch.values.validate_length().is_err() {
+            let mut read_value = self.batch.values.build_stored_reader();
+            for (position, entry) in self.iter_entries().filter(|(position, entry)| is_selected(*position, entry)) {
+                let value = read_value(entry.value_range.clone())?;
+                visit(position, entry, &value)?;
+            }
+            return Ok(());
+        }
         let mut positions = self.positions.iter();
-        self.batch.visit_writes(|entry, value| visit(positions.next().unwrap_or(self.positions.last), entry, value))
+        self.batch.visit_writes(|entry, value| {
+            let position = positions.next().unwrap_or(self.positions.last);
+            if is_selected(position, &entry) { visit(position, entry, value) } else { Ok(()) }
+        })
     }
 
     /// Applies this record's writes to `key` to the live versions of that key. The values are
@@ -102,17 +130,13 @@ impl Record {
         if !self.batch.keys.may_contain(key) {
             return Ok(());
         }
-        let mut values = None;
+        let mut read_value = None;
         for entry in find_entries(&self.batch.versions, &self.batch.keys, |other| other == key.as_bytes()) {
             entry.header.apply_to(versions, self.positions.get_position(entry.index), || {
                 if let Some(value) = known_values.get(&entry.header.version) {
                     return Ok(value.clone());
                 }
-                let values: &Bytes = match &values {
-                    Some(values) => values,
-                    None => values.insert(self.batch.values.decompress()?),
-                };
-                Ok(values.slice(entry.value_range.clone()))
+                read_value.get_or_insert_with(|| self.batch.values.build_stored_reader())(entry.value_range.clone())
             })?;
         }
         Ok(())
@@ -129,14 +153,14 @@ impl Record {
     }
 
     /// Returns a record of the writes that `is_retained` selects, or `None` if there is none.
-    pub fn filter(&self, mut is_retained: impl FnMut(Position, &Entry<'_>) -> bool) -> Result<Option<Self>> {
-        let (mut positions, mut retained_positions) = (self.positions.iter(), Vec::new());
-        let batch = self.batch.filter(|entry| {
-            let position = positions.next().filter(|position| is_retained(*position, entry));
-            retained_positions.extend(position);
-            position.is_some()
+    pub fn filter(&self, is_retained: impl FnMut(Position, &Entry<'_>) -> bool) -> Result<Option<Self>> {
+        let (mut builder, mut positions) = (BatchBuilder::default(), Vec::new());
+        self.visit_selected_writes(is_retained, |position, entry, value| {
+            builder.push(&entry.header, value);
+            positions.push(position);
+            Ok::<_, Error>(())
         })?;
-        Ok(Positions::from_sorted(&retained_positions).zip(batch).map(|(positions, batch)| Self { positions, batch }))
+        Ok(Positions::from_sorted(&positions).map(|positions| Self { positions, batch: builder.finish() }))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Encodes writes into a [`Batch`].
 
 use super::{Batch, ValueColumn, WriteHeader, keys::KeyEncoder, versions::VersionEncoder};
+use crate::limits::MAX_BATCH_VALUE_BYTES;
 
 /// A zstd frame ends at the first value boundary after this many bytes, so that a device can read a
 /// value without the rest of a large batch. Against one frame of 256 KiB that costs 1 to 6% of the ratio.
@@ -50,6 +51,16 @@ impl BatchBuilder {
 
     pub fn is_empty(&self) -> bool {
         self.get_write_count() == 0
+    }
+
+    /// As [`Self::finish`], but values that a receiver would refuse to decompress stay uncompressed.
+    pub fn finish_for_transfer(mut self) -> Batch {
+        if self.values.len() <= MAX_BATCH_VALUE_BYTES {
+            return self.finish();
+        }
+        self.end_transaction();
+        let values = ValueColumn::from_uncompressed(self.values);
+        Batch { versions: self.versions.finish(), keys: self.keys.finish(), values }
     }
 
     /// Ends the last transaction and compresses the values.

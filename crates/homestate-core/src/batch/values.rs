@@ -38,6 +38,11 @@ impl ValueColumn {
         Self::compress_frames(values, &[])
     }
 
+    pub(super) fn from_uncompressed(values: Vec<u8>) -> Self {
+        let raw_length = u32::try_from(values.len()).expect("a batch holds less than 4 GiB of values");
+        Self { raw_length, bytes: values.into_boxed_slice().into() }
+    }
+
     /// Starts another frame at each of the increasing offsets `frame_starts`.
     pub(super) fn compress_frames(values: Vec<u8>, frame_starts: &[usize]) -> Self {
         let raw_length = u32::try_from(values.len()).expect("a batch holds less than 4 GiB of values");
@@ -82,6 +87,30 @@ impl ValueColumn {
         }
     }
 
+    /// Fails if a receiver refuses to decompress the column.
+    pub fn validate_length(&self) -> Result<()> {
+        if self.is_compressed() && self.raw_length as usize > MAX_BATCH_VALUE_BYTES {
+            return Err(build_error(&format!("{} bytes of values exceed {MAX_BATCH_VALUE_BYTES}", self.raw_length)));
+        }
+        Ok(())
+    }
+
+    /// Returns a function from a range to its values, which keeps one decompressed frame. Like
+    /// [`Self::with_stored_values`], it accepts any length.
+    pub(crate) fn build_stored_reader(&self) -> impl FnMut(Range<usize>) -> Result<Bytes> {
+        let (select_frame, mut offset, mut values) = (self.build_frame_selector(), 0, Bytes::new());
+        move |range| {
+            if range.start < offset || range.end > offset + values.len() {
+                let (frame_offset, frame) = select_frame(range.clone());
+                (offset, values) = (frame_offset, frame.decompress_stored()?);
+            }
+            if range.end > offset + values.len() {
+                return Err(build_error("a value is truncated"));
+            }
+            Ok(values.slice(range.start - offset..range.end - offset))
+        }
+    }
+
     /// Rebuilds a column from [`Self::get_raw_length`] and [`Self::get_stored_bytes`].
     pub fn from_parts(raw_length: u32, stored_bytes: Bytes) -> Self {
         Self { raw_length, bytes: stored_bytes }
@@ -100,6 +129,10 @@ impl ValueColumn {
     }
 
     pub fn decompress(&self) -> Result<Bytes> {
+        self.validate_length().and_then(|()| self.decompress_stored())
+    }
+
+    fn decompress_stored(&self) -> Result<Bytes> {
         if !self.is_compressed() {
             return Ok(self.bytes.clone());
         }
@@ -110,6 +143,11 @@ impl ValueColumn {
 
     /// Calls `read` with the decompressed values, without allocating.
     pub fn with_decompressed<T>(&self, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
+        self.validate_length().and_then(|()| self.with_stored_values(read))
+    }
+
+    /// As [`Self::with_decompressed`], for a column of any length. It must come from the replica's own log.
+    pub fn with_stored_values<T>(&self, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
         if !self.is_compressed() {
             return Ok(read(&self.bytes));
         }
@@ -127,9 +165,6 @@ impl ValueColumn {
 
     fn decompress_into(&self, values: &mut Vec<u8>) -> Result<()> {
         let raw_length = self.raw_length as usize;
-        if raw_length > MAX_BATCH_VALUE_BYTES {
-            return Err(build_error(&format!("{raw_length} bytes of values exceed {MAX_BATCH_VALUE_BYTES}")));
-        }
         values.clear();
         values.reserve_exact(raw_length);
         let mut decompressor = DECOMPRESSOR.take().unwrap_or_default();

@@ -10,7 +10,7 @@ use roaring::RoaringTreemap;
 
 use crate::{
     DeviceId, Error, Position, Result, Version,
-    batch::BatchBuilder,
+    batch::{BatchBuilder, Entry},
     knowledge::VersionVector,
     record::{Assignment, Positions, Record},
 };
@@ -159,7 +159,8 @@ impl ChunkBuilder {
         };
         let is_strict = selection.live_filter.is_some_and(|filter| filter.is_strict);
         let is_withheld = is_private || (is_strict && needed_count < write_count);
-        let is_forwardable = !is_merged && !is_withheld && record.positions.get_last() <= selection.through;
+        let is_forwardable =
+            !is_merged && !is_withheld && !record.is_oversized() && record.positions.get_last() <= selection.through;
         if is_forwardable && (write_count - needed_count) * MAX_WASTE_DIVISOR <= write_count {
             self.finish_merged_record();
             self.records.push(record);
@@ -172,11 +173,12 @@ impl ChunkBuilder {
             }
         }
         if needed_count > 0 {
-            record.visit_writes(|position, entry, value| {
-                if selection.needs_content(position, (entry.header.version, entry.header.device)) {
-                    self.merged_batch.push(&entry.header, value);
-                    self.merged_positions.push(position);
-                }
+            let is_needed = |position, entry: &Entry<'_>| {
+                selection.needs_content(position, (entry.header.version, entry.header.device))
+            };
+            record.visit_selected_writes(is_needed, |position, entry, value| {
+                self.merged_batch.push(&entry.header, value);
+                self.merged_positions.push(position);
                 Ok::<_, Error>(())
             })?;
             self.merged_batch.end_transaction();
@@ -189,7 +191,8 @@ impl ChunkBuilder {
 
     fn finish_merged_record(&mut self) {
         if let Some(positions) = Positions::from_sorted(&std::mem::take(&mut self.merged_positions)) {
-            self.records.push(Record { positions, batch: std::mem::take(&mut self.merged_batch).finish() });
+            self.records
+                .push(Record { positions, batch: std::mem::take(&mut self.merged_batch).finish_for_transfer() });
         }
     }
 }

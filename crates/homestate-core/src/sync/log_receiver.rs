@@ -122,6 +122,7 @@ fn check_continuation(chunk: &LogChunk, cursor: Cursor) -> Result<()> {
 
 /// The columns of each record are validated as the replica decodes them.
 fn validate_chunk(chunk: &LogChunk) -> Result<()> {
+    chunk.records.iter().try_for_each(|record| record.batch.values.validate_length())?;
     let records = chunk.records.iter().map(|record| (&record.positions, &record.batch.versions));
     let assignments = chunk.assignments.iter().map(|assignment| (&assignment.positions, &assignment.versions));
     for (positions, versions) in records.chain(assignments) {

@@ -25,6 +25,8 @@ const MAX_LOW_BANDWIDTH_CHUNK_BYTES: usize = 64 << 10;
 /// A chunk without superseded writes cannot be resumed once another of its writes is superseded.
 /// So it is this small for a receiver whose last session was interrupted.
 const MAX_VOLATILE_CHUNK_RAW_BYTES: usize = 32 << 10;
+/// The size of the parts in which an oversized record is staged, so that its transactions still appear at once.
+const MAX_PART_RAW_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
 struct Staging {
@@ -228,7 +230,7 @@ impl LogSender {
 
     /// Builds the chunk after `sent_position`. It ends at `end` if that is within the size limit.
     fn build_chunk(
-        &self,
+        &mut self,
         log: &mut (impl LogSource + ?Sized),
         head: Cursor,
         end: Option<Position>,
@@ -248,10 +250,16 @@ impl LogSender {
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());
         let last_position = last_position.min(head.position);
         let through = end.or(has_initial_head.then_some(self.initial_head)).unwrap_or(last_position).min(last_position);
+        let is_oversized = stored_records.iter().any(Record::is_oversized);
+        if is_oversized {
+            self.get_or_start_staging();
+        }
         let live_filter = self.staging.as_ref().and_then(|staging| staging.live_filter.as_ref());
         let mut selection = Selection { after, through, held: &self.held, live_filter, merges_all };
         if self.was_interrupted && live_filter.is_some() && end.is_none() {
             selection.limit_raw_bytes(&stored_records, MAX_VOLATILE_CHUNK_RAW_BYTES);
+        } else if is_oversized {
+            selection.limit_raw_bytes(&stored_records, MAX_PART_RAW_BYTES);
         }
         let (records, assignments) = build_content(stored_records, &selection)?;
         let epochs = log.get_epochs()?;

@@ -10,6 +10,8 @@ use crate::{Position, system::SystemValue, wire::CatchUpEnd};
 
 /// Bounds the storage. A receiver whose entry was dropped starts the message again.
 const MAX_ENTRY_COUNT: usize = 4;
+/// The entries are one item, which must fit a batch.
+const MAX_ENCODED_BYTES: usize = crate::limits::MAX_TRANSACTION_BYTES;
 
 /// Each end with the visible position of its receiver, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,9 +25,31 @@ impl PinnedEnds {
     }
 
     pub(super) fn insert_end(&mut self, visible_position: Position, end: CatchUpEnd) {
-        if self.0.len() >= MAX_ENTRY_COUNT {
+        self.0.push((visible_position, end));
+        while self.0.len() > MAX_ENTRY_COUNT || self.count_encoded_bytes() > MAX_ENCODED_BYTES {
             self.0.remove(0);
         }
-        self.0.push((visible_position, end));
+    }
+
+    fn count_encoded_bytes(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_ends_are_dropped_until_the_rest_fit_a_batch() {
+        let mut pinned = PinnedEnds::default();
+        for (visible_position, byte_count, expected_count) in
+            [(1, 3 << 20, 1), (2, 3 << 20, 2), (3, 3 << 20, 2), (4, 9 << 20, 0)]
+        {
+            let (actors, required_writes, writes, head) = Default::default();
+            let live_positions = vec![0; byte_count].into();
+            pinned.insert_end(visible_position, CatchUpEnd { live_positions, actors, required_writes, writes, head });
+            assert_eq!(pinned.0.len(), expected_count);
+        }
     }
 }

@@ -18,7 +18,6 @@ use crate::{
     Cursor, Result, Version,
     batch::Batch,
     knowledge::VersionVector,
-    limits::MAX_BATCH_VALUE_BYTES,
     log::Replica,
     wire::{Hello, Message, Writes},
 };
@@ -26,6 +25,8 @@ use crate::{
 /// One such batch fills a collapsed window.
 const MIN_BATCH_RAW_BYTES: usize = 20 << 10;
 const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
+/// The last transaction of every upload starts before this many raw bytes, even in the longest [`Run`].
+const MAX_REBUILT_RAW_BYTES: usize = 16 * MAX_BATCH_RAW_BYTES;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
@@ -167,14 +168,15 @@ impl Uploader {
         let batch = loop {
             match replica.read_unpositioned(&self.delivered, max_raw_bytes)? {
                 Some(batch) if batch.get_write_count() >= write_count => break batch,
-                Some(_) if max_raw_bytes < MAX_BATCH_VALUE_BYTES => max_raw_bytes *= 4,
+                Some(_) if max_raw_bytes < MAX_REBUILT_RAW_BYTES => max_raw_bytes *= 4,
                 _ => return Ok(None),
             }
         };
         if !batch.iter_entries().nth(write_count - 1).is_some_and(|entry| entry.header.ends_transaction) {
             return Ok(None);
         }
-        let Some(batch) = batch.filter(|entry| entry.index < write_count)? else { return Ok(None) };
+        let batch = batch.filter(|entry| entry.index < write_count)?;
+        let Some(batch) = batch.filter(|batch| batch.values.validate_length().is_ok()) else { return Ok(None) };
         let is_resumed = |batch: &Batch| {
             let message = Message::Writes(Writes { batch: batch.clone(), cursor: Cursor::default() });
             partial.build_remainder(&message).is_ok_and(|remainder| remainder.is_some())

@@ -158,7 +158,7 @@ impl LogCache {
             while let Some((first, _)) = pairs.peek() {
                 let (offset, frame) = select_frame(first.value_range.clone());
                 let (end, previous_count) = (offset + frame.get_raw_length() as usize, loaded_count);
-                let result = frame.with_decompressed(|values| {
+                let result = frame.with_stored_values(|values| {
                     while let Some((Entry { header, value_range, .. }, stored)) =
                         pairs.next_if(|(entry, _)| entry.value_range.is_empty() || entry.value_range.end <= end)
                     {

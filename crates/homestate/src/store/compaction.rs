@@ -125,7 +125,7 @@ impl StoreTransaction<'_> {
             if live_positions.contains(position) {
                 return builder.store_write(self.connection, position, header, value);
             }
-            builder.skip_write(header);
+            builder.skip_write(self.connection, position, header)?;
             self.state.compaction_horizon = self.state.compaction_horizon.max(position);
             Ok(())
         })

@@ -136,21 +136,24 @@ pub(super) fn scan_headers(
 }
 
 /// Returns the records that end in `(after, head]`, each ending at a transaction boundary, until
-/// their size reaches `max_bytes`.
+/// their size reaches `max_bytes`. Below `compaction_horizon` a record may end with any row: that part
+/// is sent only as a staged catch-up, and its boundaries may be missing.
 pub(super) fn read_transactions(
     connection: &Connection,
     mut after: Position,
     head: Position,
+    compaction_horizon: Position,
     max_bytes: usize,
 ) -> Result<Vec<Record>> {
     let (mut records, mut total_bytes) = (Vec::new(), 0);
     let mut joined = RecordBuilder::default();
     while after < head && (records.is_empty() || total_bytes < max_bytes || !joined.is_empty()) {
-        let Some(stored) = read_next_record(connection, after)? else { break };
+        let Some(mut stored) = read_next_record(connection, after)? else { break };
         after = stored.record.positions.get_last();
         if after > head {
             break;
         }
+        stored.ends_transaction |= after < compaction_horizon;
         total_bytes += stored.record.batch.get_encoded_bytes();
         if stored.ends_transaction && joined.is_empty() {
             records.push(stored.record);
@@ -209,7 +212,7 @@ pub(super) fn read_writes(
             })
         };
         let has_values = entries.iter().any(|entry| !entry.value_range.is_empty());
-        let result = if has_values { batch.values.with_decompressed(visit_entries)? } else { visit_entries(&[]) };
+        let result = if has_values { batch.values.with_stored_values(visit_entries)? } else { visit_entries(&[]) };
         result.filter(|()| entries.len() == count).ok_or_else(build_error)?;
         next_index += count;
     }
@@ -259,16 +262,74 @@ impl RecordBuilder {
         Ok(())
     }
 
-    /// Accounts for a dropped write, which may have ended the transaction of the previous one.
-    pub fn skip_write(&mut self, header: &WriteHeader<'_>) {
-        if header.ends_transaction {
-            self.batch.end_transaction();
-            self.ends_transaction = true;
+    /// Accounts for a dropped write, which may have ended the transaction of the previous one, here or in a stored row.
+    pub fn skip_write(&mut self, connection: &Connection, position: Position, header: &WriteHeader<'_>) -> Result<()> {
+        if !header.ends_transaction || std::mem::replace(&mut self.ends_transaction, true) {
+            return Ok(());
         }
+        self.batch.end_transaction();
+        if self.is_empty() {
+            let mut statement = connection.prepare_cached(
+                "UPDATE records SET ends_transaction = 1 WHERE NOT ends_transaction
+                 AND last_position = (SELECT max(last_position) FROM records WHERE last_position < ?)",
+            )?;
+            statement.execute([position])?;
+        }
+        Ok(())
     }
 
     pub fn flush(&mut self, connection: &Connection) -> Result<()> {
         let ends_transaction = self.ends_transaction;
         self.take_record().map_or(Ok(()), |record| insert_record(connection, &record, ends_transaction))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate_core::{ActorId, DeviceId, Principal, Role, Version, batch::Operation};
+
+    use super::*;
+    use crate::{Options, Store, action::MemoryGuard};
+
+    fn build_header(sequence: u64, ends_transaction: bool) -> WriteHeader<'static> {
+        WriteHeader {
+            version: Version { actor: ActorId(1), sequence },
+            device: DeviceId(1),
+            operation: Operation::Put,
+            key: "key",
+            supersedes: Default::default(),
+            read_position: 0,
+            timestamp_ms: 0,
+            ends_transaction,
+        }
+    }
+
+    /// Stores rows at the positions 1, 3 and 5 that end no transaction, drops the transaction ends at
+    /// `dropped_positions`, and returns where the records end that a sender reads.
+    fn list_record_ends(dropped_positions: &[Position], compaction_horizon: Position) -> Vec<Position> {
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: std::sync::Arc::new(MemoryGuard::default()), ..Options::default() };
+        let records = Store::create_in_memory(principal, &options).unwrap().write_without_maintenance(|transaction| {
+            for position in [1, 3, 5] {
+                let mut builder = RecordBuilder::default();
+                builder.store_write(transaction.connection, position, &build_header(position, false), b"value")?;
+                builder.flush(transaction.connection)?;
+            }
+            for &position in dropped_positions {
+                RecordBuilder::default().skip_write(transaction.connection, position, &build_header(position, true))?;
+            }
+            read_transactions(transaction.connection, 0, 5, compaction_horizon, usize::MAX)
+        });
+        records.unwrap().iter().map(|record| record.positions.get_last()).collect()
+    }
+
+    #[test]
+    fn dropped_write_ends_the_transaction_of_a_row_that_is_not_rewritten() {
+        assert_eq!(list_record_ends(&[4], 0), [3, 5]);
+    }
+
+    #[test]
+    fn rows_below_the_compaction_horizon_are_not_joined() {
+        assert_eq!(list_record_ends(&[], 3), [1, 5]);
     }
 }

@@ -6,6 +6,7 @@ use homestate_core::{
     self as core, Cursor, Position, Version,
     batch::{Batch, BatchBuilder, Entry, Operation},
     knowledge::{EpochHistory, VersionVector},
+    limits::MAX_TRANSACTION_BYTES,
     log::{ActorEntry, LogSource, Replica, Withholding},
     record::Record,
     sync::{PinnedEnds, check_sequences},
@@ -41,7 +42,8 @@ impl LogSource for StoreTransaction<'_> {
     }
 
     fn read_records(&mut self, after: Position, max_bytes: usize) -> core::Result<Vec<Record>> {
-        Ok(records::read_transactions(self.connection, after, self.state.head.position, max_bytes)?)
+        let (head, horizon) = (self.state.head.position, self.get_compaction_horizon()?);
+        Ok(records::read_transactions(self.connection, after, head, horizon, max_bytes)?)
     }
 
     fn scan_unseen_keys(
@@ -96,10 +98,13 @@ impl Replica for StoreTransaction<'_> {
         let mut builder = BatchBuilder::default();
         pending::scan_writes(self.connection, &self.state.unpositioned, excluded, |header, value| {
             builder.push(&header, value);
-            let is_full = header.ends_transaction && builder.get_raw_bytes() >= max_raw_bytes;
+            // A reupload takes effect as a whole, and holds transactions of the log, which have no size limit.
+            let can_end = header.ends_transaction
+                || (self.state.is_reuploading && builder.get_raw_bytes() >= MAX_TRANSACTION_BYTES);
+            let is_full = can_end && builder.get_raw_bytes() >= max_raw_bytes;
             Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        Ok((!builder.is_empty()).then(|| builder.finish()))
+        Ok((!builder.is_empty()).then(|| builder.finish_for_transfer()))
     }
 
     fn apply_unpositioned(&mut self, batch: &Batch) -> core::Result<()> {

@@ -5,6 +5,7 @@ mod damage;
 mod erasure;
 mod manifests;
 mod network;
+mod oversized;
 mod properties;
 mod reference;
 mod restores;

@@ -156,7 +156,7 @@ impl Node {
     ) -> NodeResult<T> {
         self.check_serving(household.shard)?;
         if self.storage.is_deleted(household) {
-            return Err(Error::NotFound(format!("household {household}, which was deleted")).into());
+            return Err(membership::build_deletion_error(household).into());
         }
         let (reply, receiver) = oneshot::channel();
         match self.households.send_command(self, household, Box::new(build_command(reply))) {

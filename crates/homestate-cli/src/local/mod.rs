@@ -134,9 +134,11 @@ impl LocalBackend {
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
-                let status =
-                    block_in_place(|| self.device.report_outcome_as(self.caller.clone(), &request_id, report))?;
-                self.try_sync().await;
+                let (device, caller) = (&self.device, self.caller.clone());
+                let status = match self.is_cloud_disabled {
+                    true => block_in_place(|| device.report_outcome_as(caller, &request_id, report))?,
+                    false => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,
+                };
                 return Ok(status.into());
             }
             Request::RefundAction(RefundAction { request_id, refund_id, amount }) => {

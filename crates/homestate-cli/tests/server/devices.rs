@@ -1,5 +1,7 @@
 //! The device library against a real cluster, over a network that the test can break.
 
+mod contracts;
+
 use std::{
     io,
     sync::{
@@ -18,7 +20,10 @@ use homestate::{
 use homestate_server::test_controls::TestControls;
 use rand::RngCore;
 use tempfile::TempDir;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{mpsc, oneshot},
+};
 
 use crate::fixture::{Cluster, wait_until};
 
@@ -29,6 +34,8 @@ struct Faults {
     is_dropping_downloads: AtomicBool,
     /// If not 0, each connection ends after this many downloaded bytes.
     download_limit_bytes: AtomicU64,
+    /// If present, each downloaded buffer waits for an approval. Dropping that ends the connection.
+    download_approvals: std::sync::Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<()>>>>,
     dial_count: AtomicU64,
     download_bytes: AtomicU64,
 }
@@ -70,6 +77,12 @@ async fn relay_download(
         }
         if byte_count == 0 {
             break;
+        }
+        let approvals = faults.download_approvals.lock().unwrap().clone();
+        if let Some(approvals) = approvals {
+            let (approval, receiver) = oneshot::channel();
+            drop(approvals.send(approval));
+            receiver.await.map_err(io::Error::other)?;
         }
         device.write_all(&buffer[..byte_count]).await?;
         total_bytes += byte_count as u64;

@@ -1,11 +1,10 @@
 //! The checks that a device and the gate both make, each against its own state.
 
 use super::{
-    Cause, Commit, Consistency, KindPolicy, Reason, Submission,
-    policy::{find_policy, get_kind_policy},
+    Cause, Commit, Consistency, KindPolicy, Policy, Reason, Submission, build_removal_cause, policy::find_policy,
 };
 use crate::{
-    Principal, Result, Version,
+    DeviceId, Principal, Result, Version, membership,
     request::Context,
     token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
     view::ItemView,
@@ -24,16 +23,11 @@ pub(super) struct Terms {
 impl Terms {
     pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
         let mut household_policy = find_policy(view)?;
-        // A household with no policy gates every kind.
-        let policy =
-            household_policy.as_mut().map_or(Some(KindPolicy::default()), |policy| policy.take_kind(&submission.kind));
-        let household_policy = household_policy.unwrap_or_default();
-        let Some(policy) = policy else {
-            let kinds: Vec<&String> = household_policy.kinds.keys().take(MAX_LISTED_KINDS).collect();
-            let detail =
-                format!("the policy has no kind {:?} and no \"*\"; its kinds include {kinds:?}", submission.kind);
-            return Ok(Self { policy: KindPolicy::default(), violation: Some(Cause::new(Reason::Policy, detail)) });
+        let policy = match take_kind_policy(&mut household_policy, &submission.kind) {
+            Ok(policy) => policy,
+            Err(cause) => return Ok(Self { policy: KindPolicy::default(), violation: Some(cause) }),
         };
+        let household_policy = household_policy.unwrap_or_default();
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
             .map(|detail| Cause::new(Reason::Policy, detail))
@@ -46,6 +40,15 @@ impl Terms {
         let expiry_s = submission.expires_in_s.or(self.policy.expires_in_s).unwrap_or(DEFAULT_EXPIRY_S);
         i64::try_from(expiry_s).unwrap_or(i64::MAX).saturating_mul(1000)
     }
+}
+
+/// Removes and returns the terms of `kind`, or the refusal of an unlisted kind. With no policy every kind is gated.
+fn take_kind_policy(policy: &mut Option<Policy>, kind: &str) -> Result<KindPolicy, Cause> {
+    let Some(policy) = policy else { return Ok(KindPolicy::default()) };
+    policy.take_kind(kind).ok_or_else(|| {
+        let kinds: Vec<&String> = policy.kinds.keys().take(MAX_LISTED_KINDS).collect();
+        Cause::new(Reason::Policy, format!("the policy has no kind {kind:?} and no \"*\"; its kinds include {kinds:?}"))
+    })
 }
 
 /// Checks the policy, the reads and the grant against `view`, without side effects.
@@ -112,6 +115,7 @@ pub(super) fn find_flagged_reads(submission: &Submission) -> Option<Cause> {
 /// Returns why an attempt of a committed action's effect must not start now.
 pub(super) fn recheck_commit(
     context: &mut Context<'_>,
+    submitter: DeviceId,
     kind: &str,
     commit: &Commit,
     reads: &ReadSet,
@@ -120,8 +124,13 @@ pub(super) fn recheck_commit(
     if let Some(cause) = commit.stop_cause.clone().or((context.now_ms > expires_at_ms).then(build_expiry_cause)) {
         return Ok(Some(cause));
     }
-    let policy = get_kind_policy(context.transaction, kind)?.unwrap_or_default();
-    find_changed_state(context.transaction, &policy, reads, &commit.get_write_versions())
+    if membership::get_device(context.transaction, submitter)?.is_some_and(|device| device.is_removed()) {
+        return Ok(Some(build_removal_cause()));
+    }
+    match take_kind_policy(&mut find_policy(context.transaction)?, kind) {
+        Ok(policy) => find_changed_state(context.transaction, &policy, reads, &commit.get_write_versions()),
+        Err(cause) => Ok(Some(cause)),
+    }
 }
 
 pub(super) fn build_expiry_cause() -> Cause {

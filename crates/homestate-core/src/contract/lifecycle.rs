@@ -59,9 +59,10 @@ pub struct Commit {
     pub charge: Option<Charge>,
     pub outcome: Option<Outcome>,
     /// Why no further attempt of the effect may start: a failed recheck, a cancellation or a full refund.
+    /// [`Reason::Conflict`] marks an outcome that a concurrent version contradicted.
     pub stop_cause: Option<Cause>,
     pub result: Option<JsonText>,
-    /// Makes a repeated report, and so its writes, apply once.
+    /// Of the last report.
     pub report_hash: Option<ContentHash>,
     pub is_contested: bool,
     /// The webhook has waited unusually long for the archive.
@@ -106,8 +107,8 @@ pub enum Transition {
         refund_id: String,
         amount: u64,
     },
-    /// The ledger now reflects this value of [`Charge::credited`].
-    Credit(i64),
+    /// The ledger now reflects this value of [`Charge::credited`], in the period of this [`Charge::funding`].
+    Credit(i64, Funding),
     Contest,
     /// Sets [`Commit::is_awaiting_archive`].
     AwaitArchive(bool),
@@ -156,8 +157,9 @@ impl Decision {
             (Self::Committed(commit), Transition::Refund { refund_id, amount }) => {
                 commit.add_refund(refund_id, amount)?
             }
-            (Self::Committed(commit), Transition::Credit(credited)) => {
+            (Self::Committed(commit), Transition::Credit(credited, funding)) => {
                 if let Some(charge) = &mut commit.charge {
+                    charge.funding = funding;
                     (charge.credit_count, charge.credited) = (charge.credit_count.saturating_add(1), credited);
                 }
             }
@@ -229,7 +231,7 @@ impl Commit {
     /// Returns why the effect was not run or waits, or that a cancellation has not undone the commit.
     pub(super) fn get_visible_cause(&self) -> Option<Cause> {
         let (reason, detail) = match self.outcome {
-            Some(Outcome::NotRun) => return self.stop_cause.clone(),
+            Some(outcome) if outcome == Outcome::NotRun || self.is_contradicted() => return self.stop_cause.clone(),
             None if self.is_cancel_requested && self.is_pending() => {
                 (Reason::NotCancelled, "the action had already committed; its effect is stopped unless it has started")
             }
@@ -244,6 +246,12 @@ impl Commit {
 
     /// Combines concurrent versions, field by field.
     pub(super) fn merge(&mut self, other: Self) {
+        if other.is_contradicted() && !self.is_contradicted() {
+            self.stop_cause = None;
+        }
+        if let Some((weaker, stronger)) = self.find_contradiction(&other) {
+            self.mark_contradiction(stronger, weaker);
+        }
         if other.rewrite_count > self.rewrite_count {
             (self.writes, self.rewrite_count) = (other.writes, other.rewrite_count);
         }
@@ -260,8 +268,41 @@ impl Commit {
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);
-            (charge.credit_count, charge.credited) =
-                (charge.credit_count, charge.credited).max((other.credit_count, other.credited));
+            if (other.credit_count, other.credited) > (charge.credit_count, charge.credited) {
+                (charge.credit_count, charge.credited) = (other.credit_count, other.credited);
+                // The first credit fixes the period of a spend of 0.
+                if charge.spend.amount == 0 {
+                    charge.funding = other.funding;
+                }
+            }
+        }
+    }
+
+    pub(super) fn is_contradicted(&self) -> bool {
+        self.stop_cause.as_ref().is_some_and(|cause| cause.reason == Reason::Conflict)
+    }
+
+    /// Returns the weaker and the stronger outcome of two versions, if a report has made them contradict each other.
+    fn find_contradiction(&self, other: &Self) -> Option<(Outcome, Outcome)> {
+        let (weaker, stronger) = (self.outcome.min(other.outcome)?, self.outcome.max(other.outcome)?);
+        let is_reported = self.report_hash != other.report_hash && !self.is_repeated && !other.is_repeated;
+        (is_reported && weaker != Outcome::Unknown && weaker != stronger).then_some((weaker, stronger))
+    }
+
+    fn mark_contradiction(&mut self, kept: Outcome, discarded: Outcome) {
+        let detail = format!("the outcomes {kept} and {discarded} were recorded concurrently; {kept} stands");
+        self.stop_cause = Some(Cause::new(Reason::Conflict, detail));
+    }
+
+    /// Drops a report that would win the merge against the outcome that the executor or the gate recorded in `earlier`.
+    pub(super) fn discard_contradicting_report(&mut self, earlier: &Self) {
+        if let Some((kept, discarded)) = self.find_contradiction(earlier)
+            && earlier.report_hash.is_none()
+            && earlier.outcome == Some(kept)
+        {
+            (self.outcome, self.result, self.report_hash) = (Some(kept), None, None);
+            self.charge.iter_mut().for_each(|charge| charge.reported = None);
+            self.mark_contradiction(kept, discarded);
         }
     }
 

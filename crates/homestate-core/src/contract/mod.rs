@@ -8,7 +8,7 @@
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
-//! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`] |
+//! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`], or of a report |
 //! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
 //! | `\0watch...` | authority | the reads of the cloud service's recent commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
@@ -70,7 +70,7 @@ pub use self::{
     lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, record_lost_commits},
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
-    outcome::{EffectResult, Report, record_not_run, record_outcome, report_outcome},
+    outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
     permit::Permit,
     policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
     record::{

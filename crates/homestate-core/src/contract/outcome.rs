@@ -8,15 +8,20 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, ActionWrite, Cause, Commit, JsonText, Outcome, Transition,
+    ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Transition, WriteId,
     action::{prepare_writes, validate_name},
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
-    record::{apply_writes, find_records},
+    record::{apply_submitted_writes, find_records, replace_contradicting_versions},
     summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
     version_1::hash_report,
 };
-use crate::{DeviceId, Error, Principal, Result, Role, escrow, request::Context, view::Transaction};
+use crate::{
+    Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,
+    item::PreparedWrite,
+    request::Context,
+    view::{ItemView, Transaction},
+};
 
 /// What an executor observed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,18 +91,65 @@ pub fn report_outcome(
     record: ActionRecord,
     report: Report,
 ) -> Result<ActionRecord> {
-    check_settlement_permission(principal, id)?;
-    let report_hash = hash_report(&report)?;
-    let known_hash = record.get_commit().and_then(|commit| commit.report_hash);
-    if known_hash.is_some_and(|known| is_same_content(&known, &report_hash)) {
-        return Ok(record);
+    report.prepare(transaction, principal.device)?.apply(transaction, principal, id, record)
+}
+
+/// A [`Report`] whose writes have a basis, so that they never overwrite a write that arrives later.
+#[derive(Debug)]
+pub struct PreparedReport {
+    result: EffectResult,
+    report_hash: ContentHash,
+    writes: Vec<PreparedWrite>,
+    /// Identifies the log to which the read positions of `writes` belong.
+    cursor: Cursor,
+}
+
+impl Report {
+    /// Fixes what the writes supersede, as `device` sees them in `view`.
+    pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<PreparedReport> {
+        Ok(PreparedReport {
+            result: EffectResult { outcome: self.outcome, charged: self.charged, result: self.result.clone() },
+            report_hash: hash_report(self)?,
+            writes: prepare_writes(view, device, &self.writes, &[])?,
+            cursor: view.get_knowledge()?.cursor,
+        })
     }
-    let writes = prepare_writes(transaction, principal.device, &report.writes, &[])?;
-    check_write_permission(transaction, principal, &writes)?;
-    let result = EffectResult { outcome: report.outcome, charged: report.charged, result: report.result };
-    let record = apply_transition(transaction, id, record, Transition::Report(result, report_hash))?;
-    apply_writes(transaction, writes)?;
-    Ok(record)
+}
+
+impl PreparedReport {
+    /// See [`report_outcome`]. The record names only the last report, so one with writes or a result gets a receipt.
+    pub fn apply(
+        self,
+        transaction: &mut dyn Transaction,
+        principal: &Principal,
+        id: &ActionId,
+        mut record: ActionRecord,
+    ) -> Result<ActionRecord> {
+        let Self { result, report_hash, writes, cursor } = self;
+        check_settlement_permission(principal, id)?;
+        let known_hash = record.get_commit().and_then(|commit| commit.report_hash);
+        if known_hash.is_some_and(|known| is_same_content(&known, &report_hash)) {
+            return Ok(record);
+        }
+        let needs_receipt = !writes.is_empty() || result.result.is_some();
+        let save =
+            |transaction: &mut (dyn Transaction + '_)| -> Result<Vec<Version>> {
+                check_write_permission(transaction, principal, &writes)?;
+                record = apply_transition(transaction, id, record.clone(), Transition::Report(result, report_hash))?;
+                // A replica of an earlier release writes no receipt.
+                if let Some(known_hash) = known_hash {
+                    WriteId::for_report(id, known_hash)
+                        .save_once::<_, Error>(transaction, id.device, |_| Ok(Vec::new()))?;
+                }
+                let versions = apply_submitted_writes(transaction, cursor, writes)?;
+                Ok(versions.map_or(Vec::new(), |(last, count)| last.list_through(count)))
+            };
+        match needs_receipt {
+            true => WriteId::for_report(id, report_hash).save_once(transaction, id.device, save)?,
+            false => save(transaction)?,
+        };
+        Ok(record)
+    }
 }
 
 /// Returns part of a charge. The same `refund_id` with the same amount changes nothing. A full refund stops an effect
@@ -126,6 +178,7 @@ fn check_settlement_permission(principal: &Principal, id: &ActionId) -> Result<(
 /// latter to the hold's end.
 pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let Some(record) = get_record(context.transaction, id)? else { return Ok(()) };
+    replace_contradicting_versions(context.transaction, id, &record)?;
     update_summary(context.transaction, id, &record)?;
     match apply_credit(context, &record)? {
         Some(credit) => apply_transition(context.transaction, id, record, credit).map(drop),
@@ -158,6 +211,6 @@ fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> Result<Opti
         return Ok(None);
     }
     let credit = i128::from(due) - i128::from(charge.credited);
-    escrow::credit_budget(context, &charge.spend.budget, charge.funding, credit)?;
-    Ok(Some(Transition::Credit(due)))
+    let funding = escrow::credit_budget(context, charge, credit)?;
+    Ok(Some(Transition::Credit(due, funding)))
 }

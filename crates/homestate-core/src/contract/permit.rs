@@ -3,8 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Commit, GateReply, Transition, apply_transition, checks::recheck_commit,
-    gate::GateInput, get_outbox, get_record, hold, outbox, outcome::credit_action, suspension::find_suspension,
+    ActionId, ActionRecord, Cause, Commit, GateReply, Transition, apply_transition,
+    checks::recheck_commit,
+    gate::GateInput,
+    get_outbox, get_record,
+    hold::{self, HoldIndex},
+    outbox,
+    outcome::credit_action,
+    suspension::find_suspension,
 };
 use crate::{Result, request::Context};
 
@@ -38,19 +44,23 @@ pub(super) fn request_permit(
         let permit = if is_unclaimed { Permit::Postponed } else { Permit::Denied(cause) };
         return Ok(GateReply::Decided { record, permit });
     }
-    let permit = match recheck_commit(context, &record.kind, commit, &content.submission.reads, expires_at_ms)? {
-        None if is_unclaimed => {
-            record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
-            hold::set_index_entry(context, id, None)?;
-            Permit::Granted
-        }
-        None => Permit::Granted,
-        Some(cause) if is_unclaimed => {
-            record = skip_unclaimed_effect(context, id, record, cause)?;
-            Permit::None
-        }
-        Some(cause) => Permit::Denied(cause),
-    };
+    // The first evaluation fixed the expiry. A restored store counts the age from its own repetition.
+    let entry = HoldIndex::load(context.transaction)?.get_entry(id);
+    let expires_at_ms = entry.map_or(expires_at_ms, |entry| entry.expires_at_ms.min(expires_at_ms));
+    let permit =
+        match recheck_commit(context, id.device, &record.kind, commit, &content.submission.reads, expires_at_ms)? {
+            None if is_unclaimed => {
+                record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
+                hold::set_index_entry(context, id, None)?;
+                Permit::Granted
+            }
+            None => Permit::Granted,
+            Some(cause) if is_unclaimed => {
+                record = skip_unclaimed_effect(context, id, record, cause)?;
+                Permit::None
+            }
+            Some(cause) => Permit::Denied(cause),
+        };
     Ok(GateReply::Decided { record, permit })
 }
 

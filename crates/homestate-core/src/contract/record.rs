@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, fmt::Write};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{
     ActionRecordV1, ActionState, ActionStatus, Cause, Charge, Commit, ContentHash, Decision, Hold, Outcome, Reason,
@@ -155,6 +156,16 @@ impl ActionRecord {
         self
     }
 
+    /// Prepares this version for its merge with `earlier`, which precedes it in the log.
+    pub(super) fn discard_contradicting_report(mut self, earlier: &Self) -> Self {
+        if (self.position, self.decided_at_ms) == (earlier.position, earlier.decided_at_ms)
+            && let (Some(commit), Some(earlier)) = (self.get_commit_mut(), earlier.get_commit())
+        {
+            commit.discard_contradicting_report(earlier);
+        }
+        self
+    }
+
     pub fn get_status(&self, id: &ActionId) -> ActionStatus {
         let build_status = |state| ActionStatus {
             decided_at_ms: self.decided_at_ms,
@@ -191,8 +202,34 @@ pub fn get_record(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Actio
 }
 
 pub fn get_record_or_hold(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
-    let stored = system::read_value(view, &id.build_key(ACTION_PREFIX), ActionRecord::merge)?;
+    let stored = system::with_item(view, &id.build_key(ACTION_PREFIX), |_, item| decode_record(item))?;
     merge_summary(view, id, stored)
+}
+
+/// Merges the live versions of a record in the order of the log.
+fn decode_record(item: &Item) -> Result<Option<ActionRecord>> {
+    let mut versions: SmallVec<[_; 2]> = item.versions.iter().collect();
+    versions.sort_by_key(|live| live.position.unwrap_or(Position::MAX));
+    versions.into_iter().filter_map(|live| live.value.as_ref()).try_fold(None, |merged, value| {
+        let record: ActionRecord = system::decode_value(value)?;
+        let Some(earlier) = merged else { return Ok(Some(record)) };
+        let record = record.discard_contradicting_report(&earlier);
+        Ok(Some(earlier.merge(record)))
+    })
+}
+
+/// Stores the merge of versions whose outcomes contradict each other, which an earlier release merges differently.
+pub(super) fn replace_contradicting_versions(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    record: &ActionRecord,
+) -> Result<()> {
+    if record.get_commit().is_some_and(Commit::is_contradicted)
+        && transaction.get_item(&id.build_key(ACTION_PREFIX))?.is_conflict()
+    {
+        write_record(transaction, id, record)?;
+    }
+    Ok(())
 }
 
 /// Returns the position of the oldest live version of the record of `id`, if one has a position.
@@ -333,14 +370,14 @@ fn list_records(
     let (items, has_summaries) = (view.list_items(ACTION_PREFIX, after_key.as_deref(), limit)?, has_summaries(view)?);
     let read_entry = |item| {
         let (id, stored) = decode_entry(item)?;
-        let summarized = if has_summaries { merge_summary(view, &id, None)? } else { None };
-        Ok((id, summarized.into_iter().fold(stored, ActionRecord::merge)))
+        let merged = if has_summaries { merge_summary(view, &id, Some(stored.clone()))? } else { None };
+        Ok((id, merged.unwrap_or(stored)))
     };
     items.iter().map(read_entry).collect()
 }
 
 pub(super) fn decode_entry(item: &Item) -> Result<(ActionId, ActionRecord)> {
     ActionId::parse_key(&item.key)
-        .zip(system::decode_item(item, ActionRecord::merge)?)
+        .zip(decode_record(item)?)
         .ok_or_else(|| Error::Malformed(format!("{:?} is not an action record", item.key)))
 }

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ContentHash,
     action::{compute_hash, validate_name},
-    check_write_permission, is_same_content,
+    check_write_permission,
+    content_hash::shorten_hash,
+    is_same_content,
     summary::{
         parse_key_hash,
         receipts::{find_service_receipts, find_summarized_receipt, list_changed_receipts, mark_receipts_dropped},
@@ -47,6 +49,16 @@ impl WriteId {
     pub fn new(request_id: String, content: &impl Serialize) -> Result<Self> {
         validate_name("request_id", &request_id)?;
         Ok(Self { request_id, content_hash: compute_hash(content)? })
+    }
+
+    /// Identifies a report among those of the action `id`. No caller's request id has a control character.
+    pub(super) fn for_report(id: &ActionId, report_hash: ContentHash) -> Self {
+        // A summary keeps only this part of the hash.
+        let content_hash = shorten_hash(report_hash);
+        Self {
+            request_id: format!("{}\0report/{:032x}", id.request_id, u128::from_be_bytes(content_hash)),
+            content_hash,
+        }
     }
 
     /// Calls `save` unless `device` has saved this transaction before, and returns its versions.

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, Spend, find_charges},
+    contract::{ActionId, Charge, Spend, find_charges},
     membership,
     request::Context,
     restore, system,
@@ -186,13 +186,23 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
     })
 }
 
-/// Returns `credit` to the period that `funding` was charged to. An earlier period is closed, so
-/// its credit frees nothing. A negative credit charges again.
-pub(crate) fn credit_budget(context: &mut Context<'_>, name: &str, funding: Funding, credit: i128) -> Result<()> {
-    let Some(stored) = get_stored_ledger(context.transaction, name)? else { return Ok(()) };
+/// Returns `credit` to the period that `charge` was charged to. An earlier period is closed, so
+/// its credit frees nothing. A negative credit charges again. Returns the funding that later credits must name.
+pub(crate) fn credit_budget(context: &mut Context<'_>, charge: &Charge, credit: i128) -> Result<Funding> {
+    let Some(stored) = get_stored_ledger(context.transaction, &charge.spend.budget)? else { return Ok(charge.funding) };
     update_ledger(context, stored, |ledger| {
+        let funding = match charge.funding {
+            // A spend of 0 does not move its holder's counter, so only a later spend proves it to be of an earlier period.
+            Funding::Share { holder, spent }
+                if (charge.spend.amount, charge.credited) == (0, 0)
+                    && ledger.get_account(holder).is_none_or(|account| spent >= account.spent_before_period) =>
+            {
+                Funding::Gate { period_start_ms: ledger.period.start_ms }
+            }
+            funding => funding,
+        };
         ledger.add_charge(funding, -credit);
-        Ok(())
+        Ok(funding)
     })
 }
 

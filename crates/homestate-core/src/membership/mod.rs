@@ -120,13 +120,21 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
         Request::CheckRenewal { device } => {
             require_household(context)?;
             match get_device(context.transaction, device)? {
-                Some(record) if record.is_removed() => {
-                    Err(Error::PermissionDenied(format!("device {device} was removed from the household")))
-                }
+                Some(record) if record.is_removed() => Err(build_removal_error(device)),
                 record => Ok(Response::Renewal { record, now_ms: context.now_ms }),
             }
         }
     }
+}
+
+/// The refusal of a removed device's renewal. Its text is part of the enrollment protocol, whose refusals are text.
+pub fn build_removal_error(device: DeviceId) -> Error {
+    Error::PermissionDenied(format!("device {device} was removed from the household"))
+}
+
+/// As [`build_removal_error`], for any request to a deleted household.
+pub fn build_deletion_error(household: HouseholdId) -> Error {
+    Error::NotFound(format!("household {household}, which was deleted"))
 }
 
 fn create_household(

@@ -13,6 +13,7 @@ pub(crate) mod packing;
 mod pinned_ends;
 pub mod resumption;
 mod session;
+mod submission_age;
 mod uploader;
 mod window;
 

@@ -13,6 +13,7 @@ use super::{
     manifest::{ManifestContext, ManifestSender, PeerManifest},
     packing::{is_link_slow, unpack_message},
     resumption::{Part, RemotePartial},
+    submission_age::SubmissionAges,
     uploader::{Upload, Uploader},
 };
 use crate::{
@@ -120,6 +121,7 @@ pub struct Session {
     queued_requests: VecDeque<Queued>,
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
     unanswered: BTreeMap<u64, Message>,
+    submission_ages: SubmissionAges,
     events: VecDeque<Event>,
     /// Events that wait for the replica's head to reach a position.
     deferred_events: Vec<(Position, Event)>,
@@ -150,6 +152,7 @@ impl Session {
             is_stored_as_interrupted: false,
             queued_requests: VecDeque::new(),
             unanswered: BTreeMap::new(),
+            submission_ages: SubmissionAges::default(),
             events: VecDeque::new(),
             deferred_events: Vec::new(),
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
@@ -217,6 +220,14 @@ impl Session {
     /// queued before the first poll are answered ahead of the download.
     pub fn send_request(&mut self, request: Request) -> u64 {
         self.queue_request(|id| Message::Request { id, request })
+    }
+
+    /// As [`Self::send_request`], for a [`contract::Request::Submit`] whose age ends at `uptime_ms`. With `clock_reader`
+    /// it first reads the authority's clock in the name of that holder, and no later delay extends its expiry.
+    pub fn send_submission(&mut self, request: Request, uptime_ms: u64, clock_reader: Option<HolderId>) -> u64 {
+        let id = self.send_request(request);
+        self.submission_ages.add_submission(id, uptime_ms, clock_reader);
+        id
     }
 
     /// Queues a ping behind every write that the replica holds, and returns its id. So its
@@ -353,11 +364,32 @@ impl Session {
         if !std::mem::replace(&mut exchange.is_backlog_end_sent, true) {
             return Ok(Some(Message::BacklogEnd));
         }
+        if let Some(Queued { message: Message::Request { id, .. }, .. }) = self.queued_requests.front()
+            && let Some(holder) = self.submission_ages.get_clock_reader(*id)
+        {
+            // A reading behind the backlog would be repeated.
+            if self.open_backlog_count > 0 && self.has_unacknowledged_writes() {
+                return Ok(None);
+            }
+            let request = self.submission_ages.poll_clock_request(self.next_id + 1, holder, self.now_ms);
+            self.next_id += u64::from(request.is_some());
+            return Ok(request.map(|request| Message::Request { id: self.next_id, request }));
+        }
         match self.queued_requests.pop_front() {
             // The answer may lead to the request that the partial message is a prefix of.
             None if self.find_awaited_request().is_some() => Ok(None),
             None => Ok(self.remote_partial.poll_discard()),
-            Some(queued) => Ok(Some(queued.message)),
+            Some(queued) => Ok(Some(self.finalize_request(queued.message))),
+        }
+    }
+
+    fn finalize_request(&self, message: Message) -> Message {
+        match message {
+            Message::Request { id, request: Request::Contract(mut request) } => {
+                self.submission_ages.update_request(id, &mut request, self.now_ms);
+                Message::Request { id, request: Request::Contract(request) }
+            }
+            other => other,
         }
     }
 
@@ -422,6 +454,7 @@ impl Session {
             Message::BacklogConfirmed { head } => self.close_backlog(head),
             Message::Response { id, result } if !is_peer => {
                 self.unanswered.remove(&id);
+                self.submission_ages.record_response(id, &result, self.now_ms);
                 self.events.push_back(Event::Response { id, result });
             }
             Message::Ping { id } if is_peer => {
@@ -478,6 +511,7 @@ impl Session {
     }
 
     fn start_exchange(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<()> {
+        let clock_request_count = self.submission_ages.record_hello(self.next_id, self.now_ms, self.round_trip_ms);
         let hello = Hello {
             features: Features::SUPPORTED,
             knowledge: replica.get_knowledge()?,
@@ -485,7 +519,8 @@ impl Session {
             staged_required_writes: replica.get_staged_required_writes()?,
             partial: self.fragment_receiver.describe_partial(),
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
-                as u32,
+                as u32
+                + clock_request_count,
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
             is_paced: self.fragment_receiver.is_paced,
             reupload: replica.get_reupload_actors()?,

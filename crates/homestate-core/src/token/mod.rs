@@ -58,6 +58,13 @@ impl Read {
         Self { selector: Selector::Prefix(prefix.to_owned()), is_flagged, coverage: Coverage::AllItems }
     }
 
+    pub(crate) fn covers_key(&self, key: &str) -> bool {
+        match &self.selector {
+            Selector::Key { key: read_key, .. } => read_key == key,
+            Selector::Prefix(prefix) => is_under_prefix(key.as_bytes(), prefix),
+        }
+    }
+
     /// Returns the key or the prefix.
     pub fn get_name(&self) -> &str {
         match &self.selector {
@@ -113,44 +120,49 @@ impl ReadToken {
     /// Returns the basis of a write to `item` that supersedes exactly what this read saw. The read
     /// is of the item's key or of a prefix of it, and `view` must have every version that it saw.
     pub fn get_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Basis> {
-        let Self { read, point } = self;
-        let (name, key) = (read.get_name(), &item.key);
-        if !point.check_origin(view)? {
-            return Err(Error::InvalidInput(format!(
-                "the token of {name:?} is from an earlier release and names no household; read {key:?} again"
-            )));
+        let (name, key) = (self.read.get_name(), &item.key);
+        let problem = if !self.point.check_origin(view)? {
+            format!("the token of {name:?} is from an earlier release and names no household; read {key:?} again")
+        } else if !self.read.covers_key(key) {
+            format!("the token is of {name:?} and does not cover key {key:?}")
+        } else if !self.is_seen_by(view)? {
+            format!("the token of {name:?} names writes that this replica has not received")
+        } else if let Some(basis) = self.find_basis(view, item)? {
+            return Ok(basis);
+        } else {
+            format!("the read of {name:?} did not return key {key:?}; pass the token of a get or list")
+        };
+        Err(Error::InvalidInput(problem))
+    }
+
+    /// Reports whether `view` has every version that this read saw.
+    fn is_seen_by(&self, view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+        if let Selector::Key { versions, .. } = &self.read.selector {
+            return read_set::has_versions(view, versions.iter().copied());
         }
-        let build_unseen_error =
-            || Error::InvalidInput(format!("the token of {name:?} names writes that this replica has not received"));
+        let knowledge = self.point.resolve_knowledge(view)?;
+        has_seen(view, &knowledge)
+    }
+
+    /// As [`Self::get_basis`] for a read that covers the key of `item`, without checking that `view` has what the read
+    /// saw. Returns `None` if the read did not return the item.
+    pub(crate) fn find_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Option<Basis>> {
         let (read_position, cursor_position) = self.get_positions(view, item)?;
-        match &read.selector {
-            Selector::Key { versions, .. } if name == key => {
-                for version in versions {
-                    if view.get_highest_sequence(version.actor)? < version.sequence {
-                        return Err(build_unseen_error());
-                    }
-                }
-                Ok(item.get_read_basis(versions, read_position, cursor_position))
-            }
-            Selector::Prefix(prefix) if is_under_prefix(key.as_bytes(), prefix) => {
-                let knowledge = &point.resolve_knowledge(view)?;
-                if !has_seen(view, knowledge)? {
-                    return Err(build_unseen_error());
-                }
-                let is_seen = |live: &&LiveVersion| {
-                    knowledge.unpositioned.contains(live.version)
-                        || live.position.is_some_and(|position| position <= read_position)
-                };
-                let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
-                if read.coverage == Coverage::NoItems || (read.coverage == Coverage::Conflicts && versions.len() < 2) {
-                    return Err(Error::InvalidInput(format!(
-                        "the read of {name:?} did not return key {key:?}; pass the token of a get or list"
-                    )));
-                }
-                Ok(item.get_read_basis(&versions, read_position, cursor_position))
-            }
-            _ => Err(Error::InvalidInput(format!("the token is of {name:?} and does not cover key {key:?}"))),
+        if let Selector::Key { versions, .. } = &self.read.selector {
+            return Ok(Some(item.get_read_basis(versions, read_position, cursor_position)));
         }
+        let knowledge = self.point.resolve_knowledge(view)?;
+        let is_seen = |live: &&LiveVersion| {
+            knowledge.unpositioned.contains(live.version)
+                || live.position.is_some_and(|position| position <= read_position)
+        };
+        let versions: Vec<Version> = item.versions.iter().filter(is_seen).map(|live| live.version).collect();
+        let is_returned = match self.read.coverage {
+            Coverage::AllItems => true,
+            Coverage::Conflicts => versions.len() >= 2,
+            Coverage::NoItems => false,
+        };
+        Ok(is_returned.then(|| item.get_read_basis(&versions, read_position, cursor_position)))
     }
 }
 

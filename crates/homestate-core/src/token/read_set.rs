@@ -92,7 +92,10 @@ impl ReadSet {
                         }
                         // An unseen write may leave an absent item absent. A lookup costs far more than the scan.
                         let is_proven_stale = is_scannable && !is_absent && !precedes_reupload;
-                        if is_proven_stale || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored) {
+                        if is_proven_stale
+                            || !has_versions(view, versions.iter().copied())?
+                            || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored)
+                        {
                             stale_keys.insert(key.clone());
                         }
                     }
@@ -105,12 +108,20 @@ impl ReadSet {
 
 /// Reports whether `view` has every write that `knowledge` covers.
 pub fn has_seen(view: &mut (impl ItemView + ?Sized), knowledge: &Knowledge) -> Result<bool> {
-    for version in knowledge.unpositioned.iter() {
+    Ok(has_versions(view, knowledge.unpositioned.iter())? && view.contains_cursor(knowledge.cursor)?)
+}
+
+/// Reports whether `view` has received each of `versions`, live or superseded.
+pub(super) fn has_versions(
+    view: &mut (impl ItemView + ?Sized),
+    versions: impl Iterator<Item = Version>,
+) -> Result<bool> {
+    for version in versions {
         if view.get_highest_sequence(version.actor)? < version.sequence {
             return Ok(false);
         }
     }
-    view.contains_cursor(knowledge.cursor)
+    Ok(true)
 }
 
 fn find_unseen_changes(
@@ -130,9 +141,11 @@ fn find_unseen_changes(
 }
 
 fn is_item_current(item: &Item, versions: &[Version], was_absent: bool, ignored: &[Version]) -> bool {
-    let mut live_versions = item.versions.iter().map(|live| &live.version);
+    let live_versions = item.versions.iter().map(|live| &live.version);
     if live_versions.clone().any(|version| ignored.contains(version)) {
-        return live_versions.all(|version| ignored.contains(version) || versions.contains(version));
+        return item.versions.iter().all(|live| {
+            ignored.contains(&live.version) || versions.contains(&live.version) || (was_absent && live.value.is_none())
+        });
     }
     if was_absent { item.is_absent() } else { live_versions.eq(versions) }
 }

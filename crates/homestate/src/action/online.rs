@@ -5,7 +5,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use futures::FutureExt;
 use homestate_core::{
     self as core, DeviceId,
-    contract::{self, Action, ActionState, ActionStatus, Outcome, Policy, Reason},
+    contract::{self, Action, ActionState, ActionStatus, Outcome, Policy, Reason, Report},
     escrow::{BudgetDefinition, PeriodLength},
     request::{Request, Response},
 };
@@ -203,6 +203,30 @@ impl Device {
                 return Ok(());
             }
         }
+    }
+
+    /// As [`Store::report_outcome_as`], between two syncs that share `time_limit`: the first delivers an outcome that
+    /// the report must not contradict, and the second sends the report. It is saved even if they fail.
+    pub async fn sync_and_report_outcome(
+        &self,
+        caller: Option<Arc<Caller>>,
+        request_id: &str,
+        report: Report,
+        time_limit: Duration,
+    ) -> Result<ActionStatus> {
+        let (started_at, report) = (Instant::now(), Arc::new(report));
+        // The caller has not seen what the sync delivers, so the report's writes must not supersede that.
+        let (device, reader, unprepared) = (self.clone(), caller.clone(), report.clone());
+        let prepared = run_blocking(move || device.prepare_report(reader, &unprepared)).await?;
+        let _connection = self.hold_connection();
+        let _ = self.sync_without_effects(time_limit / 2).await;
+        let (device, saved_id) = (self.clone(), request_id.to_owned());
+        run_blocking(move || device.save_report(caller, &saved_id, &report, Some(prepared))).await?;
+        if let Err(error) = self.sync_without_effects(time_limit.saturating_sub(started_at.elapsed())).await {
+            tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
+        }
+        let request_id = request_id.to_owned();
+        query_actions(&self.context, move |store| store.get_action_status(&request_id)).await
     }
 
     /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use homestate_core::{
     DeviceId,
-    contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, Report},
+    contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, PreparedReport, Report},
     escrow::{self, BudgetStatus, HolderId},
 };
 use tokio::sync::{broadcast, watch};
@@ -99,12 +99,30 @@ impl Store {
         request_id: &str,
         report: Report,
     ) -> Result<ActionStatus> {
+        self.save_report(caller, request_id, &report, None)
+    }
+
+    /// Fixes what the writes of `report` supersede, for a later [`Self::save_report`].
+    pub(super) fn prepare_report(&self, caller: Option<Arc<Caller>>, report: &Report) -> Result<PreparedReport> {
+        self.read(|transaction| {
+            caller.into_iter().for_each(|caller| transaction.set_caller(caller));
+            Ok(report.prepare(transaction, self.get_principal().device)?)
+        })
+    }
+
+    pub(super) fn save_report(
+        &self,
+        caller: Option<Arc<Caller>>,
+        request_id: &str,
+        report: &Report,
+        prepared: Option<PreparedReport>,
+    ) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let (id, record) = resolve_decided_action(step, entries, request_id)?;
-            step.transaction.check_report_quota(&report)?;
-            let status =
-                contract::report_outcome(step.transaction, step.principal, &id, record, report)?.get_status(&id);
+            step.transaction.check_report_quota(report)?;
+            let prepared = prepared.map_or_else(|| report.prepare(step.transaction, step.principal.device), Ok)?;
+            let status = prepared.apply(step.transaction, step.principal, &id, record)?.get_status(&id);
             step.output.statuses.push(status.clone());
             Ok(status)
         })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use homestate_core as core;
+use homestate_core::{self as core, membership};
 use homestate_net::{
     Connector, Credentials, DeviceIdentity, DeviceKey, Identity, Invite, Protocol,
     enrollment::{self, Issued, Refusal, Request},
@@ -16,7 +16,7 @@ use super::{
     backoff::Backoff,
     transport::{run_dial, run_handshake},
 };
-use crate::{Error, Options, Result, Store};
+use crate::{CloseReason, Error, Options, Result, Store};
 
 /// How long a node may be silent before the request also goes to the next one.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -113,9 +113,27 @@ pub(super) async fn renew_certificate(context: &Arc<Context>) -> Result<()> {
     let mut enrollment = context.enrollment.lock().clone();
     let connector = Connector::for_node(&enrollment.credentials, Protocol::Enroll).map_err(build_credentials_error)?;
     let addresses = context.list_addresses();
-    enrollment.accept_issued(send_request(&connector, &addresses, &Request::Renew, &context.options).await?);
+    match send_request(&connector, &addresses, &Request::Renew, &context.options).await {
+        Ok(issued) => enrollment.accept_issued(issued),
+        Err(error) => {
+            // Without a certificate the device gets no session, which would tell it the same.
+            let reason = find_close_reason(context, &error).ok_or(error)?;
+            let stored_reason = reason.clone();
+            context.spawn_blocking(move |context| context.store.record_close_reason(stored_reason)).await?;
+            return Err(reason.into());
+        }
+    }
     enrollment.parse_identity()?;
     context.spawn_blocking(move |context| enrollment.save(context)).await
+}
+
+/// Returns the equivalent of `error` if it refuses a renewal because of a removal or the household's deletion.
+fn find_close_reason(context: &Context, error: &Error) -> Option<CloseReason> {
+    let Error::Core(error @ core::Error::PermissionDenied(cause)) = error else { return None };
+    if *error == membership::build_removal_error(context.store.get_principal().device) {
+        return Some(CloseReason::DeviceRemoved);
+    }
+    (*cause == membership::build_deletion_error(context.household).to_string()).then_some(CloseReason::HouseholdDeleted)
 }
 
 /// Tries `addresses` in order, until one issues a certificate or rejects the request.

@@ -132,6 +132,7 @@ pub(super) fn merge_summary(
     stored: Option<ActionRecord>,
 ) -> Result<Option<ActionRecord>> {
     let summarized = find_summarized_records(view, || hash_request_id(&id.request_id))?.remove(&id.device);
+    let stored = stored.map(|stored| summarized.iter().fold(stored, ActionRecord::discard_contradicting_report));
     Ok(stored.into_iter().chain(summarized).reduce(ActionRecord::merge))
 }
 

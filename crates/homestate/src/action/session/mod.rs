@@ -13,6 +13,7 @@ use std::{
 use homestate_core::{
     self as core, Position,
     contract::{self, Cause, Decision, GateReply, Permit, Reason, Response},
+    escrow::HolderId,
     request,
     sync::{Event, Session},
     view::ItemView,
@@ -47,6 +48,8 @@ struct SentRequest {
     /// It is a [`contract::Request::FindSubmission`].
     is_lookup: bool,
     is_live: bool,
+    /// For a submission that expires soon: the holder whose [`contract::Request::Settle`] reads the authority's clock.
+    clock_reader: Option<HolderId>,
     /// [`Entry::revision`].
     revision: u64,
     sent_at: BootTime,
@@ -61,6 +64,7 @@ impl SentRequest {
             is_cancellation: false,
             is_lookup: false,
             is_live: true,
+            clock_reader: None,
             revision: u64::MAX,
             sent_at,
             byte_count: 0,
@@ -122,6 +126,13 @@ impl Store {
     /// Returns a number that grows whenever an action or a share changes, or a request is queued.
     pub(crate) fn get_action_revision(&self) -> u64 {
         self.actions.lock().revision
+    }
+
+    /// Stores a removal or a deletion that the cloud has reported outside a session, as a session would.
+    pub(crate) fn record_close_reason(&self, reason: CloseReason) -> Result<()> {
+        let mut session = ActionSession::new(self, false);
+        session.handle_event(self, &Event::Closed(reason));
+        session.poll(self, None)
     }
 
     /// Records that a sync has delivered what the actions wrote through `revision`.
@@ -215,7 +226,12 @@ impl ActionSession {
         let Some(session) = session else { return Ok(()) };
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
-            self.in_flight.insert(session.send_request(request), sent);
+            let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
+                session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader)
+            } else {
+                session.send_request(request)
+            };
+            self.in_flight.insert(id, sent);
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 256;
 const INITIAL_BACKLOG_WINDOW_BYTES: usize = 512 << 10;
 /// An action of this size that an earlier session has sent is looked up first. It takes a second at 32 kbit/s.
 const MIN_LOOKUP_BYTES: usize = 4 << 10;
+/// An action that expires within this time could expire on the link, so it is dated by the authority's clock.
+const SHORT_EXPIRY_MS: i64 = 24 * 3600 * 1000;
 
 /// Bounds the bytes of the backlog, before compression, behind which a live request waits on the link.
 #[derive(Debug, Default)]
@@ -103,11 +105,14 @@ impl ActionSession {
                 if entry.record_send(step.transaction, step.process.nonce)? {
                     step.holder.record_send(step.transaction, &entry.submission)?;
                 }
+                let remaining_ms =
+                    entry.progress.expiry_ms.saturating_sub(step.now.estimate_age_ms(entry.progress.submitted_at));
                 let sent = SentRequest {
                     request_id,
                     is_cancellation,
                     is_lookup,
                     is_live,
+                    clock_reader: (remaining_ms <= SHORT_EXPIRY_MS).then_some(step.process.holder),
                     revision: entry.revision,
                     sent_at,
                     byte_count: request_bytes,

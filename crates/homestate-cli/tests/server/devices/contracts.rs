@@ -1,0 +1,46 @@
+//! What a device's connection contributes to contracts: refused renewals, checked reports and ordered changes.
+
+use homestate::action::{ActionWrite, Outcome, Reason, Report, Spend};
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn device_whose_renewal_reports_a_removal_or_a_deletion_stops_spending() {
+    let mut household = Household::create().await;
+    let ((owner, _), (removed, _)) = (household.join("owner").await, household.join("removed").await);
+    owner.remove_device(removed.get_device_id()).await.unwrap();
+    household.id = household.cluster.create_household().await;
+    let (deleted, _) = household.join("deleted").await;
+    for command in [&format!("household delete --household {} --yes", household.id), "cluster replace-device-issuer"] {
+        let (exit_code, output) = household.cluster.run_command(command).await;
+        assert_eq!(exit_code, 0, "{output}");
+    }
+    for (device, expected) in [(removed, CloseReason::DeviceRemoved), (deleted, CloseReason::HouseholdDeleted)] {
+        let error = device.sync().await.unwrap_err();
+        let spend = Some(Spend { budget: "weekly".into(), amount: 1 });
+        let status = device.submit_action(Action { spend, ..Action::new("milk", "buy") }).unwrap();
+        assert_eq!((status.state, status.reason), (ActionState::Refused, Some(Reason::Cancelled)));
+        assert!(matches!(&error, Error::Closed(reason) if *reason == expected), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn online_report_contradicts_no_outcome_and_overwrites_no_write_that_its_device_lacked() {
+    let (household, time_limit) = (Household::create().await, Duration::from_secs(180));
+    let ((laptop, _), (phone, _)) = (household.join("laptop").await, household.join("phone").await);
+    for (request_id, outcome) in [("contradicted", Outcome::Failed), ("confirmed", Outcome::Succeeded)] {
+        laptop.submit_action(Action::new(request_id, "book")).unwrap();
+        laptop.sync().await.unwrap();
+        phone.sync().await.unwrap();
+        phone.report_outcome(request_id, outcome.into()).unwrap();
+        phone.put(request_id, "edited").unwrap();
+        wait_for_phase(&laptop, ConnectionPhase::Offline).await;
+        phone.sync().await.unwrap();
+        let writes = vec![ActionWrite { key: request_id.into(), value: Some("booked".into()) }];
+        let report = Report { writes, ..Outcome::Succeeded.into() };
+        let result = laptop.sync_and_report_outcome(None, request_id, report, time_limit).await;
+        let is_valid = outcome == Outcome::Succeeded;
+        assert_eq!((result.is_ok(), laptop.get(request_id).unwrap().item.is_conflict()), (is_valid, is_valid));
+        assert_eq!(laptop.get_action_status(request_id).unwrap().outcome, Some(outcome));
+    }
+}

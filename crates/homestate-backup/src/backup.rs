@@ -74,13 +74,22 @@ impl Repository {
             return Err(target.build_interruption(cause));
         }
         let reusable = if is_full { HashMap::new() } else { self.select_intact(shard, previous.households).await? };
-        let uploaded_bytes = self.upload_households(target, sequence, reusable, &mut manifest).await?;
+        let mut uploaded_bytes = self.upload_households(target, sequence, reusable, &mut manifest).await?;
+        if let Some(session) = session.filter(|_| status.session != session) {
+            // From this entry on, whatever needs the archive waits for the manifest. The second upload adds what was
+            // confirmed without one during the first.
+            target.commit_entry(ShardEntry::Change(ShardChange::StartArchive(session, ArchivedSet::default()))).await?;
+            target.confirm_leadership().await?;
+            if storage.get_shard_status(shard).session != Some(session) {
+                return Err(target.build_interruption("its archive was stopped or replaced"));
+            }
+            manifest.applied_index = storage.get_applied_index(shard);
+            let uploaded = manifest.households.drain(..).map(|backup| (backup.id, backup)).collect();
+            uploaded_bytes += self.upload_households(target, sequence, uploaded, &mut manifest).await?;
+        }
         manifest.deleted_households = storage.list_deleted_households(shard);
         manifest.households.retain(|household| !storage.is_deleted(household.id));
         manifest.finished_at_ms = target.get_time_ms()? as u64;
-        if let Some(session) = session.filter(|_| !is_same_session || status.session != session) {
-            start_session(target, session, &manifest).await?;
-        }
         // Otherwise the households of a replica that moved away would pass for deleted.
         target.confirm_leadership().await?;
         // A prune that follows another manifest may have deleted what this call uploaded or reused.
@@ -90,6 +99,14 @@ impl Repository {
         let name = locate_manifests(shard).build_name([generation.0, sequence]);
         let manifest_bytes = self.write_object(name, &manifest).await?.byte_count;
         self.write_object(locate_served_generations(shard).build_name([generation.0]), &()).await?;
+        if let Some(session) = session.filter(|_| storage.get_established_session(shard) != session) {
+            let positions = manifest.households.iter().map(|backup| (backup.id, backup.head.position)).collect();
+            // The manifest lacks the deleted logs, so the stream archives the deletions if there are any.
+            let has_deleted_log = !storage.list_unarchived(shard).deleted_logs.is_empty();
+            let deletion_index = if has_deleted_log { 0 } else { manifest.applied_index };
+            let archived = ArchivedSet { positions, deletion_index, ..ArchivedSet::default() };
+            target.commit_entry(ShardEntry::Change(ShardChange::RecordProgress(session, archived))).await?;
+        }
         Ok(uploaded_bytes + manifest_bytes)
     }
 
@@ -163,23 +180,6 @@ impl Repository {
 }
 
 type ReusableBackups = HashMap<homestate_core::HouseholdId, HouseholdBackup>;
-
-/// Starts archiving from `manifest`, and waits until the archive has everything that was confirmed without one.
-async fn start_session(target: &impl LedShard, session: ArchiveSession, manifest: &Manifest) -> Result<()> {
-    let (shard, storage) = (target.get_shard(), target.get_storage());
-    let positions = manifest.households.iter().map(|household| (household.id, household.head.position)).collect();
-    let archived = ArchivedSet { positions, deletion_index: manifest.applied_index, ..ArchivedSet::default() };
-    target.commit_entry(ShardEntry::Change(ShardChange::StartArchive(session, archived))).await?;
-    let unarchived = storage.list_unarchived(shard);
-    let heads = unarchived.households.iter().map(|(household, _)| (household.get_id(), household.get_head().position));
-    for (household, position) in heads.chain(unarchived.deletions.iter().map(|(id, _)| (*id, 0))).collect::<Vec<_>>() {
-        target.wait_until_archived(household, position).await?;
-    }
-    match storage.get_shard_status(shard).session == Some(session) {
-        true => Ok(()),
-        false => Err(target.build_interruption("its archive was stopped or replaced")),
-    }
-}
 
 /// `sequence` is the Unix time of the new backup. The limit varies by household, so that they do not all expire at once.
 fn is_expired(previous: &HouseholdBackup, sequence: u64) -> bool {

@@ -7,7 +7,9 @@ use futures::{StreamExt, TryStreamExt};
 use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
 
 use crate::{
-    BackupError, BackupId, BackupSummary, ClusterId, Repository, Result, error::ignore_damage, layout::*,
+    BackupError, BackupId, BackupSummary, ClusterId, ReplayOptions, Repository, Result,
+    error::{Gaps, ignore_damage},
+    layout::*,
     repository::encode_object,
 };
 
@@ -31,8 +33,8 @@ impl Repository {
 
     /// Reports whether `cluster` owned the location until a restore took it.
     pub async fn is_former_owner(&self, cluster: ClusterId) -> Result<bool> {
-        for number in self.list_numbers(&locate_owners()).await?.into_iter().rev().skip(1) {
-            if ignore_damage(self.read_object(&locate_owners().build_name(number)).await)? == Some(cluster) {
+        for [number] in self.list_numbers(&locate_owners()).await?.into_iter().rev().skip(1) {
+            if self.read_owner_record(number).await? == Some(cluster) {
                 return Ok(true);
             }
         }
@@ -59,7 +61,7 @@ impl Repository {
     /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here.
     pub async fn take_ownership(&self, cluster: ClusterId) -> Result<()> {
         let (last_number, owner) = self.read_owner().await?;
-        if last_number > 0 && owner == Some(cluster) {
+        if last_number > 0 && owner == Some(cluster) && self.read_owner_record(last_number).await?.is_some() {
             return Ok(());
         }
         let (name, bytes) = (locate_owners().build_name([last_number + 1]), encode_object(&cluster));
@@ -76,20 +78,37 @@ impl Repository {
 
     /// Returns the number of the last owner record, or 0, and the owner.
     pub async fn read_owner(&self) -> Result<(u64, Option<ClusterId>)> {
-        if let Some(last) = self.list_numbers(&locate_owners()).await?.pop() {
-            return Ok((last[0], Some(self.read_object(&locate_owners().build_name(last)).await?)));
+        let last_number = self.list_numbers(&locate_owners()).await?.pop().map_or(0, |[number]| number);
+        if last_number > 0
+            && let Some(owner) = self.read_owner_record(last_number).await?
+        {
+            return Ok((last_number, Some(owner)));
         }
-        // A lifecycle rule may have deleted the record, which is the oldest object.
+        // The record is damaged, or a lifecycle rule has deleted it. Only an owner writes manifests and summaries, and a
+        // restore writes no summary.
+        if let Some(id) = self.list_numbers(&locate_manifests(0)).await?.pop()
+            && let Some(manifest) = ignore_damage(self.read_manifest(0, id).await)?
+        {
+            return Ok((last_number, manifest.cluster));
+        }
         match self.list_summary_ids().await?.pop() {
-            Some(id) => Ok((0, self.read_summary(Some(id)).await?.cluster)),
-            None => Ok((0, None)),
+            Some(id) => Ok((last_number, self.read_summary(Some(id)).await?.cluster)),
+            None => Ok((last_number, None)),
         }
     }
 
-    /// Reports whether `other` is this location under another name.
-    pub async fn is_same_location(&self, other: &Self) -> Result<bool> {
+    async fn read_owner_record(&self, number: u64) -> Result<Option<ClusterId>> {
+        ignore_damage(self.read_object(&locate_owners().build_name([number])).await)
+    }
+
+    /// Reports whether `other` is this location under another name. It is not if it is silent for `timeout`.
+    pub async fn is_same_location(&self, other: &Self, timeout: Duration) -> Result<bool> {
+        let has_name = self.has_name(&other.location, timeout).await;
+        if has_name || self.check_mounted().await.is_err() {
+            return Ok(has_name);
+        }
         let probe = self.write_object(locate_probes().build_name([rand::random()]), &()).await?;
-        let is_visible = other.read_bytes(&probe.name).await.is_ok();
+        let is_visible = matches!(tokio::time::timeout(timeout, other.read_bytes(&probe.name)).await, Ok(Ok(_)));
         self.delete_objects(vec![probe.name]).await.map(|_| is_visible)
     }
 
@@ -106,6 +125,7 @@ impl Repository {
         shard_count: u32,
         cluster_state: Bytes,
     ) -> Result<BackupSummary> {
+        self.check_mounted().await?;
         self.acquire_ownership(cluster).await?;
         let reads = futures::stream::iter(0..shard_count).map(|shard| async move {
             let Some(manifest_id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else {
@@ -160,18 +180,65 @@ impl Repository {
         self.delete_objects(earlier.map(|(_, object)| object.name).collect()).await.map(drop)
     }
 
-    /// Returns the cluster's last stored state, or else that of `summary`.
-    pub async fn read_cluster_state(&self, summary: &BackupSummary) -> Result<Bytes> {
-        let stored = match self.list_objects(&locate_settings(), None).await?.pop_last() {
-            Some((_, object)) => ignore_damage(self.read_object(&object.name).await)?,
+    /// Returns the cluster's last stored state, if there is one.
+    pub async fn read_cluster_state(&self) -> Result<Option<Bytes>> {
+        let mut listed = self.list_numbers(&locate_settings()).await?.pop();
+        while let Some(numbers) = listed {
+            let result = self.read_object(&locate_settings().build_name(numbers)).await;
+            // A running cluster deletes the object once it has written a later one.
+            listed = self.list_numbers(&locate_settings()).await?.pop();
+            if result.is_ok() || listed == Some(numbers) {
+                return result.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Records what a restore needs of the cluster if the first backup of archive `archive_id` is never completed.
+    pub async fn write_archive_summary(
+        &self,
+        cluster: ClusterId,
+        archive_id: u64,
+        shard_count: u32,
+        (version, cluster_state): (u64, Bytes),
+    ) -> Result<()> {
+        self.write_cluster_state(cluster, version, cluster_state.clone()).await?;
+        let summary =
+            BackupSummary { id: archive_id, cluster: Some(cluster), shard_count, cluster_state, ..Default::default() };
+        self.write_object(locate_archive_summaries().build_name([archive_id]), &summary).await.map(drop)
+    }
+
+    /// Returns the summary from which a restore starts, with the shard count and the cluster's state at the archive's
+    /// end, and descriptions of the gaps that `options` allowed.
+    pub async fn read_restore_summary(&self, options: ReplayOptions) -> Result<(BackupSummary, Vec<String>)> {
+        let (mut gaps, mut summary) = (Gaps::new(options.allows_gaps), None);
+        let mut ids = self.list_backup_ids().await?;
+        if options.backup.is_some() {
+            summary = Some(self.read_summary(options.backup).await?);
+        }
+        while let Some(id) = ids.pop().filter(|_| summary.is_none()) {
+            summary = gaps.tolerate_result(self.read_summary(Some(id)).await)?;
+        }
+        let archive_summary: Option<BackupSummary> = match self.list_numbers(&locate_archive_summaries()).await?.pop() {
+            Some(numbers) => ignore_damage(self.read_object(&locate_archive_summaries().build_name(numbers)).await)?,
             None => None,
         };
-        Ok(stored.unwrap_or_else(|| summary.cluster_state.clone()))
+        let archived_shard_count = archive_summary.as_ref().map_or(0, |summary| summary.shard_count);
+        let mut summary = summary.or(archive_summary).ok_or(BackupError::NotFound(None))?;
+        summary.shard_count = summary.shard_count.max(archived_shard_count).max(self.count_shards().await?);
+        // The state is stored before each summary, except in format version 1.
+        let state = self.read_cluster_state().await.and_then(|state| match (state, summary.cluster) {
+            (None, Some(_)) => Err(BackupError::build_damaged(&locate_settings().0, "it has no settings")),
+            (state, _) => Ok(state),
+        });
+        summary.cluster_state = gaps.tolerate_result(state)?.flatten().unwrap_or(summary.cluster_state);
+        Ok((summary, gaps.descriptions))
     }
 
     /// Returns a number above every shard that the location has, those added since the last backup included.
     pub async fn count_shards(&self) -> Result<u32> {
-        let names = self.list_children(&format!("{ROOT}/shards")).await?;
+        let mut names = self.list_children(&format!("{ROOT}/shards")).await?;
+        names.extend(self.list_children(&format!("{ROOT}/witnesses")).await?);
         let last_shard = names.iter().filter_map(|name| name.parse::<u32>().ok()).max();
         Ok(last_shard.map_or(0, |shard| shard.saturating_add(1)))
     }
@@ -182,7 +249,6 @@ impl Repository {
 
     /// Records that the cluster goes on without the archive, so that a restore from here relies on no activation.
     pub async fn mark_archive_stopped(&self, archive_id: u64) -> Result<()> {
-        self.check_mounted().await?;
         self.write_object(locate_stopped_archives().build_name([archive_id]), &()).await.map(drop)
     }
 
@@ -209,9 +275,13 @@ impl Repository {
     }
 
     /// Fails if a restore has replaced the copy of `shard` that has `generation`.
-    pub(crate) async fn check_generation(&self, shard: u32, generation: Generation) -> Result<()> {
+    pub async fn check_generation(&self, shard: u32, generation: Generation) -> Result<()> {
         for ([later], object) in self.list_objects(&locate_generations(shard), Some([generation.0])).await? {
-            if self.read_object::<GenerationClaim>(&object.name).await?.household.is_none() {
+            let is_shard_restore = match ignore_damage(self.read_object::<GenerationClaim>(&object.name).await)? {
+                Some(claim) => claim.household.is_none(),
+                None => self.has_object(&locate_served_generations(shard).build_name([later])).await?,
+            };
+            if is_shard_restore {
                 return Err(BackupError::Fenced { shard, generation: Generation(later) });
             }
         }

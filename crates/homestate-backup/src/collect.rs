@@ -3,7 +3,7 @@
 //! Nothing is queued for the archive: the logs are read from the archived positions on. So an object store that is
 //! slow or down costs one segment of memory and no disk, and a new leader continues from the replicated positions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use homestate_core::{HouseholdId, Position};
@@ -38,6 +38,8 @@ pub struct Collector {
     open_increments: HashMap<HouseholdId, (ArchiveSession, IncrementReader)>,
     /// They may not count as archived yet, and are not read again.
     complete_increments: HashMap<HouseholdId, (ArchiveSession, IncrementReader)>,
+    /// The open increments of deleted logs. A household that is restored continues none of them.
+    deleted_increments: HashMap<HouseholdId, (ArchiveSession, IncrementReader)>,
 }
 
 impl Collector {
@@ -49,28 +51,47 @@ impl Collector {
         get_time_ms: impl Fn() -> u64,
         mut take_commit_times: impl FnMut(HouseholdId, Position) -> Vec<(Position, u64)>,
     ) -> Flush {
-        let (mut sections, mut readers) = (Vec::new(), Vec::new());
-        let Self { open_increments: mut previous, complete_increments: mut completed } = std::mem::take(self);
+        let (mut sections, mut readers, mut unfinished_deletions) = (Vec::new(), Vec::new(), HashSet::new());
+        let Self { open_increments: mut previous, complete_increments: mut completed, deleted_increments: mut deleted } =
+            std::mem::take(self);
         for &(shard, session) in shards {
             let unarchived = storage.list_unarchived(shard);
             for (household, _) in &unarchived.deletions {
                 _ = (previous.remove(household), completed.remove(household));
             }
+            let take_reader = |increments: &mut HashMap<_, (ArchiveSession, IncrementReader)>, id, start| {
+                let (other, reader) = increments.remove(&id)?;
+                (other == session && reader.start == start).then_some(reader)
+            };
+            let build_section = |applied_index, deletions| Section {
+                shard,
+                session,
+                applied_index,
+                read_at_ms: 0,
+                deletions,
+                pieces: Vec::new(),
+            };
+            let deletion_indexes: HashMap<_, _> = unarchived.deletions.iter().copied().collect();
+            // Each deleted log has a section of its own, with the last index at which the household existed.
+            for (household, position) in unarchived.deleted_logs {
+                let id = household.get_id();
+                let reader = take_reader(&mut deleted, id, position).unwrap_or(IncrementReader::new(position, false));
+                readers.push((sections.len(), household, reader));
+                sections.push(build_section(deletion_indexes[&id] - 1, Vec::new()));
+                unfinished_deletions.insert(id);
+            }
             for (household, archived_position) in unarchived.households {
-                let take_reader = |increments: &mut HashMap<_, (ArchiveSession, IncrementReader)>, start| {
-                    let (other, reader) = increments.remove(&household.get_id())?;
-                    (other == session && reader.start == start).then_some(reader)
-                };
+                let id = household.get_id();
                 let position =
-                    take_reader(&mut completed, archived_position).map_or(archived_position, |last| last.position);
-                let reader = take_reader(&mut previous, position).unwrap_or(IncrementReader::new(position, false));
+                    take_reader(&mut completed, id, archived_position).map_or(archived_position, |last| last.position);
+                let reader = take_reader(&mut previous, id, position).unwrap_or(IncrementReader::new(position, false));
                 if position < household.get_head().position {
                     readers.push((sections.len(), household, reader));
                 }
             }
-            let deletions = unarchived.deletions;
-            sections.push(Section { shard, session, applied_index: 0, read_at_ms: 0, deletions, pieces: Vec::new() });
+            sections.push(build_section(0, unarchived.deletions));
         }
+        let deleted_ids = unfinished_deletions.clone();
         // Small increments go first, so that a large upload delays nobody who waits for the archive.
         readers.sort_by_cached_key(|(_, household, reader)| household.get_head().position - reader.position);
 
@@ -80,16 +101,19 @@ impl Collector {
             match read_pieces(&household, &mut reader, &mut byte_count) {
                 Ok(mut pieces) => {
                     let end = pieces.last_mut().and_then(|piece| piece.end.as_mut());
-                    self.complete_increments.extend(end.is_some().then_some((id, (section.session, reader))));
+                    let increment = (section.session, reader);
+                    match (unfinished_deletions.contains(&id), end.is_some()) {
+                        (true, true) => _ = unfinished_deletions.remove(&id),
+                        (true, false) => _ = self.deleted_increments.insert(id, increment),
+                        (false, true) => _ = self.complete_increments.insert(id, increment),
+                        (false, false) => _ = self.open_increments.insert(id, increment),
+                    }
                     match end {
                         Some(IncrementEnd::Consecutive { commit_times, .. }) => {
                             *commit_times = take_commit_times(id, reader.position);
                         }
                         Some(IncrementEnd::Compacted(_)) => drop(take_commit_times(id, reader.position)),
-                        None => {
-                            self.open_increments.insert(id, (section.session, reader));
-                            flush.is_full = true;
-                        }
+                        None => flush.is_full = true,
                     }
                     section.pieces.extend(pieces);
                 }
@@ -101,13 +125,18 @@ impl Collector {
             }
         }
         for section in &mut sections {
-            (section.applied_index, section.read_at_ms) = (storage.get_applied_index(section.shard), get_time_ms());
-            // A piece with an index after a deletion would mean that the household exists again.
-            section.pieces.retain(|piece| !storage.is_deleted(piece.household));
+            if section.applied_index == 0 {
+                section.applied_index = storage.get_applied_index(section.shard);
+                // A piece with an index after a deletion would mean that the household exists again.
+                section.pieces.retain(|piece| !storage.is_deleted(piece.household));
+            }
+            section.read_at_ms = get_time_ms();
         }
         sections.retain(|section| !section.pieces.is_empty() || !section.deletions.is_empty());
         if !sections.is_empty() {
-            flush.archived = sections.iter().map(summarize_section).collect();
+            let summaries =
+                sections.iter().map(|section| summarize_section(section, &deleted_ids, &unfinished_deletions));
+            flush.archived = summaries.collect();
             flush.bytes = encode_object(&Segment::Sections(sections));
         }
         flush
@@ -126,9 +155,18 @@ fn read_pieces(handle: &HouseholdHandle, reader: &mut IncrementReader, byte_coun
     Ok(pieces)
 }
 
-fn summarize_section(section: &Section) -> (u32, ArchiveSession, ArchivedSet) {
-    let ends = section.pieces.iter().filter(|piece| piece.end.is_some());
+/// The logs of `unfinished_deletions` do not end in this segment. Those of `deleted_ids` get no position, which a
+/// restored household would take for its own.
+fn summarize_section(
+    section: &Section,
+    deleted_ids: &HashSet<HouseholdId>,
+    unfinished_deletions: &HashSet<HouseholdId>,
+) -> (u32, ArchiveSession, ArchivedSet) {
+    let ends = section.pieces.iter().filter(|piece| piece.end.is_some() && !deleted_ids.contains(&piece.household));
     let positions = ends.map(|piece| (piece.household, piece.through)).collect();
-    let deletion_index = section.deletions.iter().map(|(_, index)| *index).max().unwrap_or(0);
+    let unfinished = section.deletions.iter().filter(|(id, _)| unfinished_deletions.contains(id));
+    let end_index = unfinished.map(|(_, index)| *index).min().unwrap_or(u64::MAX);
+    let indexes = section.deletions.iter().map(|(_, index)| *index);
+    let deletion_index = indexes.filter(|index| *index < end_index).max().unwrap_or(0);
     (section.shard, section.session, ArchivedSet { positions, deletion_index, ..ArchivedSet::default() })
 }

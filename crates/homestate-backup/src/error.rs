@@ -17,6 +17,11 @@ pub enum BackupError {
     UnknownHousehold(HouseholdId),
     #[error("the backup location has no backup of shard {shard} that was finished by Unix time {time_ms} ms")]
     TooEarly { shard: u32, time_ms: u64 },
+    #[error(
+        "the backup location has no backup of shard {0}; run `cluster backup` if the shard is available, restore it from \
+         another location, or restore without it by --allow-gaps"
+    )]
+    MissingShard(u32),
     #[error("the backup store failed: {0}")]
     ObjectStore(#[from] object_store::Error),
     #[error("the backup object {object} is missing or damaged: {cause}")]
@@ -61,5 +66,40 @@ pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
             Ok(None)
         }
         result => result.map(Some),
+    }
+}
+
+/// The node's log has the gaps of a shard beyond these.
+const MAX_DESCRIBED_GAP_COUNT: usize = 16;
+
+/// What a replay has skipped because it is missing or damaged.
+#[derive(Clone, Debug)]
+pub(crate) struct Gaps {
+    pub is_allowed: bool,
+    pub descriptions: Vec<String>,
+}
+
+impl Gaps {
+    pub fn new(is_allowed: bool) -> Self {
+        Self { is_allowed, descriptions: Vec::new() }
+    }
+
+    /// Records `error` if it is a gap and gaps are allowed, and otherwise returns it.
+    pub fn tolerate_error(&mut self, error: BackupError) -> Result<()> {
+        let description = match &error {
+            BackupError::MissingShard(shard) if self.is_allowed => {
+                format!("the location has no backup of shard {shard}")
+            }
+            BackupError::Damaged { .. } | BackupError::Gap { .. } if self.is_allowed => error.to_string(),
+            _ => return Err(error),
+        };
+        tracing::warn!(description, "continuing past a gap");
+        self.descriptions.push(description);
+        self.descriptions.truncate(MAX_DESCRIBED_GAP_COUNT);
+        Ok(())
+    }
+
+    pub fn tolerate_result<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        result.map(Some).or_else(|error| self.tolerate_error(error).map(|()| None))
     }
 }

@@ -11,7 +11,7 @@ use homestate_core::{
 };
 use homestate_storage::RestoreStep;
 
-use crate::{BackupError, Repository, Result, layout::Manifest, replay::ReplayScope};
+use crate::{ReplayOptions, Repository, Result};
 
 impl Repository {
     /// Returns the user items, in key order, as the archive had them at Unix time `time_ms`. No later write is included.
@@ -21,13 +21,8 @@ impl Repository {
         time_ms: u64,
         spool_directory: &Path,
     ) -> Result<Vec<Item>> {
-        let shard = household.shard;
-        let is_suitable =
-            |base: &Manifest| base.finished_at_ms <= time_ms && !base.deleted_households.contains(&household);
-        let base = self.find_base(shard, is_suitable).await?.ok_or(BackupError::TooEarly { shard, time_ms })?;
-        let scope = ReplayScope { household: Some(household), until_ms: Some(time_ms), ..ReplayScope::default() };
-        let image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
-        let image = image.households.get(&household).ok_or(BackupError::UnknownHousehold(household))?;
+        let (image, _) =
+            self.replay_household(household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
         let mut versions = BTreeMap::new();
         let apply_step = |step| {
             std::future::ready(match step {

@@ -93,6 +93,11 @@ impl From<HouseholdBackup> for HouseholdImage {
 }
 
 impl HouseholdImage {
+    /// Fails if [`Self::emit_steps`] would.
+    pub async fn verify_objects(&self, repository: &Repository, household: HouseholdId) -> Result<()> {
+        self.emit_steps(repository, household, |_| std::future::ready(Ok(()))).await
+    }
+
     /// Passes each step between `Begin` and `Publish` to `sink`. Fails if the image lacks a write.
     pub async fn emit_steps<F: Future<Output = Result<()>>>(
         &self,

@@ -54,6 +54,10 @@ pub(crate) fn locate_summaries() -> Directory<1> {
     Directory(format!("{ROOT}/backups"))
 }
 
+pub(crate) fn locate_archive_summaries() -> Directory<1> {
+    Directory(format!("{ROOT}/archives"))
+}
+
 pub(crate) fn locate_settings() -> Directory<2> {
     Directory(format!("{ROOT}/settings"))
 }
@@ -90,7 +94,7 @@ pub(crate) fn locate_served_generations(shard: u32) -> Directory<1> {
 /// The generation, then a sequence that is at least the Unix time in milliseconds at which its upload started.
 pub(crate) type ManifestId = [u64; 2];
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupSummary {
     pub id: BackupId,
     /// `None` in a backup of format version 1.

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `owners/<number>` | the id of a cluster. Only the last one may write |
 //! | `backups/<backup>` | a [`BackupSummary`]: the cluster's settings and each shard's manifest |
+//! | `archives/<archive>` | the summary that a restore uses until the first backup is complete |
 //! | `settings/<owner number>-<version>` | the cluster's settings, whenever they change |
 //! | `shards/<shard>/manifests/<generation>-<sequence>` | each household's head and data objects, and the deletions |
 //! | `shards/<shard>/data/<sequence>-<random>` | records, or a household's state at its head |
@@ -28,6 +29,7 @@ mod catalog;
 mod collect;
 mod error;
 mod export;
+mod history;
 mod image;
 mod layout;
 mod legacy;

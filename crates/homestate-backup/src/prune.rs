@@ -2,7 +2,7 @@
 //!
 //! Only the location's owner prunes, and only objects whose names this crate builds or a backup lists.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::{StreamExt, TryStreamExt};
 
@@ -25,6 +25,7 @@ impl Repository {
     /// Keeps the newest `keep_count` complete backups, at least one, and the archive since the oldest of them.
     /// Returns the number of deleted objects.
     pub async fn prune_backups(&self, cluster: ClusterId, keep_count: usize) -> Result<u64> {
+        self.check_mounted().await?;
         self.acquire_ownership(cluster).await?;
         let ids = self.list_backup_ids().await?;
         let Some(&first_kept_id) = ids.get(ids.len().saturating_sub(keep_count.max(1))) else { return Ok(0) };
@@ -69,23 +70,28 @@ impl Repository {
 
     /// Deletes the manifests before those that `kept` names, and the data objects that no other manifest uses.
     async fn prune_shard(&self, shard: u32, kept: &[BackupSummary]) -> Result<StreamUse> {
-        let (manifests, mut stream_use) =
-            (self.list_objects(&locate_manifests(shard), None).await?, StreamUse::default());
-        let newest_id = manifests.keys().next_back().copied();
-        let named_ids = kept.iter().map(|summary| summary.manifests.get(shard as usize).copied().flatten());
-        let first_kept_id = named_ids.chain([newest_id]).min().flatten();
+        let (directory, mut stream_use) = (locate_manifests(shard), StreamUse::default());
+        let named_ids: Vec<_> = kept.iter().map(|summary| *summary.manifests.get(shard as usize)?).collect();
+        let mut ids = BTreeSet::from_iter(self.list_numbers(&directory).await?);
+        ids.extend(named_ids.iter().flatten());
+        let newest_id = ids.last().copied();
+        let first_kept_id = named_ids.into_iter().chain([newest_id]).min().flatten();
         let (mut used_names, mut sessions, mut unused_names) = (HashSet::new(), HashSet::new(), Vec::new());
-        for (id, object) in manifests {
+        for id in ids {
             if Some(id) < first_kept_id {
-                unused_names.push(object.name);
+                unused_names.push(directory.build_name(id));
                 continue;
             }
             let Some(manifest) = ignore_damage(self.read_manifest(shard, id).await)? else {
-                // Nothing can be restored from an older one. The newest is needed to tell what is unused.
                 if Some(id) == newest_id {
-                    return Err(BackupError::build_damaged(&object.name, "the prune needs it"));
+                    return Err(BackupError::build_damaged(&directory.build_name(id), "the prune needs it"));
                 }
-                continue;
+                // The failure may be transient, so the shard keeps everything for as long as that backup is kept.
+                for directory in locate_registrations(shard) {
+                    let registrations = self.list_numbers(&directory).await?.into_iter();
+                    stream_use.starts.extend(registrations.map(|[_, _, stream, sequence]| (stream, sequence)));
+                }
+                return Ok(stream_use);
             };
             let objects = manifest.households.iter().flat_map(HouseholdBackup::iter_objects);
             used_names.extend(objects.map(|object| object.name.clone()));

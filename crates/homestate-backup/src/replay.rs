@@ -10,15 +10,19 @@ use std::{
 
 use futures::StreamExt;
 use homestate_core::{
-    Cursor, HouseholdId, Position, knowledge::Epoch, membership::directory::is_directory, restore::RestoreSource,
+    Cursor, HouseholdId, Position,
+    knowledge::Epoch,
+    membership::directory::is_directory,
+    restore::{Generation, RestoreSource},
 };
 use homestate_storage::Storage;
 
 use crate::{
     BackupError, BackupId, Repository, Result,
-    error::ignore_damage,
+    error::Gaps,
+    history::Base,
     image::{HouseholdImage, Part, Source, Spool},
-    layout::{Manifest, locate_manifests, locate_segments, locate_stopped_archives},
+    layout::{Manifest, locate_segments},
     repository::run_blocking,
     segment::{IncrementEnd, Section, Segment},
 };
@@ -30,7 +34,7 @@ const SEGMENT_PREFETCH_COUNT: usize = 16;
 pub struct ReplayOptions {
     /// The backup to start from, in place of the newest. The archive is still replayed to its end.
     pub backup: Option<BackupId>,
-    /// Continues past missing or damaged segments.
+    /// Continues past missing or damaged objects.
     pub allows_gaps: bool,
 }
 
@@ -48,19 +52,16 @@ pub(crate) struct ReplayScope {
     pub household: Option<HouseholdId>,
     pub until_ms: Option<u64>,
     pub adds_fences: bool,
-    pub allows_gaps: bool,
-}
-
-impl ReplayScope {
-    fn tolerate_gap<T>(&self, result: Result<T>) -> Result<Option<T>> {
-        if self.allows_gaps { ignore_damage(result) } else { result.map(Some) }
-    }
 }
 
 pub(crate) struct ShardImage {
     pub households: BTreeMap<HouseholdId, HouseholdImage>,
     pub deleted_households: BTreeSet<HouseholdId>,
     pub source: RestoreSource,
+    pub generation: Generation,
+    /// For each household, a Raft index of `generation` at which it existed or was deleted, as the image has it.
+    pub applied_indexes: BTreeMap<HouseholdId, u64>,
+    pub gaps: Gaps,
 }
 
 struct Increment {
@@ -73,7 +74,6 @@ struct Increment {
 
 /// Collects the increments and deletions of one session.
 struct Tail {
-    shard: u32,
     scope: ReplayScope,
     spool: Spool,
     /// The unfinished increments of the stream that is being read.
@@ -123,10 +123,15 @@ impl Tail {
     }
 
     fn extend_image(mut self, image: &mut ShardImage) -> Result<()> {
+        let last_deletions = self.deletions.iter().filter_map(|(id, indexes)| Some((*id, *indexes.last()?)));
+        image.applied_indexes.extend(last_deletions);
         for (household, mut increments) in self.increments {
             // An increment after a deletion belongs to a restored household, which is archived from its start.
             let last_index = increments.iter().map(|increment| increment.applied_index).max().unwrap_or(0);
             let deletions = self.deletions.remove(&household).unwrap_or_default();
+            image
+                .applied_indexes
+                .insert(household, deletions.last().map_or(last_index, |index| last_index.max(*index)));
             if let Some(deletion_index) = deletions.range(..=last_index).next_back() {
                 increments.retain(|increment| increment.applied_index >= *deletion_index);
                 image.households.remove(&household);
@@ -140,10 +145,7 @@ impl Tail {
             image.deleted_households.extend(deletions.last().filter(|index| **index > last_index).map(|_| household));
             let household_image = image.households.entry(household).or_default();
             if let Err(cause) = chain_increments(household_image, increments) {
-                if !self.scope.allows_gaps {
-                    return Err(BackupError::Gap { household, cause });
-                }
-                tracing::warn!(shard = self.shard, %household, cause, "ignoring the archive after a gap");
+                image.gaps.tolerate_error(BackupError::Gap { household, cause })?;
                 image.source = RestoreSource::Snapshot;
             }
         }
@@ -186,66 +188,57 @@ fn chain_increments(image: &mut HouseholdImage, mut increments: Vec<Increment>) 
 }
 
 impl Repository {
-    /// Returns the manifest of `shard` in `backup` or, without one, the newest.
-    pub(crate) async fn read_base(&self, shard: u32, backup: Option<BackupId>) -> Result<Manifest> {
-        let summary = self.read_summary(backup).await?;
-        let named_id = summary.manifests.get(shard as usize).copied().flatten();
-        let newest_id = self.list_numbers(&locate_manifests(shard)).await?.pop();
-        // A shard that was added after the backup has no manifest in it.
-        let is_pinned = backup.is_some() && (named_id.is_some() || summary.cluster.is_none());
-        match if is_pinned { named_id } else { newest_id.max(named_id) } {
-            Some(id) => self.read_manifest(shard, id).await,
-            None => match self.list_legacy_summaries().await?.into_iter().rfind(|other| other.id <= summary.id) {
-                Some(legacy_summary) => self.read_legacy_manifest(&legacy_summary, shard).await,
-                None => Ok(Manifest::default()),
-            },
-        }
-    }
-
-    /// Returns the newest manifest of `shard` that `is_suitable` accepts, in either format.
-    pub(crate) async fn find_base(
+    /// Returns the last log that `household` had by Unix time `until_ms`, even if it was then deleted.
+    pub(crate) async fn replay_household(
         &self,
-        shard: u32,
-        is_suitable: impl Fn(&Manifest) -> bool,
-    ) -> Result<Option<Manifest>> {
-        for id in self.list_numbers(&locate_manifests(shard)).await?.into_iter().rev() {
-            if let Some(manifest) = Some(self.read_manifest(shard, id).await?).filter(&is_suitable) {
-                return Ok(Some(manifest));
+        household: HouseholdId,
+        options: ReplayOptions,
+        until_ms: Option<u64>,
+        spool_directory: &Path,
+    ) -> Result<(HouseholdImage, Gaps)> {
+        let (shard, scope) =
+            (household.shard, ReplayScope { household: Some(household), until_ms, adds_fences: false });
+        let (mut history, mut replayed_session) = (self.open_history(shard, options).await?, None);
+        let (mut gaps, mut has_base) = (Vec::new(), false);
+        // The household may have returned after a manifest that lists it as deleted, and have been deleted again.
+        let is_sufficient = |manifest: &Manifest| !manifest.deleted_households.contains(&household);
+        while let Some(base) = history.find_base(until_ms.unwrap_or(u64::MAX), is_sufficient).await? {
+            let Manifest { session, households, .. } = &base.manifest;
+            let has_unread_segments =
+                session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
+            has_base = true;
+            if has_unread_segments || households.iter().any(|backup| backup.id == household) {
+                let mut image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
+                image.gaps.descriptions.retain(|description| !gaps.contains(description));
+                gaps.append(&mut image.gaps.descriptions);
+                if let Some(household_image) = image.households.remove(&household) {
+                    return Ok((household_image, Gaps { descriptions: gaps, ..image.gaps }));
+                }
             }
         }
-        for summary in self.list_legacy_summaries().await?.iter().rev() {
-            if let Some(manifest) = Some(self.read_legacy_manifest(summary, shard).await?).filter(&is_suitable) {
-                return Ok(Some(manifest));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Reports whether the session of `base` is the shard's last one, and the cluster never went on without it.
-    async fn is_continuous(&self, shard: u32, base: &Manifest) -> Result<bool> {
-        let Some(session) = base.session else { return Ok(false) };
-        let newest_id = self.list_numbers(&locate_manifests(shard)).await?.pop();
-        let is_stopped = self.list_numbers(&locate_stopped_archives()).await?.contains(&[session.archive_id]);
-        Ok(!is_stopped && newest_id.is_some_and(|[generation, _]| generation == session.generation.0))
+        Err(match until_ms.filter(|_| !has_base) {
+            Some(time_ms) => BackupError::TooEarly { shard, time_ms },
+            None => BackupError::UnknownHousehold(household),
+        })
     }
 
     /// With `replica`, the archive must have every segment that this copy of the shard knows of.
     pub(crate) async fn replay_shard(
         &self,
         shard: u32,
-        base: Manifest,
+        Base { manifest: base, mut gaps, is_session_open }: Base,
         scope: ReplayScope,
         replica: Option<&Storage>,
         spool_directory: &Path,
     ) -> Result<ShardImage> {
         let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
         let found = self.find_stream_ranges(shard, &base, known_lengths, scope.adds_fences).await?;
-        let completeness = self.check_newest_generation(shard).await.and(found.check_complete(shard, &base));
-        let is_complete = scope.tolerate_gap(completeness)?.is_some();
-        let mut is_continuous = is_complete && self.is_continuous(shard, &base).await?;
+        gaps.tolerate_result(found.check_complete(shard, &base))?;
         let (open_parts, increments, deletions) = Default::default();
-        let mut tail = Tail { shard, scope, spool: Spool::create(spool_directory)?, open_parts, increments, deletions };
-        let (session, base_index) = (base.session, base.applied_index);
+        let mut tail = Tail { scope, spool: Spool::create(spool_directory)?, open_parts, increments, deletions };
+        // The log of a deleted household may be archived after a manifest that has the deletion.
+        let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
+        let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
         for (stream, range) in found.ranges {
             let reads = futures::stream::iter(range).map(|sequence| async move {
                 self.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await
@@ -253,16 +246,19 @@ impl Repository {
             let mut segments = reads.buffered(SEGMENT_PREFETCH_COUNT);
             tail.open_parts.clear();
             while let Some(result) = segments.next().await {
-                let segment = scope.tolerate_gap(result)?;
-                is_continuous &= segment.is_some();
-                let Some(Segment::Sections(mut sections)) = segment else { continue };
+                let Some(Segment::Sections(mut sections)) = gaps.tolerate_result(result)? else { continue };
                 sections.retain(|section| section.shard == shard && Some(section.session) == session);
                 for section in sections {
                     tail = run_blocking(move || tail.add_section(section, base_index).map(|()| tail)).await?;
                 }
             }
         }
+        let is_continuous = is_session_open && gaps.descriptions.is_empty();
+        let ids = base.households.iter().map(|backup| backup.id).chain(base.deleted_households.iter().copied());
         let mut image = ShardImage {
+            generation: base.generation,
+            applied_indexes: ids.map(|id| (id, base_index)).collect(),
+            gaps,
             households: base.households.into_iter().map(|backup| (backup.id, backup.into())).collect(),
             deleted_households: base.deleted_households.into_iter().collect(),
             source: if is_continuous { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot },
@@ -280,11 +276,12 @@ impl Repository {
         replica: Option<&Storage>,
         spool_directory: &Path,
     ) -> Result<VerifyReport> {
-        let base = self.read_base(shard, backup).await?;
+        let known_session = replica.and_then(|storage| storage.get_established_session(shard));
+        let base = self.read_base(shard, ReplayOptions { backup, allows_gaps: false }, known_session).await?;
         let image = self.replay_shard(shard, base, ReplayScope::default(), replica, spool_directory).await?;
         let mut report = VerifyReport { household_count: 0, is_continuous: image.source == RestoreSource::ArchiveEnd };
         for (household, household_image) in &image.households {
-            household_image.emit_steps(self, *household, |_| std::future::ready(Ok(()))).await?;
+            household_image.verify_objects(self, *household).await?;
             report.household_count += u64::from(!is_directory(*household));
         }
         Ok(report)

@@ -1,6 +1,6 @@
 //! Opens a backup location, and reads, writes, lists and deletes its objects.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io::ErrorKind, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -16,7 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     BackupError, Result,
-    layout::{DataObject, Directory, ROOT},
+    layout::{DataObject, Directory, ROOT, locate_owners, locate_summaries},
 };
 
 const FORMAT_VERSION: u32 = 2;
@@ -32,6 +32,7 @@ const RETRY_CONFIG: RetryConfig = RetryConfig {
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
     directory: Option<PathBuf>,
+    pub(crate) location: Arc<str>,
 }
 
 impl Repository {
@@ -46,7 +47,11 @@ impl Repository {
                 return Err(build_error("expected an absolute directory or s3://BUCKET/PREFIX".to_owned()));
             }
             let store = LocalFileSystem::new_with_prefix(location).map_err(|error| build_error(error.to_string()))?;
-            return Ok(Self { store: Arc::new(store.with_fsync(true)), directory: Some(location.into()) });
+            return Ok(Self {
+                store: Arc::new(store.with_fsync(true)),
+                directory: Some(location.into()),
+                location: location.into(),
+            });
         };
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
         let mut builder = AmazonS3Builder::new().with_retry(RETRY_CONFIG);
@@ -65,16 +70,54 @@ impl Repository {
         #[allow(deprecated, reason = "ring builds with only a C compiler")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let store = builder.with_bucket_name(bucket).build().map_err(|error| build_error(error.to_string()))?;
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None })
+        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None, location: location.into() })
     }
 
     /// Fails if the directory has no repository. A write would otherwise fill an empty mount point.
-    pub(crate) async fn check_mounted(&self) -> Result<()> {
+    pub async fn check_mounted(&self) -> Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
-        tokio::fs::metadata(directory.join(ROOT)).await.map(drop).map_err(|error| BackupError::InvalidLocation {
+        // A write that races with an unmount creates the root, but neither of these.
+        let result = match tokio::fs::metadata(directory.join(locate_owners().0)).await {
+            Err(_) => tokio::fs::metadata(directory.join(locate_summaries().0)).await,
+            found => found,
+        };
+        result.map(drop).map_err(|error| BackupError::InvalidLocation {
             location: directory.display().to_string(),
             cause: format!("cannot find {ROOT} in it: {error}; every node must mount the same directory"),
         })
+    }
+
+    /// Reports whether `location` is this one's name, or a path to the same directory that resolves within `timeout`.
+    /// It writes nothing.
+    pub async fn has_name(&self, location: &str, timeout: Duration) -> bool {
+        if self.location.trim_end_matches('/') == location.trim_end_matches('/') {
+            return true;
+        }
+        let Some(directory) = self.directory.as_ref().filter(|_| location.starts_with('/')) else { return false };
+        match (tokio::fs::metadata(directory).await, tokio::time::timeout(timeout, tokio::fs::metadata(location)).await)
+        {
+            (Ok(own), Ok(Ok(other))) => (own.dev(), own.ino()) == (other.dev(), other.ino()),
+            _ => false,
+        }
+    }
+
+    /// Returns the names directly under `prefix`, or `None` unless the location is a directory. A listing by
+    /// [`LocalFileSystem`] omits every entry whose `stat` fails, with any error.
+    async fn read_directory(&self, prefix: &str) -> Result<Option<Vec<String>>> {
+        let Some(path) = self.directory.as_ref().map(|directory| directory.join(prefix)) else { return Ok(None) };
+        run_blocking(move || {
+            let names = std::fs::read_dir(&path)
+                .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect());
+            match names {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some(Vec::new())),
+                Err(error) => {
+                    let source = format!("cannot list {}: {error}", path.display()).into();
+                    Err(object_store::Error::Generic { store: "LocalFileSystem", source }.into())
+                }
+                Ok(names) => Ok(Some(names)),
+            }
+        })
+        .await
     }
 
     pub(crate) async fn read_bytes(&self, name: &str) -> Result<Bytes> {
@@ -98,7 +141,9 @@ impl Repository {
     pub(crate) async fn write_object(&self, name: String, value: &(impl Serialize + Sync)) -> Result<DataObject> {
         let bytes = encode_object(value);
         let byte_count = bytes.len() as u64;
+        self.check_mounted().await?;
         let result = self.store.put(&name.as_str().into(), bytes.into()).await?;
+        self.check_mounted().await?;
         Ok(DataObject::new(name, byte_count, result.e_tag))
     }
 
@@ -121,7 +166,7 @@ impl Repository {
         directory: &Directory<N>,
         after: Option<[u64; N]>,
     ) -> Result<BTreeMap<[u64; N], DataObject>> {
-        let prefix = Path::from(directory.0.as_str());
+        let (prefix, file_names) = (Path::from(directory.0.as_str()), self.read_directory(&directory.0).await?);
         let listing = match after {
             Some(after) => self.store.list_with_offset(Some(&prefix), &directory.build_name(after).into()),
             None => self.store.list(Some(&prefix)),
@@ -131,7 +176,18 @@ impl Repository {
             let object = DataObject::new(object.location.into(), object.size, object.e_tag);
             std::future::ready(Ok(numbers.map(|numbers| (numbers, object))))
         });
-        Ok(objects.try_collect().await?)
+        let mut objects: BTreeMap<_, _> = objects.try_collect().await?;
+        for file_name in file_names.unwrap_or_default() {
+            let name = format!("{}/{file_name}", directory.0);
+            let is_omitted = |numbers: &[u64; N]| Some(*numbers) > after && !objects.contains_key(numbers);
+            let Some(numbers) = directory.parse_name(&name).filter(is_omitted) else { continue };
+            match self.store.head(&name.as_str().into()).await {
+                Ok(object) => _ = objects.insert(numbers, DataObject::new(name, object.size, object.e_tag)),
+                Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(objects)
     }
 
     pub(crate) async fn list_numbers<const N: usize>(&self, directory: &Directory<N>) -> Result<Vec<[u64; N]>> {
@@ -140,6 +196,9 @@ impl Repository {
 
     /// Returns the last parts of the names of the objects and the directories that are directly under `prefix`.
     pub(crate) async fn list_children(&self, prefix: &str) -> Result<Vec<String>> {
+        if let Some(names) = self.read_directory(prefix).await? {
+            return Ok(names);
+        }
         let listing = self.store.list_with_delimiter(Some(&prefix.into())).await?;
         let paths = listing.objects.into_iter().map(|object| object.location).chain(listing.common_prefixes);
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
@@ -170,6 +229,10 @@ pub(crate) fn decode_object<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Re
     };
     result.map_err(|error| match error {
         StorageError::Corrupt { cause, .. } => BackupError::build_damaged(name, cause),
+        // The checksum does not cover the version, and the root's name fixes it.
+        other @ StorageError::UnsupportedVersion { .. } if name.starts_with(ROOT) => {
+            BackupError::build_damaged(name, other)
+        }
         other => other.into(),
     })
 }

@@ -3,20 +3,22 @@
 //! The shard serves nothing from `BeginRestore` to `FinishRestore`. Between them it gets its households, each begins
 //! the new generation, and the caller backs it up, which starts the generation's archive. Every step may be repeated.
 
+use std::collections::BTreeMap;
+
 use homestate_core::{
     EpochId, HouseholdId,
     authority::begin_generation,
     membership::directory::is_directory,
     record::Append,
-    restore::{Generation, RestoreSource},
+    restore::{Generation, RestoreSource, get_restore_id},
     view::ItemView,
 };
-use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase};
+use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase, Storage};
 
 use crate::{
-    BackupError, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    LedShard, ReplayOptions, Repository, Result, ShardEntry,
     image::HouseholdImage,
-    layout::{Manifest, locate_manifests},
+    layout::locate_manifests,
     replay::{ReplayScope, ShardImage},
     repository::run_blocking,
 };
@@ -24,13 +26,17 @@ use crate::{
 /// Bounds the size of one Raft entry.
 const MAX_DELETIONS_PER_ENTRY: usize = 10_000;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RestoreReport {
     pub restored_count: u64,
     /// The households that the cluster already had. They were left as they are.
     pub existing_count: u64,
     /// The restored households for which the archive was stopped, absent or incomplete.
     pub snapshot_count: u64,
+    /// With [`ReplayOptions::allows_gaps`]: the households that were not restored, because their backup is damaged.
+    pub skipped_households: Vec<HouseholdId>,
+    /// With [`ReplayOptions::allows_gaps`]: descriptions of the first missing or damaged parts.
+    pub gaps: Vec<String>,
 }
 
 impl RestoreReport {
@@ -52,14 +58,28 @@ impl Repository {
             let households = storage.list_households(shard).into_iter().filter(|id| !is_directory(*id));
             return Ok(RestoreReport { existing_count: households.count() as u64, ..RestoreReport::default() });
         }
+        let is_rolled_back =
+            matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
+        let known_session = storage.get_established_session(shard).filter(|_| is_rolled_back);
+        let replica_index = storage.get_applied_index(shard);
+        if status.phase == ShardPhase::RolledBack {
+            // No generation is claimed at a location that lacks the shard, because the operator will name another.
+            self.read_base(shard, options, known_session).await?;
+        }
         let generation = match status.phase {
             ShardPhase::Restoring { .. } => status.generation,
-            _ => self.claim_generation(cluster, shard, status.highest_generation, None).await?,
+            _ => self.claim_generation(cluster, shard, find_highest_generation(target).await?, None).await?,
         };
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
-        let scope = ReplayScope { adds_fences: true, allows_gaps: options.allows_gaps, ..ReplayScope::default() };
-        let base = self.read_base(shard, options.backup).await?;
-        let image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
+        let scope = ReplayScope { adds_fences: true, ..ReplayScope::default() };
+        let base = self.read_base(shard, options, known_session).await?;
+        let mut image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
+        if is_rolled_back {
+            merge_deletions(&mut image, storage, shard, replica_index);
+        } else {
+            image.households.retain(|id, _| !storage.is_deleted(*id));
+            image.deleted_households.retain(|id| storage.get_household(*id).is_none());
+        }
         self.apply_image(target, image, generation).await
     }
 
@@ -76,11 +96,9 @@ impl Repository {
         generation: Generation,
     ) -> Result<RestoreReport> {
         let (shard, storage) = (target.get_shard(), target.get_storage());
-        let ShardImage { mut households, deleted_households, source } = image;
+        let ShardImage { mut households, deleted_households, source, mut gaps, .. } = image;
         let is_rolled_back = storage.get_shard_status(shard).phase == ShardPhase::Restoring { is_rolled_back: true };
-        let deleted =
-            deleted_households.into_iter().filter(|id| is_rolled_back || storage.get_household(*id).is_none());
-        for households in deleted.collect::<Vec<_>>().chunks(MAX_DELETIONS_PER_ENTRY) {
+        for households in Vec::from_iter(deleted_households).chunks(MAX_DELETIONS_PER_ENTRY) {
             target.commit_entry(ShardEntry::Change(ShardChange::DeleteHouseholds(households.to_vec()))).await?;
         }
         let mut report = RestoreReport::default();
@@ -88,17 +106,36 @@ impl Repository {
             let Some(household) = storage.get_household(id) else { continue };
             if !is_rolled_back {
                 report.existing_count += u64::from(households.remove(&id).is_some() && !is_directory(id));
-            } else if is_replica_current(&household, households.get(&id), source).await? {
+                continue;
+            }
+            let result = match is_replica_current(&household, households.get(&id), source).await {
+                Ok(true) => begin_in_place(target, household, generation, source).await,
+                Ok(false) => continue,
+                Err(error) => Err(error),
+            };
+            // A damaged copy is replaced, as one that is behind is.
+            if result.is_ok() || !households.contains_key(&id) || !storage.list_damaged_households().contains(&id) {
+                result?;
                 households.remove(&id);
-                begin_in_place(target, household, generation, source).await?;
                 report.count_restored(id, source);
             }
         }
-        for (id, image) in households.iter().filter(|(id, _)| !storage.is_deleted(**id)) {
-            self.rebuild_household(target, *id, image, RestoreStep::Replace, (generation, source)).await?;
-            report.count_restored(*id, source);
+        for (id, image) in households {
+            // The first step discards the replica's copy, and a skipped household must leave no partial one.
+            let replica = storage.get_household(id);
+            let needs_check = replica.is_some() || gaps.is_allowed;
+            if !needs_check || gaps.tolerate_result(image.verify_objects(self, id).await)?.is_some() {
+                self.rebuild_household(target, id, &image, RestoreStep::Replace, (generation, source)).await?;
+                report.count_restored(id, source);
+            } else if let Some(household) = replica {
+                begin_in_place(target, household, generation, RestoreSource::Snapshot).await?;
+                report.count_restored(id, RestoreSource::Snapshot);
+            } else if !is_directory(id) {
+                tracing::error!(household = %id, "skipping a household whose backup is damaged");
+                report.skipped_households.push(id);
+            }
         }
-        Ok(report)
+        Ok(RestoreReport { gaps: gaps.descriptions, ..report })
     }
 
     /// Restores `household`, even if it was deleted, while its shard serves. One that exists is left as it is.
@@ -115,41 +152,19 @@ impl Repository {
         if storage.get_household(household).is_some() {
             report.existing_count = 1;
         } else {
-            let image = self.find_household_image(target, household, options).await?;
+            let (image, gaps) = self.replay_household(household, options, None, target.get_spool_directory()).await?;
+            report.gaps = gaps.descriptions;
             let known_generation = storage.get_shard_status(shard).highest_generation;
             let generation = self.claim_generation(target.get_cluster_id(), shard, known_generation, Some(household));
             let generation = generation.await?;
             target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
-            // No stream is fenced and the log's last writes were deleted with it, so every device is awaited.
+            // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
             let restore = (generation, RestoreSource::Snapshot);
             self.rebuild_household(target, household, &image, RestoreStep::Begin, restore).await?;
             report.count_restored(household, RestoreSource::Snapshot);
         }
         let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
         target.wait_until_archived(household, head).await.map(|()| report)
-    }
-
-    async fn find_household_image(
-        &self,
-        target: &impl LedShard,
-        household: HouseholdId,
-        options: ReplayOptions,
-    ) -> Result<HouseholdImage> {
-        let base = match options.backup {
-            Some(_) => Some(self.read_base(household.shard, options.backup).await?),
-            // Version 1 did not record deletions.
-            None => {
-                let may_hold = |base: &Manifest| match base.session {
-                    Some(_) => !base.deleted_households.contains(&household),
-                    None => base.households.iter().any(|backup| backup.id == household),
-                };
-                self.find_base(household.shard, may_hold).await?
-            }
-        };
-        let base = base.ok_or(BackupError::UnknownHousehold(household))?;
-        let scope = ReplayScope { household: Some(household), allows_gaps: options.allows_gaps, ..Default::default() };
-        let mut image = self.replay_shard(household.shard, base, scope, None, target.get_spool_directory()).await?;
-        image.households.remove(&household).ok_or(BackupError::UnknownHousehold(household))
     }
 
     async fn rebuild_household(
@@ -166,7 +181,13 @@ impl Repository {
         image.emit_steps(self, id, commit_step).await?;
         let build_conflict = || target.build_interruption("another restore or a change of leader interfered");
         let household = storage.get_restoring_household(id, attempt).filter(|other| other.get_head() == image.head);
-        let append = prepare_beginning(target, household.ok_or_else(build_conflict)?, generation, source).await?;
+        let household = household.ok_or_else(build_conflict)?;
+        // The claim of a household that was once restored alone may be at another location.
+        let generation = generation.max(Generation(read_generation(household.clone()).await?.0 + 1));
+        if generation > storage.get_shard_status(id.shard).highest_generation {
+            target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
+        }
+        let append = prepare_beginning(target, household, generation, source).await?;
         commit_step(RestoreStep::Publish { after: image.head.position, append }).await?;
         storage.get_household(id).map(drop).ok_or_else(build_conflict)
     }
@@ -177,7 +198,7 @@ pub async fn restore_from_replica(target: &impl LedShard) -> Result<RestoreRepor
     let (shard, storage, mut report) = (target.get_shard(), target.get_storage(), RestoreReport::default());
     let status = storage.get_shard_status(shard);
     let generation = match status.phase {
-        ShardPhase::RolledBack => Generation(status.highest_generation.0 + 1),
+        ShardPhase::RolledBack => Generation(find_highest_generation(target).await?.0 + 1),
         _ => status.generation,
     };
     target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
@@ -191,6 +212,42 @@ pub async fn restore_from_replica(target: &impl LedShard) -> Result<RestoreRepor
 /// Lets the shard serve its households again.
 pub async fn finish_restore(target: &impl LedShard) -> Result<()> {
     target.commit_entry(ShardEntry::Change(ShardChange::FinishRestore)).await
+}
+
+/// Where `image` and a replica that was rolled back to `replica_index` disagree on whether a household is deleted, removes
+/// the household from `image` unless that is the later of the two.
+fn merge_deletions(image: &mut ShardImage, storage: &Storage, shard: u32, replica_index: u64) {
+    let unarchived_deletions = BTreeMap::from_iter(storage.list_unarchived(shard).deletions);
+    // An earlier generation may have had another Raft log.
+    let is_comparable =
+        storage.get_established_session(shard).is_none_or(|session| session.generation <= image.generation);
+    let has_reached = |id: &HouseholdId, index: u64| is_comparable && image.applied_indexes.get(id) >= Some(&index);
+    let is_later = |id: &HouseholdId| image.source == RestoreSource::ArchiveEnd || has_reached(id, replica_index);
+    image.households.retain(|id, _| {
+        !storage.is_deleted(*id) || unarchived_deletions.get(id).map_or(is_later(id), |index| has_reached(id, *index))
+    });
+    let has_returned = |id: &HouseholdId| storage.has_tombstone(*id) && !storage.is_deleted(*id);
+    image.deleted_households.retain(|id| !has_returned(id) || is_later(id));
+}
+
+/// Returns the highest generation of the shard and of its households. The record of a shard that an earlier release
+/// restored may lack a household's.
+async fn find_highest_generation(target: &impl LedShard) -> Result<Generation> {
+    let (shard, storage) = (target.get_shard(), target.get_storage());
+    let mut highest_generation = storage.get_shard_status(shard).highest_generation;
+    for id in storage.list_households(shard) {
+        let Some(household) = storage.get_household(id) else { continue };
+        match read_generation(household).await {
+            // It is replaced, or it fails the restore later.
+            Err(_) if storage.list_damaged_households().contains(&id) => {}
+            result => highest_generation = highest_generation.max(result?),
+        }
+    }
+    Ok(highest_generation)
+}
+
+async fn read_generation(household: HouseholdHandle) -> Result<Generation> {
+    run_blocking(move || Ok(get_restore_id(&mut household.lock()?)?.generation)).await
 }
 
 /// Reports whether the surviving replica's log is to be kept in place of `image`.

@@ -50,13 +50,21 @@ impl StreamWriter {
         Self { repository, stream: rand::random(), next_sequence: 0, members, first_sequences, last_registration }
     }
 
-    /// Reports whether [`Self::join_shards`] would write.
+    /// Reports whether [`Self::join_shards`] may write.
     pub fn has_new_member(&self, shards: &[Member]) -> bool {
         shards.iter().any(|key| !self.members.contains_key(key))
     }
 
-    /// Returns those of `shards` that the next segment may include. A restore has replaced the others.
+    /// Returns how many of `shards` a restore is known to have replaced.
+    pub fn count_fenced(&self, shards: &[Member]) -> usize {
+        shards.iter().filter(|key| self.members.get(key) == Some(&false)).count()
+    }
+
+    /// Returns those of `shards` that the next segment may include. The others have no manifest yet, or a restore has
+    /// replaced them.
     pub async fn join_shards(&mut self, storage: &Storage, shards: &[Member]) -> Result<Vec<Member>> {
+        let mut shards = shards.to_vec();
+        shards.retain(|(shard, session)| storage.get_established_session(*shard) == Some(*session));
         let candidates: Vec<_> = shards.iter().copied().filter(|key| !self.members.contains_key(key)).collect();
         if !candidates.is_empty() {
             self.register_members(storage, &candidates).await?;
@@ -78,7 +86,6 @@ impl StreamWriter {
 
     /// The length is written first, so a registered stream that has none has lost it.
     async fn register_members(&mut self, storage: &Storage, members: &[Member]) -> Result<()> {
-        self.repository.check_mounted().await?;
         self.record_length().await?;
         let mut objects = Vec::new();
         for &(shard, session) in members {
@@ -108,6 +115,7 @@ impl StreamWriter {
         self.repository.check_mounted().await?;
         let (name, length) = (locate_segments(self.stream).build_name([self.next_sequence]), self.next_sequence + 1);
         let is_written = self.repository.claim_object(&name, flush.bytes.clone()).await?;
+        self.repository.check_mounted().await?;
         self.next_sequence = length;
         if !is_written {
             self.members.retain(|_, may_write| !*may_write);

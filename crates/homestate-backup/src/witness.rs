@@ -122,17 +122,4 @@ impl Repository {
         }
         Ok(found)
     }
-
-    /// Fails if the shard has served a generation whose manifests are all missing.
-    pub(crate) async fn check_newest_generation(&self, shard: u32) -> Result<()> {
-        let served = self.list_numbers(&locate_served_generations(shard)).await?.pop();
-        let backed_up = self.list_numbers(&locate_manifests(shard)).await?.pop().map(|[generation, _]| [generation]);
-        match served.filter(|served| Some(*served) > backed_up) {
-            Some([generation]) => Err(BackupError::build_damaged(
-                &locate_manifests(shard).0,
-                format!("generation {generation} has no manifest"),
-            )),
-            None => Ok(()),
-        }
-    }
 }

@@ -20,6 +20,7 @@ mod background;
 mod blocking;
 mod cache;
 mod checkpoint;
+mod deleted_logs;
 mod error;
 mod format;
 mod household;

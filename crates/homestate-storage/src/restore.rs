@@ -48,7 +48,7 @@ pub enum RestoreStep {
         after: Position,
         append: Option<Append>,
     },
-    /// As `Begin`, but it also discards the household if that exists.
+    /// As `Begin`, but it also discards the household if that exists, and the record of its deletion.
     Replace,
     /// Consecutive writes from the archive, with the epochs that start among them. It follows `End`, if there is one.
     Tail {
@@ -71,6 +71,11 @@ impl Storage {
             if step == RestoreStep::Begin && shard.is_visible(household) {
                 return false;
             }
+            if step == RestoreStep::Replace {
+                shard.record.remove_tombstone(household);
+            }
+            shard.record.remove_archived_position(household);
+            shard.is_record_changed = true;
             let new = Household::generate(
                 &self.node.directory,
                 household,
@@ -124,7 +129,7 @@ impl HouseholdState {
         }
     }
 
-    fn push_metadata(&mut self, metadata: Metadata) -> usize {
+    pub(crate) fn push_metadata(&mut self, metadata: Metadata) -> usize {
         self.push_frames([Frame::Metadata(metadata)].into_iter())
     }
 }

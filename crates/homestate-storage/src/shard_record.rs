@@ -63,6 +63,8 @@ pub struct Unarchived {
     pub households: Vec<(HouseholdHandle, Position)>,
     /// Each deleted household with the Raft index of its deletion.
     pub deletions: Vec<(HouseholdId, u64)>,
+    /// As `households`, for the logs of `deletions`. A deletion is archived only with its log.
+    pub deleted_logs: Vec<(HouseholdHandle, Position)>,
 }
 
 /// A Raft entry that changes the [`ShardRecord`].
@@ -73,7 +75,8 @@ pub enum ShardChange {
     /// Repeats the deletions that a restore found.
     DeleteHouseholds(Vec<HouseholdId>),
     FinishRestore,
-    /// The set is the content of the backup from which the session starts.
+    /// The set is the content of the backup from which the session starts. If it is empty, the session has no manifest
+    /// yet, and archives nothing until its first `RecordProgress`.
     StartArchive(ArchiveSession, ArchivedSet),
     RecordProgress(ArchiveSession, ArchivedSet),
     StopArchive(ArchiveSession),
@@ -103,9 +106,22 @@ impl ShardRecord {
 
     pub fn add_tombstone(&mut self, household: HouseholdId, index: u64) {
         self.tombstones.insert(household);
-        self.archived_positions.remove(&household);
         self.idle_checks.set_time(household, None);
         self.unarchived_deletions.insert(household, index);
+    }
+
+    pub fn remove_tombstone(&mut self, household: HouseholdId) {
+        self.tombstones.remove(&household);
+        self.unarchived_deletions.remove(&household);
+    }
+
+    pub fn remove_archived_position(&mut self, household: HouseholdId) {
+        self.archived_positions.remove(&household);
+        self.idle_checks.set_time(household, None);
+    }
+
+    pub fn is_deletion_unarchived(&self, household: HouseholdId) -> bool {
+        self.has_archive() && self.unarchived_deletions.contains_key(&household)
     }
 
     fn record_idle_check(&mut self, IdleCheck { household, head, next_time_ms }: IdleCheck) {
@@ -123,6 +139,14 @@ impl ShardState {
         self.households.get(&household).is_some_and(|household| household.state.lock().restore_attempt.is_none())
     }
 
+    /// Only a Raft entry marks a deletion as archived, so that every replica discards the household's log.
+    fn apply_progress(&mut self, session: ArchiveSession, archived: &ArchivedSet) {
+        self.record_progress(session, archived);
+        if self.record.status.session == Some(session) {
+            self.record.unarchived_deletions.retain(|_, index| *index > archived.deletion_index);
+        }
+    }
+
     fn record_progress(&mut self, session: ArchiveSession, archived: &ArchivedSet) {
         if self.record.status.session != Some(session) {
             return;
@@ -136,7 +160,6 @@ impl ShardState {
                 }
             }
         }
-        self.record.unarchived_deletions.retain(|_, index| *index > archived.deletion_index);
         self.record.stream_lengths.take_if(|(other, _)| *other != session);
         let (_, lengths) = self.record.stream_lengths.get_or_insert((session, StreamLengths::new()));
         for (&stream, &length) in &archived.stream_lengths {
@@ -151,6 +174,8 @@ impl Storage {
         let mut removed = Vec::new();
         self.node.apply_entry(shard, index, |state| {
             state.is_record_changed = true;
+            let deletions = state.record.unarchived_deletions.keys().copied();
+            let deleted_ids = if state.record.has_archive() { deletions.collect() } else { Vec::new() };
             let status = &mut state.record.status;
             match change {
                 ShardChange::RollBack => (status.phase, status.session) = (ShardPhase::RolledBack, None),
@@ -179,26 +204,34 @@ impl Storage {
                     status.session = Some(session);
                     state.record.archived_positions.clear();
                     state.unarchived_candidates = state.households.keys().copied().collect();
-                    state.record_progress(session, &archived);
+                    if archived != ArchivedSet::default() {
+                        state.apply_progress(session, &archived);
+                    }
                 }
-                ShardChange::RecordProgress(session, archived) => state.record_progress(session, &archived),
+                ShardChange::RecordProgress(session, archived) => state.apply_progress(session, &archived),
                 ShardChange::RecordIdleChecks(checks) => {
                     checks.into_iter().for_each(|check| state.record.record_idle_check(check));
                 }
                 ShardChange::StopArchive(session) => status.session = status.session.filter(|other| *other != session),
                 ShardChange::BeginRestore(_) | ShardChange::FinishRestore | ShardChange::StartArchive(..) => {}
             }
+            removed.extend(state.discard_deleted_logs(deleted_ids));
         });
         removed.into_iter().for_each(|household| self.node.retire_household(household));
     }
 
-    /// Applies [`ShardChange::RecordProgress`] on this node alone, ahead of its Raft entry.
+    /// Applies [`ShardChange::RecordProgress`], except for its deletions, on this node alone, ahead of its Raft entry.
     pub fn record_archive_progress(&self, shard: u32, session: ArchiveSession, archived: &ArchivedSet) {
         self.with_shard(shard, |state| state.record_progress(session, archived));
     }
 
     pub fn get_shard_status(&self, shard: u32) -> ShardStatus {
         self.with_shard(shard, |state| state.record.status)
+    }
+
+    /// Returns the last session of `shard` that has written a manifest. It may have ended.
+    pub fn get_established_session(&self, shard: u32) -> Option<ArchiveSession> {
+        self.with_shard(shard, |state| state.record.stream_lengths.as_ref().map(|(session, _)| *session))
     }
 
     pub fn get_stream_lengths(&self, shard: u32, session: ArchiveSession) -> StreamLengths {
@@ -224,9 +257,12 @@ impl Storage {
 
     /// Reports whether the shard has an archive that lacks the deletion of `household`.
     pub fn is_deletion_unarchived(&self, household: HouseholdId) -> bool {
-        self.with_shard(household.shard, |ShardState { record, .. }| {
-            record.status.session.is_some() && record.unarchived_deletions.contains_key(&household)
-        })
+        self.with_shard(household.shard, |state| state.record.is_deletion_unarchived(household))
+    }
+
+    /// Reports whether `household` was deleted, even if it has been restored since.
+    pub fn has_tombstone(&self, household: HouseholdId) -> bool {
+        self.with_shard(household.shard, |state| state.record.tombstones.contains(&household))
     }
 
     pub fn list_deleted_households(&self, shard: u32) -> Vec<HouseholdId> {
@@ -242,7 +278,13 @@ impl Storage {
 
     /// Returns what the archive lacks of `shard`. It does no I/O, and its cost follows the changed households.
     pub fn list_unarchived(&self, shard: u32) -> Unarchived {
-        self.with_shard(shard, |ShardState { record, households, unarchived_candidates, .. }| {
+        self.with_shard(shard, |state| {
+            let deleted_logs = state.record.unarchived_deletions.keys().filter_map(|id| {
+                let position = state.record.archived_positions.get(id).copied().unwrap_or(0);
+                Some((self.node.find_unarchived_deleted_log(state, *id, position)?, position))
+            });
+            let deleted_logs = deleted_logs.collect();
+            let ShardState { record, households, unarchived_candidates, .. } = state;
             let mut unarchived = Vec::new();
             unarchived_candidates.retain(|id| {
                 let Some(household) = households.get(id) else { return false };
@@ -256,7 +298,7 @@ impl Storage {
                 is_unarchived
             });
             let deletions = record.unarchived_deletions.iter().map(|(household, index)| (*household, *index));
-            Unarchived { households: unarchived, deletions: deletions.collect() }
+            Unarchived { households: unarchived, deletions: deletions.collect(), deleted_logs }
         })
     }
 

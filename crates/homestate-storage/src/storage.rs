@@ -86,6 +86,7 @@ impl ShardState {
     /// Leaves a tombstone. The caller retires the household.
     pub fn delete_household(&mut self, id: HouseholdId, index: u64) -> Option<Arc<Household>> {
         self.record.add_tombstone(id, index);
+        self.record.remove_archived_position(id);
         self.is_record_changed = true;
         self.changed_households.insert(id);
         self.households.remove(&id)
@@ -158,10 +159,10 @@ impl Storage {
     }
 
     /// Applies a Raft entry that deletes `household`, and returns whether it existed. It leaves a
-    /// tombstone, and its files are deleted at the next checkpoint.
+    /// tombstone. Its files are deleted at the first checkpoint after the archive, if any, has its log.
     pub fn delete_household(&self, index: u64, household: HouseholdId) -> bool {
-        let removed = self.node.apply_entry(household.shard, index, |shard| shard.delete_household(household, index));
-        removed.flatten().map(|household| self.node.retire_household(household)).is_some()
+        self.node.apply_entry(household.shard, index, |shard| self.node.apply_deletion(shard, household, index))
+            == Some(true)
     }
 
     /// Durably deletes this node's replica of `shard`. No `apply` to it may run concurrently.

@@ -146,8 +146,8 @@ async fn a_deleted_household_stays_deleted_until_it_is_named() {
         let mut node = start_archive(&directory).await;
         node.write_items(0..5, 10);
         node.archive_logs().await;
-        let original = node.expected.clone();
         node.write_items(0..5, 10);
+        let original = node.expected.clone();
         node.storage.delete_household(node.get_next_index(), HOUSEHOLD);
         node.archive_logs().await;
         if backs_up_deletion {

@@ -250,6 +250,7 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_repeated() {
 async fn an_incomplete_or_damaged_backup_is_refused() {
     let directory = TempDir::new().unwrap();
     let (repository, node) = (open_directory(&directory), Node::with_household(&open_directory(&directory)));
+    repository.acquire_ownership(node.cluster).await.unwrap();
     assert!(repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.is_err());
     repository.back_up_shard(&node, 1, None, false).await.unwrap();
     assert!(matches!(repository.read_summary(None).await, Err(BackupError::NotFound(None))));

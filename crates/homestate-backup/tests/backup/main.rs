@@ -4,5 +4,6 @@ mod archive;
 mod backups;
 mod lost_objects;
 mod node;
+mod sessions;
 #[path = "../../../homestate-storage/tests/support/mod.rs"]
 mod support;

@@ -17,7 +17,7 @@ use homestate_core::{
     request::{Request, Response},
     wire::Message,
 };
-use homestate_storage::{RestoreStep, Storage};
+use homestate_storage::{RestoreStep, ShardChange, Storage};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -213,6 +213,10 @@ impl Node {
         writer.record_length().await.unwrap();
         for (shard, session, archived) in flush.archived.iter().filter(|_| is_acknowledged) {
             self.storage.record_archive_progress(*shard, *session, archived);
+            if archived.deletion_index > 0 {
+                let change = ShardChange::RecordProgress(*session, archived.clone());
+                self.storage.apply_shard_change(*shard, self.get_next_index(), change);
+            }
         }
         true
     }

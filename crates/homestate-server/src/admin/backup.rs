@@ -3,14 +3,14 @@
 //! A step can outlast any HTTP timeout, so it runs as a task. A repeated request joins the task,
 //! and on another node starts the step again, which is harmless.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Path, State},
 };
 use futures::StreamExt;
-use homestate_backup::{BackupError, Repository};
+use homestate_backup::{BackupError, ReplayOptions, Repository};
 use homestate_consensus::{Clock, ShardId, SystemClock};
 
 use super::backup_types::*;
@@ -22,6 +22,8 @@ use crate::{
 
 /// The households by which a cluster is recognized as the writer of backups that have no cluster id.
 const LEGACY_SAMPLE_COUNT: usize = 32;
+/// A store that is silent for this long is not the one that has just answered under another name.
+const LOCATION_COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn start_backup(
     State(node): State<Arc<Node>>,
@@ -30,10 +32,20 @@ pub async fn start_backup(
     let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
     check_not_restoring(setting.as_ref())?;
     check_legacy_ownership(&node, &repository).await?;
-    repository.acquire_ownership(node.get_cluster_id().await?).await?;
+    let (cluster, setting) =
+        (node.get_cluster_id().await?, setting.filter(|setting| setting.phase != ArchivePhase::Stopped));
+    let is_archive = match &setting {
+        Some(setting) => is_archive_location(setting, &location, &repository).await?,
+        None => false,
+    };
+    if is_archive && let Err(error) = repository.check_mounted().await {
+        let remedy = "if the archive is lost for good, run `cluster stop-archive` first";
+        return Err(NodeError::from_invalid_input(format!("{error}; {remedy}")));
+    }
+    repository.acquire_ownership(cluster).await?;
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
-    let archive = match setting.filter(|setting| setting.phase != ArchivePhase::Stopped) {
-        Some(setting) if is_archive_location(&setting, &location, &repository).await? => Some(setting.id),
+    let archive = match setting {
+        Some(setting) if is_archive => Some(setting.id),
         Some(_) if !move_archive => None,
         previous => {
             if let Some(previous) = previous {
@@ -43,6 +55,9 @@ pub async fn start_backup(
         }
     };
     let shard_count = node.consensus.get_cluster_map().shard_count;
+    if let Some(archive_id) = archive {
+        repository.write_archive_summary(cluster, archive_id, shard_count, node.encode_cluster_state()?).await?;
+    }
     Ok(Json(BackupPlan { location, backup, shard_count, archive, full, ..BackupPlan::default() }))
 }
 
@@ -60,11 +75,12 @@ pub(super) async fn is_archive_location(
     location: &str,
     repository: &Repository,
 ) -> NodeResult<bool> {
-    if setting.location == location {
+    if setting.location.trim_end_matches('/') == location.trim_end_matches('/') {
         return Ok(true);
     }
-    let Ok(archive_repository) = open_repository(&setting.location).await else { return Ok(false) };
-    Ok(repository.is_same_location(&archive_repository).await?)
+    let opening = tokio::time::timeout(LOCATION_COMPARISON_TIMEOUT, open_repository(&setting.location));
+    let Ok(Ok(archive_repository)) = opening.await else { return Ok(false) };
+    Ok(repository.is_same_location(&archive_repository, LOCATION_COMPARISON_TIMEOUT).await?)
 }
 
 /// Backups of format version 1 name no cluster. They are this one's if it has at least half of their households.
@@ -138,7 +154,7 @@ pub async fn complete_backup(
 pub async fn list_backups(JsonBody(body): JsonBody<BackupLocation>) -> NodeResult<Json<BackupList>> {
     let repository = open_repository(&body.location).await?;
     let (backups, mut shard_count) = (repository.list_backup_ids().await?, repository.count_shards().await?);
-    if let Ok(summary) = repository.read_summary(None).await {
+    if let Ok((summary, _)) = repository.read_restore_summary(ReplayOptions { backup: None, allows_gaps: true }).await {
         shard_count = shard_count.max(summary.shard_count);
     }
     Ok(Json(BackupList { backups, shard_count }))
@@ -151,8 +167,15 @@ pub async fn verify_shard(
     let (name, task_node) = (format!("verify {body:?}"), node.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&body.location).await?);
+        if body.shard == 0 {
+            repository.read_restore_summary(ReplayOptions { backup: body.backup, allows_gaps: false }).await?;
+            repository.read_owner().await?;
+        }
         // A copy of the location is expected to be behind the cluster.
-        let is_archive = node.get_archive_setting().is_some_and(|setting| setting.location == body.location);
+        let is_archive = match node.get_archive_setting() {
+            Some(setting) => repository.has_name(&setting.location, LOCATION_COMPARISON_TIMEOUT).await,
+            None => false,
+        };
         let replica = is_archive.then_some(&node.storage);
         let report = repository.verify_shard(body.shard, body.backup, replica, &node.config.data_directory).await?;
         let snapshot_count = if report.is_continuous { 0 } else { report.household_count };

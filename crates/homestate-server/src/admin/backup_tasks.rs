@@ -52,6 +52,10 @@ impl Default for BackupTasks {
 }
 
 impl BackupTasks {
+    pub fn has_running_task(&self) -> bool {
+        self.permits.available_permits() < MAX_RUNNING_COUNT
+    }
+
     /// As [`Self::poll_task`], with the result in the form that a client polls.
     pub async fn poll_progress(
         &self,

@@ -47,6 +47,9 @@ pub struct BackupPlan {
     pub run_id: u32,
     #[serde(default)]
     pub allow_gaps: bool,
+    /// With `allow_gaps`: the missing or damaged objects that belong to no shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -122,6 +125,13 @@ pub struct BackupProgress {
     /// The households whose external id now names another household.
     #[schemars(with = "Vec<String>")]
     pub external_id_conflicts: Vec<HouseholdId>,
+    /// With `allow_gaps`: the households that were not restored, because their backup is damaged.
+    #[serde(default)]
+    #[schemars(with = "Vec<String>")]
+    pub skipped_households: Vec<HouseholdId>,
+    /// With `allow_gaps`: the first 16 missing or damaged parts of the shard.
+    #[serde(default)]
+    pub gaps: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, ClusterState, NodeShard, PING_TIMEOUT, open_repository},
+    archive::{ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, open_repository},
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
     state_machine::Entry,
@@ -43,16 +43,15 @@ pub async fn start_restore(
     JsonBody(StartRestore { location, backup, household, allow_gaps, take_over }): JsonBody<StartRestore>,
 ) -> NodeResult<Json<BackupPlan>> {
     let repository = open_repository(&location).await?;
-    let summary = repository.read_summary(backup).await?;
-    let ClusterState { initial_shard_count, records } =
-        system::decode_value(&repository.read_cluster_state(&summary).await?)?;
+    let (summary, gaps) = repository.read_restore_summary(ReplayOptions { backup, allows_gaps: allow_gaps }).await?;
+    let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
     if initial_shard_count != node.config.cluster.initial_shard_count {
         return Err(NodeError::Conflict(format!(
             "the backup needs a cluster whose initial_shard_count is {initial_shard_count}; this one has {}",
             node.config.cluster.initial_shard_count
         )));
     }
-    let shard_count = summary.shard_count.max(repository.count_shards().await?);
+    let shard_count = summary.shard_count;
     let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let owner = repository.read_owner().await?.1;
@@ -81,6 +80,7 @@ pub async fn start_restore(
     }
     if archive.is_some() {
         repository.take_ownership(cluster).await?;
+        tokio::time::sleep(LEASE_DURATION).await;
         for (key, value) in records.into_iter().filter(|(key, _)| BACKED_UP_RECORDS.contains(&key.as_str())) {
             node.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
         }
@@ -97,6 +97,7 @@ pub async fn start_restore(
         is_backup_chosen,
         run_id: rand::random(),
         allow_gaps,
+        gaps,
     }))
 }
 
@@ -173,8 +174,16 @@ fn list_user_households(node: &Node, shard: ShardId) -> Vec<HouseholdId> {
 }
 
 impl From<RestoreReport> for BackupProgress {
-    fn from(RestoreReport { restored_count, existing_count, snapshot_count }: RestoreReport) -> Self {
-        Self { household_count: restored_count, existing_count, snapshot_count, ..Self::default() }
+    fn from(report: RestoreReport) -> Self {
+        let RestoreReport { restored_count, existing_count, snapshot_count, skipped_households, gaps } = report;
+        Self {
+            household_count: restored_count,
+            existing_count,
+            snapshot_count,
+            skipped_households,
+            gaps,
+            ..Self::default()
+        }
     }
 }
 
@@ -238,9 +247,8 @@ pub async fn recover_shard(
         }
         let target = NodeShard::acquire(node, shard).await?;
         let archive = node.read_archive_setting().await.filter(|setting| setting.phase != ArchivePhase::Stopped);
-        let established = archive.as_ref().filter(|archive| archive.phase != ArchivePhase::Starting);
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
-        let report = match body.location.as_ref().or(established.map(|archive| &archive.location)) {
+        let report = match body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location)) {
             Some(location) => {
                 let repository = open_repository(location).await?;
                 // The new generation would fence the shard of the cluster that has the location now.

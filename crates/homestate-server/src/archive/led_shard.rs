@@ -60,12 +60,17 @@ impl LedShard for NodeShard {
 
     async fn commit_entry(&self, entry: ShardEntry) -> Result<()> {
         let begins_restore = matches!(entry, ShardEntry::Change(ShardChange::BeginRestore(_)));
+        let records_progress = matches!(entry, ShardEntry::Change(ShardChange::RecordProgress(..)));
         let entry = match entry {
             ShardEntry::Append(household, append) => Entry::Append { household, append },
             ShardEntry::Restore(household, entry) => Entry::Restore { household, entry },
             ShardEntry::Change(change) => Entry::ChangeShard(change),
         };
         let result = self.node.consensus.propose(self.shard, self.term, entry.encode(), Priority::Bulk).await;
+        if records_progress {
+            self.node.archive.progress.send_replace(());
+            self.node.archive.request_flush();
+        }
         if begins_restore {
             let households = self.node.households.list_active().into_iter().filter(|id| id.shard == self.shard);
             households.for_each(|household| self.node.households.stop_driver(household));

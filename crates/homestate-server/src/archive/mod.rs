@@ -4,6 +4,7 @@
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
 mod deactivation;
+mod lease;
 mod led_shard;
 mod setting;
 mod supervisor;
@@ -19,7 +20,7 @@ use std::{
 
 use homestate_backup::{BackupError, Repository};
 use homestate_consensus::ShardId;
-use homestate_core::{Error, HouseholdId, Position};
+use homestate_core::{Error, HouseholdId, Position, restore::ArchiveProgress};
 use homestate_storage::ShardPhase;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -29,6 +30,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    lease::LEASE_DURATION,
     led_shard::NodeShard,
     setting::{ArchivePhase, ArchiveSetting, ClusterState},
     supervisor::{PING_TIMEOUT, supervise_archive},
@@ -53,6 +55,7 @@ pub(crate) struct Archive {
     fenced_shard_count: AtomicU64,
     /// Each household's unarchived heads. `None` while no writer runs.
     commit_times: Mutex<Option<FxHashMap<HouseholdId, CommitTimes>>>,
+    leases: lease::Leases,
     shard_locks: Mutex<FxHashMap<ShardId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
@@ -80,12 +83,20 @@ impl Archive {
 }
 
 impl Node {
+    /// A shard that was added later, or that the archive's first backup missed, has archived nothing until its own.
+    pub(crate) fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
+        let is_running = || self.get_archive_setting().is_some_and(|setting| setting.phase == ArchivePhase::Running);
+        match self.storage.get_archive_progress(household) {
+            ArchiveProgress::Disabled if is_running() => ArchiveProgress::Through(0),
+            progress => progress,
+        }
+    }
+
     /// Resolves once the archive has `household` through `position` or through its deletion, or the shard has no
     /// archive. Only at the leader: it does not resolve when the leader changes.
     pub(crate) async fn wait_until_archived(&self, household: HouseholdId, position: Position) {
         let (mut progress, mut is_requested) = (self.archive.progress.subscribe(), false);
-        while self.storage.get_archive_progress(household).get_position() < position
-            && !self.storage.is_deleted(household)
+        while self.get_archive_progress(household).get_position() < position && !self.storage.is_deleted(household)
             || self.storage.is_deletion_unarchived(household)
         {
             // Every flush that starts from now on continues until it has the position.
@@ -107,6 +118,12 @@ impl Node {
         }
     }
 
+    /// Reports whether `shard` has a session that has written its manifest.
+    fn is_shard_archived(&self, shard: ShardId) -> bool {
+        let session = self.storage.get_shard_status(shard).session;
+        session.is_some() && session == self.storage.get_established_session(shard)
+    }
+
     /// Fails while `shard` is being restored.
     pub(crate) fn check_serving(&self, shard: ShardId) -> NodeResult<()> {
         match self.storage.get_shard_status(shard).phase {
@@ -118,9 +135,9 @@ impl Node {
     /// Returns the name, description and value of each of the archive's gauges.
     pub(crate) fn sample_archive_metrics(&self) -> [(&'static str, &'static str, u64); 5] {
         let led_shards: Vec<_> = self.consensus.watch_led_shards().borrow().keys().copied().collect();
-        let statuses: Vec<_> = led_shards.into_iter().map(|shard| self.storage.get_shard_status(shard)).collect();
+        let statuses: Vec<_> = led_shards.iter().map(|shard| self.storage.get_shard_status(*shard)).collect();
         let restoring_count = statuses.iter().filter(|status| status.phase != ShardPhase::Serving).count() as u64;
-        let unarchived_count = statuses.iter().filter(|status| status.session.is_none()).count() as u64;
+        let unarchived_count = led_shards.iter().filter(|shard| !self.is_shard_archived(**shard)).count() as u64;
         let is_enabled = self.get_archive_setting().is_some_and(|setting| setting.phase != ArchivePhase::Stopped);
         let lag = self.archive.current_at.lock().map_or(Duration::ZERO, |time| time.elapsed());
         [
@@ -156,7 +173,7 @@ impl From<BackupError> for NodeError {
             InvalidLocation { .. } => Self::from_invalid_input(error),
             NotFound(_) | UnknownHousehold(_) | TooEarly { .. } => Error::NotFound(error.to_string()).into(),
             Interrupted { .. } => Self::from_unavailable(error),
-            ForeignCluster(_) | Fenced { .. } => Self::Conflict(error.to_string()),
+            ForeignCluster(_) | Fenced { .. } | MissingShard(_) => Self::Conflict(error.to_string()),
             _ => Self::from_storage(error),
         }
     }

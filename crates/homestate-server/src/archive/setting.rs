@@ -25,7 +25,7 @@ impl SystemValue for ClusterIdRecord {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ArchivePhase {
-    /// The first backup is incomplete. It starts each shard's archive.
+    /// The first backup is incomplete. It starts each shard's archive. If it is interrupted, the shards do that.
     Starting,
     /// A restore is incomplete. It starts each shard's archive, and backups and new households are refused.
     Restoring,

@@ -4,16 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ShardChange, ShardPhase};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, open_repository, writer::run_writer,
+    ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, lease::renew_leases,
+    open_repository, writer::run_writer,
 };
 use crate::{Node, NodeResult, state_machine::Entry};
 
 /// A change that failed is tried again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// An archive's first backup counts as interrupted once this node has had no backup step for this long.
+const FIRST_BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 const STOP_MARK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PING_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,6 +28,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     // The tasks of a set end when it is dropped.
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
     let _marker = AbortOnDropHandle::new(tokio::spawn(retry_stop_marks(node.clone())));
+    let mut backup_active_at = Instant::now();
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
@@ -32,13 +36,23 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             writer.shutdown().await;
             starter.shutdown().await;
             writer_id = active.as_ref().map(|setting| setting.id);
+            backup_active_at = Instant::now();
+            node.archive.progress.send_replace(());
             if let Some(setting) = &active {
+                writer.spawn(renew_leases(node.clone(), setting.clone()));
                 writer.spawn(run_writer(node.clone(), setting.clone()));
                 writer.spawn(archive_settings(node.clone(), setting.location.clone()));
                 writer.spawn(deactivate_idle_stores(node.clone()));
                 writer.spawn(answer_pings(node.clone(), setting.location.clone()));
             }
         }
+        if node.backup_tasks.has_running_task() {
+            backup_active_at = Instant::now();
+        }
+        let starts_sessions = active.as_ref().is_some_and(|setting| {
+            setting.phase == ArchivePhase::Running
+                || setting.phase == ArchivePhase::Starting && backup_active_at.elapsed() >= FIRST_BACKUP_IDLE_TIMEOUT
+        });
         let mut unarchived_shards = Vec::new();
         let led = led_shards.borrow_and_update().clone();
         for (shard, term) in led {
@@ -49,7 +63,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
                     let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
                     node.archive.progress.send_replace(());
                 }
-                None if setting.phase == ArchivePhase::Running && status.phase == ShardPhase::Serving => {
+                _ if starts_sessions && needs_first_backup(&node, shard) => {
                     unarchived_shards.push(shard);
                 }
                 _ => {}
@@ -83,7 +97,8 @@ async fn archive_settings(node: Arc<Node>, location: String) {
     // Opening it reads the system's root certificates.
     let repository = &tokio::sync::OnceCell::new();
     loop {
-        let is_running = node.get_archive_setting().is_some_and(|setting| setting.phase == ArchivePhase::Running);
+        let phase = node.get_archive_setting().map(|setting| setting.phase);
+        let is_running = matches!(phase, Some(ArchivePhase::Starting | ArchivePhase::Running));
         let (previous_state, node, location) = (stored_state.take(), &node, &location);
         let store = async move {
             let (version, state) = node.encode_cluster_state()?;
@@ -118,14 +133,18 @@ async fn answer_pings(node: Arc<Node>, location: String) {
     }
 }
 
-/// Backs up the shards that were added, or were unavailable, when the archive started.
+fn needs_first_backup(node: &Node, shard: ShardId) -> bool {
+    node.storage.get_shard_status(shard).phase == ShardPhase::Serving && !node.is_shard_archived(shard)
+}
+
+/// Backs up the shards that were added later, or that the archive's first backup did not finish.
 async fn start_sessions(node: Arc<Node>, setting: ArchiveSetting, shards: Vec<ShardId>) {
     for shard in shards {
         let start = async {
             let (repository, target) =
                 (open_repository(&setting.location).await?, NodeShard::acquire(&node, shard).await?);
-            let status = node.storage.get_shard_status(shard);
-            if status.session.is_none() && status.phase == ShardPhase::Serving {
+            if needs_first_backup(&node, shard) {
+                repository.check_ownership(node.get_cluster_id().await?).await?;
                 repository.back_up_shard(&target, 0, Some(setting.id), false).await?;
             }
             NodeResult::Ok(())

@@ -120,7 +120,11 @@ impl Writer {
             Some(WriteOutcome::Fenced) => self.collector = Collector::default(),
             Some(WriteOutcome::Written) => {
                 let segment = Arc::new(WrittenSegment { archived: flush.archived, current_at });
+                let has_deletion = segment.archived.iter().any(|(_, _, archived)| archived.deletion_index > 0);
                 self.confirmation = Some((segment.clone(), Some(self.spawn_confirmation(segment))));
+                if has_deletion {
+                    self.finish_confirmation().await?;
+                }
             }
         }
         self.audit_location(outcome.is_some()).await
@@ -151,6 +155,7 @@ impl Writer {
             // An earlier position may be of a household that is now deleted, and must not apply to its successor.
             if archived.deletion_index > 0 {
                 *unreplicated = archived.clone();
+                self.next_replication_at = Instant::now();
             } else {
                 unreplicated.positions.extend(&archived.positions);
                 unreplicated.stream_lengths = archived.stream_lengths.clone();
@@ -204,7 +209,8 @@ impl Writer {
             None => self.stream.insert(StreamWriter::new(open_repository(&self.setting.location).await?)),
         };
         let joined = stream.join_shards(&node.storage, &sessions).await?;
-        let fenced_count = (sessions.len() - joined.len()) as u64;
+        let fenced_count = stream.count_fenced(&sessions) as u64;
+        let has_every_shard = joined.len() == sessions.len();
         node.archive.fenced_shard_count.store(fenced_count, Relaxed);
         let mut collector = std::mem::take(&mut self.collector);
         let collection = tokio::task::spawn_blocking(move || {
@@ -214,18 +220,21 @@ impl Writer {
         });
         let flush;
         (flush, self.collector) = collection.await.map_err(NodeError::from_unavailable)?;
-        let is_complete = fenced_count == 0 && !flush.is_full && !flush.has_read_failure;
+        let is_complete = has_every_shard && !flush.is_full && !flush.has_read_failure;
         Ok((flush, is_complete.then_some(started_at)))
     }
 
-    /// The positions are lower bounds, so an entry that fails is not repeated.
+    /// The positions are lower bounds, so an entry that fails is not repeated. Its deletions are archived again.
     fn replicate_progress(&mut self) {
         self.next_replication_at = Instant::now() + REPLICATION_INTERVAL;
         for ((shard, session), archived) in self.unreplicated.drain() {
             let Some(term) = self.node.get_led_term(shard) else { continue };
             let entry = Entry::ChangeShard(ShardChange::RecordProgress(session, archived)).encode();
-            let consensus = self.node.consensus.clone();
-            tokio::spawn(async move { consensus.propose(shard, term, entry, Priority::Interactive).await });
+            let node = self.node.clone();
+            tokio::spawn(async move {
+                let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
+                node.archive.progress.send_replace(());
+            });
         }
     }
 }

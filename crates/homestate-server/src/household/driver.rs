@@ -188,7 +188,7 @@ impl Driver {
         let (node, household) = (&self.node, self.household);
         self.archive_wait.take_if(|(position, wait)| {
             Some(*position) != awaited_position
-                || wait.is_terminated() && node.storage.get_archive_progress(household).get_position() < *position
+                || wait.is_terminated() && node.get_archive_progress(household).get_position() < *position
         });
         let Some(position) = awaited_position else { return false };
         let (_, wait) = self.archive_wait.get_or_insert_with(|| {

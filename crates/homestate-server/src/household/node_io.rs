@@ -66,7 +66,7 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn get_archive_progress(&self) -> ArchiveProgress {
-        self.node.storage.get_archive_progress(self.household)
+        self.node.get_archive_progress(self.household)
     }
 
     fn get_store_idle_timeout_ms(&self) -> u64 {

@@ -17,6 +17,7 @@ use crate::Node;
 
 /// A sweep loads cold households, so it reads at most one in this time.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
+const LEASE_RETRY_DELAY_MS: u64 = 100;
 
 struct NodeAuthority(Arc<Node>);
 
@@ -27,6 +28,7 @@ impl OutboxAuthority for NodeAuthority {
         request: contract::Request,
     ) -> BoxFuture<'_, Result<contract::Response>> {
         Box::pin(async move {
+            use contract::EffectState::{AwaitingArchive, Pending, Started};
             use contract::Request::{FinishEffect, GetOutbox, ReleaseEffect, RenewAttempt};
             // The end of an attempt is recorded through whichever node leads. Only the leader starts one.
             let is_outcome = matches!(request, FinishEffect { .. } | ReleaseEffect { .. } | RenewAttempt { .. });
@@ -43,6 +45,13 @@ impl OutboxAuthority for NodeAuthority {
                 let head = self.0.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
                 let time_limit = Duration::from_millis(std::mem::take(retry_after_ms));
                 let _ = tokio::time::timeout(time_limit, self.0.wait_until_archived(household, head)).await;
+            }
+            if let contract::Response::Effect(state @ (Pending { .. } | Started(_))) = &mut response
+                && !self.0.acquire_archive_lease(household).await
+            {
+                // After an error the dispatcher takes its start record back.
+                ensure!(matches!(state, Pending { .. }), "a restore may have replaced this cluster");
+                *state = AwaitingArchive { retry_after_ms: LEASE_RETRY_DELAY_MS };
             }
             Ok(response)
         })

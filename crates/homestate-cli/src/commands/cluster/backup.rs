@@ -1,9 +1,9 @@
 //! `homestate cluster backup`, `list-backups`, `verify-backup` and the commands for the archive.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt};
+use anyhow::{Result, bail, ensure};
+use futures::StreamExt;
 use homestate_server::admin::{
     AdminClient, AdminError, ArchiveStatus, ArchiveStopped, BackupList, BackupLocation, BackupPlan, BackupProgress,
     CompleteBackup, Method, StartBackup, VerifyShard,
@@ -12,6 +12,9 @@ use serde_json::json;
 
 use super::ClusterArgs;
 use crate::output::Output;
+
+/// A node that lists no backups within this time is left out of the comparison of the nodes' mounts.
+const MOUNT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct LocationArgs {
@@ -58,6 +61,7 @@ pub struct VerifyArgs {
 
 pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Output> {
     let client = args.target.cluster.build_client()?;
+    check_shared_location(&client, &args.target.location).await?;
     let request = StartBackup { location: args.target.location, full: args.full, move_archive };
     let plan: BackupPlan = client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
     // A shard that is already stalled gets one attempt.
@@ -90,12 +94,32 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
     let mut output = Output::new(&document, text);
     if !missed_shards.is_empty() {
         eprintln!(
-            "error: backup {backup} does not cover shards {missed_shards:?}, which are unavailable; their earlier \
-             backups are kept"
+            "error: backup {backup} does not cover shards {missed_shards:?}, which are unavailable; any earlier \
+             backups of them are kept"
         );
         output.exit_code = 1;
     }
     Ok(output)
+}
+
+/// Fails if only some nodes see the backups at `location`. One of the others would start a second repository.
+async fn check_shared_location(client: &AdminClient, location: &str) -> Result<()> {
+    let request = BackupLocation { location: location.to_owned() };
+    let count_shards = async |node| {
+        let call = client.call_node::<BackupList>(node, Method::POST, "/v1/admin/backups/list", &request);
+        Some((tokio::time::timeout(MOUNT_CHECK_TIMEOUT, call).await.ok()?.ok()?.shard_count, node))
+    };
+    let nodes = client.get_cluster_status().await?.nodes.into_iter().filter(|node| node.up);
+    let counts = futures::future::join_all(nodes.map(|node| count_shards(node.id))).await.into_iter().flatten();
+    // The second listing rules out a concurrent first backup.
+    if let (Some((0, empty_node)), Some((1.., node))) = (counts.clone().min(), counts.max())
+        && matches!(count_shards(empty_node).await, Some((0, _)) | None)
+    {
+        bail!(
+            "{location} has backups on node {node} and none on node {empty_node}; every node must mount the same directory"
+        );
+    }
+    Ok(())
 }
 
 pub async fn list_backups(args: LocationArgs) -> Result<Output> {
@@ -110,8 +134,11 @@ async fn request_list(client: &AdminClient, location: &str) -> Result<BackupList
 pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
     let (client, location) = (args.source.cluster.build_client()?, args.source.location);
     let list = request_list(&client, &location).await?;
-    let backup = args.backup.or(list.backups.last().copied()).context("the location has no complete backup")?;
-    ensure!(list.backups.contains(&backup), "the location has no complete backup with id {backup}");
+    let backup = args.backup.or(list.backups.last().copied());
+    match backup {
+        Some(id) => ensure!(list.backups.contains(&id), "the location has no complete backup with id {id}"),
+        None => ensure!(list.shard_count > 0, "the location has no complete backup"),
+    }
     let status = client.get_cluster_status().await?;
     let verify_shard = async |shard| {
         let request = VerifyShard {
@@ -126,11 +153,12 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
         run_step(&client, path, &request).await
     };
     let BackupProgress { household_count, snapshot_count, .. } =
-        run_shard_steps(0..list.shard_count, "verification", args.concurrency, verify_shard).await?;
+        run_shard_steps(0..list.shard_count.max(1), "verification", args.concurrency, verify_shard).await?;
+    let source = backup.map_or("The incomplete first backup".to_owned(), |id| format!("Backup {id}"));
     Ok(Output::new(
         &json!({ "backup": backup, "household_count": household_count, "snapshot_count": snapshot_count }),
         format!(
-            "Backup {backup} and the archive restore {household_count} households, of which {snapshot_count} have no \
+            "{source} and the archive restore {household_count} households, of which {snapshot_count} have no \
              continuous archive."
         ),
     ))
@@ -157,7 +185,7 @@ pub async fn stop_archive(cluster: ClusterArgs) -> Result<Output> {
     Ok(Output::new(&stopped, text))
 }
 
-/// Runs `run_step` for each of `shards`, and adds up the results.
+/// Runs `run_step` for each of `shards`, and adds up the results. A shard that is refused does not stop the others.
 pub(super) async fn run_shard_steps(
     shards: impl IntoIterator<Item = u32>,
     operation: &str,
@@ -165,21 +193,30 @@ pub(super) async fn run_shard_steps(
     run_step: impl AsyncFn(u32) -> Result<BackupProgress, AdminError>,
 ) -> Result<BackupProgress> {
     let run_step = &run_step;
-    let steps = futures::stream::iter(shards).map(|shard| async move {
-        run_step(shard)
-            .await
-            .with_context(|| format!("the {operation} of shard {shard} failed; the command may be repeated"))
-    });
-    let total =
-        steps.buffer_unordered(concurrency.get()).try_fold(BackupProgress::default(), |mut total, step| async move {
-            total.uploaded_bytes += step.uploaded_bytes;
-            total.household_count += step.household_count;
-            total.existing_count += step.existing_count;
-            total.snapshot_count += step.snapshot_count;
-            total.external_id_conflicts.extend(step.external_id_conflicts);
-            Ok(total)
-        });
-    total.await
+    let steps = futures::stream::iter(shards).map(|shard| async move { (shard, run_step(shard).await) });
+    let mut steps = steps.buffer_unordered(concurrency.get());
+    let (mut total, mut errors) = (BackupProgress::default(), BTreeMap::new());
+    while let Some((shard, result)) = steps.next().await {
+        let step = match result {
+            Ok(step) => step,
+            Err(error) => {
+                let is_unavailable = error.is_transient();
+                errors.insert(shard, error);
+                if is_unavailable { break } else { continue }
+            }
+        };
+        total.uploaded_bytes += step.uploaded_bytes;
+        total.household_count += step.household_count;
+        total.existing_count += step.existing_count;
+        total.snapshot_count += step.snapshot_count;
+        total.external_id_conflicts.extend(step.external_id_conflicts);
+        total.skipped_households.extend(step.skipped_households);
+        total.gaps.extend(step.gaps);
+    }
+    let Some((shard, error)) = errors.pop_first() else { return Ok(total) };
+    let others = if errors.is_empty() { String::new() } else { format!(", as did that of shards {:?}", errors.keys()) };
+    let context = format!("the {operation} of shard {shard} failed{others}; the command may be repeated");
+    Err(anyhow::Error::new(error).context(context))
 }
 
 pub(super) async fn run_step(

@@ -46,7 +46,7 @@ pub struct RestoreArgs {
     /// As --stalled-shards, for this shard alone. It may be repeated
     #[arg(long, conflicts_with_all = ["household", "stalled_shards"])]
     shard: Vec<u32>,
-    /// Restore what precedes a missing or damaged part of the archive. Webhooks after it can be sent again
+    /// Restore what precedes a missing or damaged part, and list what was skipped. Webhooks after it can be sent again
     #[arg(long)]
     allow_gaps: bool,
     /// Restore even if the cluster that archives to the location is running. That cluster then sends no webhook
@@ -78,6 +78,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         run_shard_steps(shards, "restore", args.concurrency, run).await
     };
     let mut total = run_phase("restore").await?;
+    total.gaps.extend(plan.gaps.clone());
     total.external_id_conflicts = run_phase("external-ids").await?.external_id_conflicts;
     client.call::<Done>(Method::POST, "/v1/admin/restores/complete", &plan).await?;
     Ok(build_output(total, "backup", json!(plan.backup)))
@@ -163,7 +164,15 @@ async fn recreate_group(client: &AdminClient, shard: u32, mut nodes: Vec<NodeId>
 }
 
 fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Value) -> Output {
-    let BackupProgress { household_count, existing_count, snapshot_count, external_id_conflicts, .. } = total;
+    let BackupProgress {
+        household_count,
+        existing_count,
+        snapshot_count,
+        external_id_conflicts,
+        skipped_households,
+        gaps,
+        ..
+    } = total;
     let mut text =
         format!("Restored {household_count} households ({source_name} {source}); {existing_count} already existed.\n");
     if household_count > 0 {
@@ -175,12 +184,20 @@ fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Va
     for household in &external_id_conflicts {
         text += &format!("The external id of household {household} now names another household.\n");
     }
+    for gap in &gaps {
+        text += &format!("Skipped a gap: {gap}.\n");
+    }
+    for household in &skipped_households {
+        text += &format!("Household {household} was not restored; try --household with an older --backup.\n");
+    }
     let document = json!({
         source_name: source,
         "restored_count": household_count,
         "existing_count": existing_count,
         "snapshot_count": snapshot_count,
         "external_id_conflicts": external_id_conflicts,
+        "skipped_households": skipped_households,
+        "gaps": gaps,
     });
     Output::new(&document, text)
 }

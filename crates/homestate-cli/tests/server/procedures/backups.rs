@@ -1,5 +1,7 @@
 //! The procedures of `docs/backup.md`.
 
+mod incomplete_archives;
+
 use std::{
     fs,
     path::{Path, PathBuf},

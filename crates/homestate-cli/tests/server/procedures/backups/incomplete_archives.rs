@@ -1,0 +1,104 @@
+//! Archives that have not started in every shard, have lost their mount, or belong to another cluster.
+
+use homestate_server::admin::{BackupPlan, BackupProgress, StartBackup};
+
+use super::*;
+
+/// Runs `move-archive` as far as the upload of `shard`.
+async fn start_partial_archive(cluster: &Cluster, location: &Location, shard: u32) {
+    let request = StartBackup { location: location.path.display().to_string(), full: false, move_archive: true };
+    let plan: BackupPlan = cluster.admin.call(Method::POST, "/v1/admin/backups/start", &request).await.unwrap();
+    let path = format!("/v1/admin/shards/{shard}/backup");
+    while !cluster.admin.call::<BackupProgress>(Method::POST, &path, &plan).await.unwrap().done {}
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_refuses_the_empty_mount_point_of_its_archive_under_any_name() {
+    let (cluster, location) = (Cluster::start().await, Location::create());
+    location.back_up(&cluster).await;
+    location.unmount();
+    for (command, suffix) in [("backup", ""), ("backup", "/../backups"), ("move-archive", "/")] {
+        let arguments = format!("cluster {command} {}{suffix}", location.option);
+        expect_refusal(&arguments, cluster.get_path(), "must mount").await;
+    }
+    assert_eq!(fs::read_dir(&location.path).unwrap().count(), 0);
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    assert_eq!(location.back_up(&cluster).await["archived"], true);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn added_shard_repeats_its_first_backup_until_the_manifest_is_written() {
+    let (cluster, location) = (Cluster::start().await, Location::create());
+    location.back_up(&cluster).await;
+    // A dangling link is listed as an empty directory, and fails every write.
+    let manifests = location.path.join("homestate-v2/shards/6/manifests");
+    fs::create_dir_all(manifests.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink("missing", &manifests).unwrap();
+    expect_success("cluster add-shards --total 7", cluster.get_path()).await;
+    let has_failed = async || (1..=3).any(|node| read_log(&cluster, node).contains("cannot start the shard's archive"));
+    wait_until("the shard's first backup fails", has_failed).await;
+    let verification = format!("cluster verify-backup {}", location.option);
+    expect_refusal(&verification, cluster.get_path(), "no backup of shard 6").await;
+    fs::remove_file(&manifests).unwrap();
+    wait_until("the shard is backed up", async || cluster.run_command(&verification).await.0 == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_use_the_archive_of_an_interrupted_first_backup() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let (location, _) = (Location::create(), cluster.create_household().await);
+    start_partial_archive(&cluster, &location, 0).await;
+    // It returns once every node has the cluster map, and so the archive's setting.
+    expect_success("cluster resume-outbox", cluster.get_path()).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    let restore = expect_success("cluster restore --stalled-shards", cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
+
+    erase_cluster(&mut cluster).await;
+    let verification = expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
+    assert_eq!(verification["household_count"], 1);
+    let restore = expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_names_a_shard_without_a_backup_and_allow_gaps_lists_it() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(2)).await;
+    let (location, household) = (Location::create(), cluster.create_household().await);
+    location.back_up(&cluster).await;
+    // This is what the interrupted upload of an added shard leaves.
+    fs::create_dir_all(location.path.join("homestate-v2/shards/2/data")).unwrap();
+    erase_cluster(&mut cluster).await;
+    let arguments = format!("cluster restore {}", location.option);
+    expect_refusal(&arguments, cluster.get_path(), "no backup of shard 2").await;
+    let restore = expect_success(&format!("{arguments} --allow-gaps"), cluster.get_path()).await;
+    assert!(restore["gaps"][0].as_str().unwrap().contains("no backup of shard 2"), "{restore}");
+    cluster.inspect_household(household).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replaced_cluster_does_not_send_a_webhook_that_it_had_archived() {
+    let (mut replaced, successor) = tokio::join!(Cluster::start(), Cluster::start());
+    let (location, root) = (Location::create(), TempDir::new().unwrap());
+    let (mut requests, household) = (start_receiver(&mut replaced).await, replaced.create_household().await);
+    let device = join_device(&replaced.admin, household, root.path()).await;
+    expect_success("cluster pause-outbox", replaced.get_path()).await;
+    let action = json!({"request_id": "pending", "kind": "book", "executor": "cloud"}).to_string();
+    device.submit_action(serde_json::from_str(&action).unwrap()).unwrap();
+    wait_until("the action is committed", async || {
+        device.sync().await.is_ok() && format!("{:?}", device.get_action_status("pending")).contains("Committed")
+    })
+    .await;
+    location.back_up(&replaced).await;
+
+    expect_success(&format!("cluster restore {} --take-over", location.option), successor.get_path()).await;
+    expect_success("cluster resume-outbox", replaced.get_path()).await;
+    wait_until("the replaced cluster holds the webhook", async || {
+        assert!(requests.try_recv().is_err(), "the replaced cluster sent the webhook");
+        (1..=3).any(|node| read_log(&replaced, node).contains("webhooks wait"))
+    })
+    .await;
+    assert!(requests.try_recv().is_err());
+    expect_success("cluster stop-archive", replaced.get_path()).await;
+    assert_eq!(requests.recv().await.unwrap(), "pending");
+}

@@ -84,6 +84,7 @@ fn start_nodes(directory: &Path) -> Result<Vec<Consensus>, Box<dyn Error>> {
             listener,
             peer_address: None,
             credentials: authority.issue_node_credentials(node, &[])?,
+            generation: 0,
             initial_map: initial_map.clone(),
             options: Default::default(),
             clock: Arc::new(SystemClock),

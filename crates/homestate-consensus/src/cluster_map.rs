@@ -92,6 +92,26 @@ pub enum ClusterChange {
     },
     /// The zones whose nodes should lead. An empty list stands for all.
     SetLeaderZones(Vec<String>),
+    /// Sent by a node of an upgraded cluster once it has stored a map with a lineage.
+    ReportMarkedDisk(NodeId),
+    /// Sent by a node with the generation of its credentials. Every node then refuses its lower ones.
+    RaiseGeneration(NodeId, u64),
+    /// Sent by a leader whose term or membership version is far above those that the map knows of.
+    RaiseGroupCounters {
+        term: u64,
+        membership_version: u32,
+    },
+}
+
+impl ClusterChange {
+    /// The first version of the Raft protocol that has this change. It is never sent to a metadata leader that speaks
+    /// an earlier one, so its request then times out.
+    pub fn get_protocol_version(&self) -> u16 {
+        match self {
+            Self::ReportMarkedDisk(_) | Self::RaiseGeneration(..) | Self::RaiseGroupCounters { .. } => 3,
+            _ => 2,
+        }
+    }
 }
 
 impl ClusterMap {
@@ -196,6 +216,11 @@ impl ClusterMap {
                     return reject(format!("no node is in zone {zone:?}"));
                 }
                 self.set_leader_zones(zones);
+            }
+            ClusterChange::ReportMarkedDisk(node) => self.remove_unmarked_node(node),
+            ClusterChange::RaiseGeneration(node, generation) => self.raise_node_generation(node, generation),
+            ClusterChange::RaiseGroupCounters { term, membership_version } => {
+                self.raise_group_counters(term, membership_version);
             }
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}

@@ -8,10 +8,12 @@ mod cluster_map;
 mod driver;
 mod error;
 mod ids;
+mod incarnation;
 mod map_records;
 pub mod memory;
 pub mod node;
 mod options;
+mod peer_filter;
 pub mod placement;
 pub mod simulation;
 mod state_machine;
@@ -21,6 +23,7 @@ pub use cluster_map::{ClusterChange, ClusterMap, NodeInfo, NodeRecord, NodeState
 pub use driver::{Clock, Config, Consensus, FaultInjection, PendingReply, SystemClock, set_time_slice};
 pub use error::{Error, Result};
 pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
+pub use incarnation::DiskIdentity;
 pub use map_records::SettingsDigest;
 pub use options::Options;
 pub use state_machine::{

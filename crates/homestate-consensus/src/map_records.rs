@@ -16,6 +16,8 @@ const REVOKED_NODES_RECORD: &str = "revoked_nodes";
 const AGREEMENT_RECORD: &str = "settings_agreement";
 /// The digest of each node that differs from the agreement.
 const DISAGREEMENTS_RECORD: &str = "settings_disagreements";
+const GENERATIONS_RECORD: &str = "node_generations";
+const GROUP_COUNTERS_RECORD: &str = "group_counters";
 
 /// 0 stands for the default settings, with which a cluster starts.
 pub type SettingsDigest = u128;
@@ -62,6 +64,27 @@ impl ClusterMap {
         self.write_record(REVOKED_NODES_RECORD, &revoked);
     }
 
+    /// The highest generation with which each reissued node has run.
+    pub fn list_node_generations(&self) -> BTreeMap<NodeId, u64> {
+        self.read_record(GENERATIONS_RECORD)
+    }
+
+    pub(crate) fn raise_node_generation(&mut self, node: NodeId, generation: u64) {
+        let mut generations = self.list_node_generations();
+        generations.entry(node).and_modify(|known| *known = generation.max(*known)).or_insert(generation);
+        self.write_record(GENERATIONS_RECORD, &generations);
+    }
+
+    /// The highest term and the highest membership version that any group has reported.
+    pub(crate) fn get_group_counters(&self) -> (u64, u32) {
+        self.read_record(GROUP_COUNTERS_RECORD)
+    }
+
+    pub(crate) fn raise_group_counters(&mut self, term: u64, membership_version: u32) {
+        let (known_term, known_version) = self.get_group_counters();
+        self.write_record(GROUP_COUNTERS_RECORD, &(term.max(known_term), membership_version.max(known_version)));
+    }
+
     pub fn get_settings_digest(&self) -> SettingsDigest {
         self.read_record::<Agreement>(AGREEMENT_RECORD).digest
     }
@@ -106,13 +129,13 @@ impl ClusterMap {
         self.read_record(DISAGREEMENTS_RECORD)
     }
 
-    fn read_record<T: DeserializeOwned + Default>(&self, key: &str) -> T {
+    pub(crate) fn read_record<T: DeserializeOwned + Default>(&self, key: &str) -> T {
         let decode = |value: &Vec<u8>| postcard::from_bytes(value).expect("only write_record writes this record");
         self.records.get(key).map(decode).unwrap_or_default()
     }
 
     /// A default value is stored as no record.
-    fn write_record<T: Serialize + Default + PartialEq>(&mut self, key: &str, value: &T) {
+    pub(crate) fn write_record<T: Serialize + Default + PartialEq>(&mut self, key: &str, value: &T) {
         if *value == T::default() {
             self.records.remove(key);
         } else {

@@ -9,7 +9,7 @@ use homestate_core::wire::PROTOCOL_VERSIONS;
 
 const ENROLL_VERSIONS: RangeInclusive<u16> = 2..=2;
 const PROXY_VERSIONS: RangeInclusive<u16> = 2..=2;
-const RAFT_VERSIONS: RangeInclusive<u16> = 2..=2;
+const RAFT_VERSIONS: RangeInclusive<u16> = 2..=3;
 
 /// Offered after the protocol by a client of [`Priority::Background`], and never selected.
 pub(crate) const BACKGROUND_ALPN: &[u8] = b"homestate-background";

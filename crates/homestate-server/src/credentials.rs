@@ -14,6 +14,8 @@ use crate::{NodeId, files};
 pub(crate) const AUTHORITY_FILE: &str = "authority.json";
 pub(crate) const DEVICE_ISSUER_FILE: &str = "device-issuer.json";
 const NODE_FILE: &str = "node.json";
+/// Absent until the node's credentials are reissued.
+const GENERATION_FILE: &str = "generation.json";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 pub const SERVICE_TOKEN_FILE: &str = "service.token";
 /// The root certificate for HTTPS clients. It is not secret.
@@ -130,6 +132,16 @@ pub(crate) fn save_token_hashes(directory: &Path, api: Api, hashes: &[TokenHash]
 
 fn get_hashes_path(directory: &Path, api: Api) -> PathBuf {
     directory.join(format!("{}.sha256", api.get_token_file()))
+}
+
+/// Returns the [generation](homestate_consensus::Config::generation) of the credentials in `directory`.
+pub(crate) fn read_generation(directory: &Path) -> Result<u64> {
+    let path = directory.join(GENERATION_FILE);
+    if path.try_exists()? { read_json(&path) } else { Ok(0) }
+}
+
+pub(crate) fn save_generation(directory: &Path, generation: u64) -> Result<()> {
+    files::write_private_file(&directory.join(GENERATION_FILE), generation.to_string())
 }
 
 /// The content of a node's `credentials_directory`.

@@ -137,6 +137,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         listener: bind(&config.node.peer_address)?,
         peer_address: Some(config.node.peer_address.clone()),
         credentials: credentials.clone(),
+        generation: crate::credentials::read_generation(&config.credentials_directory)?,
         initial_map,
         options: config.consensus.clone(),
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),

@@ -49,6 +49,9 @@ pub struct Config {
     /// reachable before a [`ClusterChange::MoveNode`](crate::ClusterChange) commits. `None`: the map's address.
     pub peer_address: Option<String>,
     pub credentials: Credentials,
+    /// 0 for a node's first credentials, and higher with each reissue. Once a process has run with it, the peers refuse
+    /// this node id with any lower one.
+    pub generation: u64,
     /// The map that the cluster was created with. A node that is added later is not in it, and waits until a
     /// [`ClusterChange::AddNode`](crate::ClusterChange) makes its peers contact it.
     pub initial_map: ClusterMap,

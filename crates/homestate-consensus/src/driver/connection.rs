@@ -12,21 +12,30 @@ use tokio::{
 };
 
 use super::{event_loop::Event, shared::Shared};
-use crate::{NodeId, node::Packet};
+use crate::{
+    NodeId,
+    node::{HeaderExtension, Packet},
+    peer_filter::PeerClass,
+};
 
 /// Packets are coalesced into one socket write up to this size.
 const MAX_WRITE_BYTES: usize = 64 << 10;
 /// A connection that takes longer for one write is replaced.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first version of the Raft protocol with a [`HeaderExtension`].
+const EXTENSION_VERSION: u16 = 3;
 
 pub(super) type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
-pub(super) type PeerFrames = Framed<TlsStream<TcpStream>>;
 
 #[derive(Serialize, Deserialize)]
 enum Frame {
     Packet(Packet),
     /// Tells the other node that it is revoked.
     Revoked,
+    /// Applies to the frames after it, and precedes the first of them.
+    Extension(HeaderExtension),
+    /// Tells the node that has connected that it is foreign or superseded.
+    Refused,
 }
 
 pub(super) struct QueuedPacket {
@@ -37,6 +46,9 @@ pub(super) struct QueuedPacket {
 pub(super) struct Connection<S = TlsStream<TcpStream>> {
     frames: Framed<S>,
     node: NodeId,
+    protocol_version: u16,
+    sent_extension: Option<HeaderExtension>,
+    received_extension: HeaderExtension,
     shared: Arc<Shared>,
     events: mpsc::Sender<Event>,
     /// Present while there is unsent output.
@@ -46,12 +58,71 @@ pub(super) struct Connection<S = TlsStream<TcpStream>> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    pub fn new(frames: Framed<S>, node: NodeId, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
-        Self { frames, node, shared, events, write_deadline: None, has_sent_refusal: false, has_received_packet: false }
+    pub fn new(
+        frames: Framed<S>,
+        node: NodeId,
+        protocol_version: u16,
+        shared: Arc<Shared>,
+        events: mpsc::Sender<Event>,
+    ) -> Self {
+        Self {
+            frames,
+            node,
+            protocol_version,
+            sent_extension: None,
+            received_extension: HeaderExtension::default(),
+            shared,
+            events,
+            write_deadline: None,
+            has_sent_refusal: false,
+            has_received_packet: false,
+        }
     }
 
     pub fn queue_packet(&mut self, queued: QueuedPacket) -> Result<(), ConnectionError> {
-        Ok(self.frames.queue(&Frame::Packet(queued.packet))?)
+        let mut packet = queued.packet;
+        packet.messages.retain(|message| message.get_protocol_version() <= self.protocol_version);
+        self.queue_frame(packet.header.extension, &Frame::Packet(packet))
+    }
+
+    fn queue_frame(&mut self, extension: HeaderExtension, frame: &Frame) -> Result<(), ConnectionError> {
+        if self.protocol_version >= EXTENSION_VERSION && self.sent_extension.replace(extension) != Some(extension) {
+            self.frames.queue(&Frame::Extension(extension))?;
+        }
+        Ok(self.frames.queue(frame)?)
+    }
+
+    fn classify_peer(&self) -> PeerClass {
+        self.shared.filter.lock().classify_peer(self.node, &self.received_extension)
+    }
+
+    /// Fails if the node that has connected is foreign or superseded, after telling both nodes.
+    pub async fn admit_peer(&mut self) -> Result<(), ConnectionError> {
+        if self.protocol_version >= EXTENSION_VERSION {
+            let Frame::Extension(extension) = self.frames.receive().await? else {
+                return Err("expected a header extension after the hello".into());
+            };
+            self.received_extension = extension;
+        }
+        let class = self.classify_peer();
+        if matches!(class, PeerClass::Current | PeerClass::MapNeeded) {
+            return Ok(());
+        }
+        self.report_refusal().await;
+        if self.protocol_version >= EXTENSION_VERSION {
+            let is_recipient_foreign = class == PeerClass::Foreign;
+            let extension = HeaderExtension { is_recipient_foreign, ..self.shared.build_extension(self.node) };
+            self.queue_frame(extension, &Frame::Refused)?;
+            // The peer closes the connection once it has read the refusal.
+            while self.receive_or_flush().await.is_ok() {}
+        }
+        Err(format!("node {} is refused: {class:?}", self.node).into())
+    }
+
+    async fn report_refusal(&mut self) {
+        if !self.shared.is_blocked(self.node) {
+            let _ = self.events.send(Event::Refusal(self.node, self.received_extension)).await;
+        }
     }
 
     /// Sends the packets of `queue` and delivers the received ones, until the connection fails or `queue` is closed.
@@ -76,15 +147,24 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             // Closing with unread input would reset the connection, and the refusal could be lost.
             Some(_) if self.shared.is_revoked(self.node) => {
                 if !std::mem::replace(&mut self.has_sent_refusal, true) {
-                    self.frames.queue(&Frame::Revoked)?;
+                    self.queue_frame(self.shared.build_extension(self.node), &Frame::Revoked)?;
                 }
+            }
+            Some(Frame::Extension(extension)) => self.received_extension = extension,
+            Some(Frame::Refused) => {
+                self.report_refusal().await;
+                return Err("this node is refused as foreign or superseded".into());
+            }
+            Some(Frame::Revoked) if matches!(self.classify_peer(), PeerClass::Foreign | PeerClass::Superseded) => {
+                return Err("a node that is foreign or superseded has revoked this one".into());
             }
             Some(Frame::Revoked) => {
                 self.shared.revoke_nodes([self.shared.node]);
                 return Err("this node is revoked".into());
             }
             Some(Frame::Packet(_)) if self.shared.is_blocked(self.node) => {}
-            Some(Frame::Packet(packet)) => {
+            Some(Frame::Packet(mut packet)) => {
+                packet.header.extension = self.received_extension;
                 self.has_received_packet = true;
                 self.events.send(Event::Packet(self.node, packet)).await.map_err(|_| "the node has stopped")?;
             }
@@ -111,7 +191,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{ClusterMap, Config, NodeInfo, SystemClock};
+    use crate::{ClusterChange, ClusterMap, Config, NodeInfo, SystemClock, node::Message};
 
     fn create_shared() -> Arc<Shared> {
         let node = NodeInfo {
@@ -128,6 +208,7 @@ mod tests {
             listener: std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
             peer_address: None,
             credentials: CertificateAuthority::generate().unwrap().issue_node_credentials(1, &[]).unwrap(),
+            generation: 0,
             initial_map: ClusterMap::new(vec![node], 1, 1).unwrap(),
             options: Default::default(),
             clock: Arc::new(SystemClock),
@@ -135,6 +216,20 @@ mod tests {
             executor: homestate_executor::Executor::start(std::num::NonZeroUsize::MIN, || ()).unwrap(),
         };
         Arc::new(Shared::new(&config, Arc::new(config.initial_map.clone())))
+    }
+
+    #[tokio::test]
+    async fn peer_of_protocol_2_gets_no_frame_or_change_that_it_cannot_decode() {
+        let ((local, remote), (events, _receiver)) = (tokio::io::duplex(1024), mpsc::channel(1));
+        let mut connection = Connection::new(Framed::new(local, 1024), 2, 2, create_shared(), events);
+        let messages = [ClusterChange::Read, ClusterChange::RaiseGeneration(1, 1)]
+            .map(|change| Message::ChangeRequest { change_id: 1, change });
+        let packet = Packet { header: Default::default(), messages: messages.to_vec() };
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        connection.queue_packet(QueuedPacket { packet, _permit: permit }).unwrap();
+        connection.receive_or_flush().await.unwrap();
+        let frame = Framed::new(remote, 1024).receive().await.unwrap();
+        assert!(matches!(frame, Frame::Packet(packet) if packet.messages == messages[..1]));
     }
 
     #[tokio::test(start_paused = true)]
@@ -146,7 +241,7 @@ mod tests {
             assert!(sender.send(QueuedPacket { packet: build_heartbeat(), _permit: permit }).is_ok());
         }
         let ((local, remote), (events, _receiver)) = (tokio::io::duplex(1024), mpsc::channel(1024));
-        let mut connection = Connection::new(Framed::new(local, 1024), 2, create_shared(), events);
+        let mut connection = Connection::new(Framed::new(local, 1024), 2, EXTENSION_VERSION, create_shared(), events);
         let ((mut reader, writer), start) = (tokio::io::split(remote), Instant::now());
         let run_peer = async {
             let mut writer = Framed::new(writer, 1024);

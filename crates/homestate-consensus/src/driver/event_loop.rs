@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Error, NodeId, Result, StateMachine,
-    node::{Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
+    node::{HeaderExtension, Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
 };
 
 /// Received packets that wait for the node. When it is full, the sockets are not read.
@@ -40,6 +40,7 @@ pub(super) enum Event {
     Request(Request, oneshot::Sender<Result<Reply>>),
     Packet(NodeId, Packet),
     Disconnected(NodeId),
+    Refusal(NodeId, HeaderExtension),
     WriteCompleted,
     TaskCompleted(TaskResult),
     Stop,
@@ -58,6 +59,7 @@ struct EventLoop {
     events: mpsc::UnboundedReceiver<Event>,
     replies: FxHashMap<RequestId, oneshot::Sender<Result<Reply>>>,
     next_request_id: RequestId,
+    is_superseded: bool,
     workers: Workers,
 }
 
@@ -89,6 +91,7 @@ pub(super) fn start(
     let cycle = BatchCycle::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
         node: config.node,
+        generation: config.generation,
         seed: rand::random(),
         options: config.options,
         initial_map,
@@ -113,6 +116,7 @@ pub(super) fn start(
         events,
         replies: FxHashMap::default(),
         next_request_id: 0,
+        is_superseded: false,
     };
     let guard = StopGuard(shared.clone());
     let listening = event_loop.transport.start_listening(listener);
@@ -160,6 +164,9 @@ impl EventLoop {
         let mut now = Instant::now();
         loop {
             self.handle_outputs();
+            if self.is_superseded {
+                return;
+            }
             let wait = self.cycle.get_wait(now, !self.replies.is_empty(), self.node.has_pending_write());
             let mut is_tick = false;
             let mut next = tokio::select! {
@@ -218,6 +225,7 @@ impl EventLoop {
                 self.node.receive_packet(from, packet);
             }
             Event::Disconnected(from) => self.node.handle_disconnect(from),
+            Event::Refusal(from, extension) => self.node.handle_refusal(from, &extension),
             Event::WriteCompleted => self.node.complete_write(),
             Event::TaskCompleted(result) => self.node.complete_task(result),
             Event::Stop => {}
@@ -233,6 +241,11 @@ impl EventLoop {
         used_time_ms.into_iter().for_each(|time_ms| self.node.report_used_time(time_ms));
         for output in self.node.flush() {
             match output {
+                _ if self.is_superseded => return,
+                Output::Stop(reason) => {
+                    tracing::error!("{reason}");
+                    self.is_superseded = true;
+                }
                 Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
                 Output::Reconnect(node) => self.transport.reconnect(node),
                 Output::Write(operations) => drop(self.workers.writes.send(operations)),
@@ -257,6 +270,7 @@ impl EventLoop {
                 }
                 Output::LeaderChanged { shard, leader } => self.shared.set_leader(shard, leader),
                 Output::MapChanged(map) => {
+                    self.shared.filter.lock().set_map(&map);
                     self.transport.update_addresses(&map);
                     self.shared.map.send_replace(map);
                 }

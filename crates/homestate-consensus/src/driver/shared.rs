@@ -12,7 +12,8 @@ use tokio::sync::watch;
 use super::{Clock, Config, FaultInjection};
 use crate::{
     ClusterMap, Leader, METADATA_SHARD, NodeId, ShardId,
-    node::{ClusterClock, Time},
+    node::{ClusterClock, HeaderExtension, Time},
+    peer_filter::PeerFilter,
 };
 
 pub(super) struct Shared {
@@ -20,6 +21,8 @@ pub(super) struct Shared {
     pub peer_address: Option<String>,
     /// Those of the map, and this node once a peer has refused it as revoked.
     pub revoked_nodes: watch::Sender<BTreeSet<NodeId>>,
+    /// The transport's copy, so that a refused process replaces no member's address or connection.
+    pub filter: Mutex<PeerFilter>,
     started: Duration,
     clock: Arc<dyn Clock>,
     pub map: watch::Sender<Arc<ClusterMap>>,
@@ -37,6 +40,7 @@ impl Shared {
             node: config.node,
             peer_address: config.peer_address.clone(),
             revoked_nodes: watch::Sender::new(map.list_revoked_nodes()),
+            filter: Mutex::new(PeerFilter::new(config.generation, &map)),
             started: read_boot_clock(),
             clock: config.clock.clone(),
             map: watch::Sender::new(map),
@@ -71,6 +75,12 @@ impl Shared {
             revoked.extend(nodes);
             revoked.len() > previous_count
         });
+    }
+
+    /// For the frames that the transport sends without the node.
+    pub fn build_extension(&self, recipient: NodeId) -> HeaderExtension {
+        let knows_leader = self.leaders.read().values().any(|leader| leader.borrow().is_some());
+        HeaderExtension { knows_leader, ..self.filter.lock().build_extension(recipient) }
     }
 
     pub fn get_leader(&self, shard: ShardId) -> Option<Leader> {
@@ -154,6 +164,7 @@ mod tests {
             node: 1,
             peer_address: None,
             revoked_nodes: watch::Sender::default(),
+            filter: Mutex::default(),
             started: read_boot_clock(),
             clock: Arc::new(SystemClock),
             map: watch::Sender::new(Arc::new(ClusterMap::new(vec![node], 1, 1).unwrap())),

@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use super::{
-    connection::{Connection, ConnectionError, PeerFrames, QueuedPacket},
+    connection::{Connection, ConnectionError, QueuedPacket},
     event_loop::Event,
     shared::Shared,
 };
@@ -252,7 +252,7 @@ impl Endpoint {
         }
         let mut frames = Framed::new(connected.stream, MAX_FRAME_BYTES);
         frames.queue(hello)?;
-        let mut connection = Connection::new(frames, node, self.shared.clone(), self.events.clone());
+        let mut connection = Connection::new(frames, node, connected.version, self.shared.clone(), self.events.clone());
         connection.queue_packet(first)?;
         Ok(connection)
     }
@@ -260,12 +260,11 @@ impl Endpoint {
     async fn accept_connection(self: Arc<Self>, stream: TcpStream) {
         let Ok(_permit) = self.handshakes.try_acquire() else { return };
         let result = timeout(CONNECT_TIMEOUT, self.run_handshake(stream)).await;
-        let (node, lane, frames) = match result.map_err(ConnectionError::from).flatten() {
+        let (node, lane, mut connection) = match result.map_err(ConnectionError::from).flatten() {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%error, "rejected a peer connection"),
         };
-        let (events, mut connection) =
-            (self.events.clone(), Connection::new(frames, node, self.shared.clone(), self.events.clone()));
+        let events = self.events.clone();
         let link = Link::start(&self.executor, |mut queue| async move {
             let error = tokio::select! {
                 biased;
@@ -282,7 +281,7 @@ impl Endpoint {
         self.inbound.lock().insert((node, lane), link);
     }
 
-    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, PeerFrames), ConnectionError> {
+    async fn run_handshake(&self, stream: TcpStream) -> Result<(NodeId, Lane, Connection), ConnectionError> {
         stream.set_nodelay(true)?;
         let accepted = self.acceptor.accept(stream).await?;
         let (Protocol::Raft, Some(Identity::Node(node))) = (accepted.protocol, accepted.identity) else {
@@ -291,9 +290,11 @@ impl Endpoint {
         let mut frames = Framed::new(accepted.stream, MAX_FRAME_BYTES);
         let frame = frames.receive_frame().await?;
         let Hello { lane, peer_address } = decode_frame(&frame)?;
+        let mut connection = Connection::new(frames, node, accepted.version, self.shared.clone(), self.events.clone());
+        connection.admit_peer().await?;
         if let Some(address) = peer_address.filter(|_| !self.shared.is_revoked(node)) {
             self.addresses.lock().insert(node, address);
         }
-        Ok((node, lane, frames))
+        Ok((node, lane, connection))
     }
 }

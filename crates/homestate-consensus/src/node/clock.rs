@@ -3,8 +3,12 @@
 //!
 //! Every packet and every WAL write carries the time, and a node adopts any later time that it receives or loads. A
 //! quorum therefore holds a time no earlier than that of each committed entry, and a new leader has heard from it.
+//!
+//! After a stop of all nodes only the wall clocks know the downtime, and a step cannot be undone. So the time steps to
+//! the earliest clock among a majority of all members, which a minority of wrong clocks cannot put ahead. If that is
+//! short of the median, a further step needs every member.
 
-use super::Time;
+use super::{Header, Time};
 
 /// The largest forward step of the median that is followed without confirmation.
 const MAX_STEP_MS: i64 = 600_000;
@@ -23,7 +27,7 @@ enum Source {
     None,
     /// Continued from a stored time, so behind by an unknown downtime.
     Stored,
-    /// Has agreed with a median since.
+    /// Has agreed with a median since, or has stepped toward it.
     Median,
 }
 
@@ -41,6 +45,8 @@ pub struct ClusterClock {
     stored_ms: u64,
     /// The median minus the time, while the median is not followed.
     error_ms: Option<i64>,
+    /// The time has stepped to the earliest clock after a downtime, and has not followed the median since.
+    has_partial_step: bool,
 }
 
 impl ClusterClock {
@@ -57,6 +63,35 @@ impl ClusterClock {
 
     pub(super) fn has_followed_median(&self) -> bool {
         self.source == Source::Median
+    }
+
+    pub(super) fn has_partial_step(&self) -> bool {
+        self.has_partial_step
+    }
+
+    /// Whether the median is ahead by what may be a downtime.
+    pub(super) fn needs_member_clocks(&self) -> bool {
+        self.error_ms > Some(0) && (self.source == Source::Stored || self.has_partial_step)
+    }
+
+    /// Adopts the time of a peer. A node that has just started also learns whether a further step may follow.
+    pub(super) fn receive_time(&mut self, time_ms: u64, header: &Header, monotonic_ms: u64) {
+        self.has_partial_step |= self.source != Source::Median && header.extension.has_partial_clock_step;
+        self.raise_time(time_ms, header.has_followed_median, monotonic_ms);
+    }
+
+    /// `member_offsets_ms` has `None` for each member that has not been heard. A clock that is far behind counts as that.
+    fn step_to_earliest_clock(&mut self, member_offsets_ms: &[Option<i64>], monotonic_ms: u64) {
+        let get_step_ms = |offset_ms: i64| offset_ms.saturating_sub(self.highest_offset_ms);
+        let plausible = member_offsets_ms.iter().flatten().filter(|offset_ms| get_step_ms(**offset_ms) >= -MAX_LAG_MS);
+        let member_count = member_offsets_ms.len();
+        let required_count = if self.has_partial_step { member_count } else { member_count / 2 + 1 };
+        if plausible.clone().count() >= required_count
+            && let Some(&earliest_ms) = plausible.min().filter(|offset_ms| get_step_ms(**offset_ms) <= MAX_DOWNTIME_MS)
+        {
+            self.set_offset(earliest_ms.max(self.offset_ms), Source::Median, monotonic_ms);
+            self.has_partial_step = true;
+        }
     }
 
     fn set_offset(&mut self, offset_ms: i64, source: Source, monotonic_ms: u64) {
@@ -87,7 +122,13 @@ impl ClusterClock {
 
     /// `peer_offsets_ms` are the peers' wall clocks minus the monotonic clock. Only a leader ends a downtime or sets
     /// the first time, because only a leader is sure to have heard the latest time.
-    pub(super) fn follow_median(&mut self, peer_offsets_ms: impl Iterator<Item = i64>, is_leader: bool, time: Time) {
+    pub(super) fn follow_median(
+        &mut self,
+        peer_offsets_ms: impl Iterator<Item = i64>,
+        list_member_offsets: impl FnOnce() -> Vec<Option<i64>>,
+        is_leader: bool,
+        time: Time,
+    ) {
         if !is_leader && self.source != Source::Median {
             return;
         }
@@ -96,12 +137,12 @@ impl ClusterClock {
         // An even count yields the lower middle value, so that half of the clocks cannot move the time forward.
         let middle_index = (offsets_ms.len() - 1) / 2;
         let median_ms = *offsets_ms.select_nth_unstable(middle_index).1;
+        let may_follow_downtime = self.source == Source::Stored || self.has_partial_step;
+        if may_follow_downtime && median_ms.saturating_sub(self.highest_offset_ms) > MAX_STEP_MS {
+            self.step_to_earliest_clock(&list_member_offsets(), time.monotonic_ms);
+        }
         let step_ms = median_ms.saturating_sub(self.highest_offset_ms);
-        let is_plausible = match self.source {
-            Source::None => true,
-            Source::Stored => (-MAX_LAG_MS..=MAX_DOWNTIME_MS).contains(&step_ms),
-            Source::Median => (-MAX_LAG_MS..=MAX_STEP_MS).contains(&step_ms),
-        };
+        let is_plausible = self.source == Source::None || (-MAX_LAG_MS..=MAX_STEP_MS).contains(&step_ms);
         let is_confirmed = step_ms > 0
             && self.confirmed_offset_ms.is_some_and(|confirmed| confirmed.abs_diff(median_ms) <= MAX_STEP_MS as u64);
         let error_ms = (!is_plausible && !is_confirmed).then(|| median_ms.saturating_sub(self.offset_ms));
@@ -116,6 +157,7 @@ impl ClusterClock {
         }
         if error_ms.is_none() {
             self.set_offset(median_ms, Source::Median, time.monotonic_ms);
+            self.has_partial_step = false;
         }
     }
 

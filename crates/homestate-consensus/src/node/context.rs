@@ -5,13 +5,16 @@ use std::{
     sync::Arc,
 };
 
-use rand::{Rng, rngs::SmallRng};
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
-    ClusterClock, Header, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time, WalOperation,
-    admission::BulkBudget, peers::Peers,
+    ClusterClock, Header, HeaderExtension, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time,
+    WalOperation, admission::BulkBudget, fencing::ForeignPeer, peers::Peers,
 };
-use crate::{ClusterMap, Leader, NodeId, Options, Result, ShardId, StateMachineHealth, placement::Placement};
+use crate::{
+    ClusterMap, Leader, METADATA_SHARD, NodeId, Options, Result, ShardId, StateMachineHealth, peer_filter::PeerFilter,
+    placement::Placement,
+};
 
 /// The sync latency is the minimum of this many writes, so that only sustained slowness counts.
 const LATENCY_SAMPLE_COUNT: usize = 8;
@@ -95,6 +98,8 @@ pub(super) struct Context {
     pub map: Arc<ClusterMap>,
     pub placement: Placement,
     pub peers: Peers,
+    pub filter: PeerFilter,
+    pub foreign_peers: BTreeMap<NodeId, ForeignPeer>,
     pub wal: WalQueue,
     pub bulk: BulkBudget,
     pub health: StateMachineHealth,
@@ -123,8 +128,25 @@ impl Context {
     }
 
     pub fn follow_median_clock(&mut self, is_leader: bool) {
+        self.peers.clock_offsets_ms.insert(self.node, self.time.wall_ms as i64 - self.time.monotonic_ms as i64);
         let offsets_ms = self.peers.table.values().filter_map(|peer| peer.clock_offset_ms);
-        self.clock.follow_median(offsets_ms, is_leader, self.time);
+        let list_member_offsets = || self.peers.list_member_clocks(&self.map).into_values().collect();
+        self.clock.follow_median(offsets_ms, list_member_offsets, is_leader, self.time);
+    }
+
+    /// Queries the members whose clocks the end of a downtime needs. The metadata leader queries all, and any other
+    /// node one at a time, so that a large cluster does not connect every node to every other.
+    pub fn request_clock_samples(&mut self) {
+        if !self.clock.needs_member_clocks() {
+            return;
+        }
+        let mut nodes: Vec<_> = self.peers.list_member_clocks(&self.map).into_keys().collect();
+        nodes.retain(|node| *node != self.node && !self.peers.table.contains_key(node));
+        if self.leaders.get(&METADATA_SHARD).is_none_or(|leader| leader.node != self.node) {
+            nodes.retain(|node| !self.clock.has_followed_median() && !self.peers.clock_offsets_ms.contains_key(node));
+            nodes = nodes.choose(&mut self.random).copied().into_iter().collect();
+        }
+        nodes.into_iter().for_each(|node| self.send(node, Message::Query { shard: METADATA_SHARD, nonce: 1 }));
     }
 
     /// Never 0.
@@ -207,7 +229,13 @@ impl Context {
             ..Header::default()
         };
         for ((to, lane), mut messages) in std::mem::take(&mut self.outbox) {
-            let header = self.peers.address_header(to, header);
+            let extension = HeaderExtension {
+                is_recipient_foreign: self.foreign_peers.contains_key(&to),
+                knows_leader: !self.leaders.is_empty(),
+                has_partial_clock_step: self.clock.has_partial_step(),
+                ..self.filter.build_extension(to)
+            };
+            let header = self.peers.address_header(to, Header { extension, ..header });
             loop {
                 let rest = messages.split_off(count_packet_messages(&messages, self.options.max_message_bytes));
                 self.outputs.push(Output::Send { to, lane, packet: Packet { header, messages } });

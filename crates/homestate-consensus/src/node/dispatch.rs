@@ -3,7 +3,7 @@
 use super::{
     Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId, context::Context, replica::Replica,
 };
-use crate::{Error, NodeId, Result, ShardId};
+use crate::{Error, NodeId, Result, ShardId, peer_filter::PeerClass};
 
 const RESIGN_TIMEOUT_MS: u64 = 2_000;
 /// The end of the year 9999.
@@ -16,6 +16,11 @@ impl Node {
         if from == self.context.node {
             return;
         }
+        match self.check_peer(from, &header.extension) {
+            PeerClass::Current => {}
+            PeerClass::MapNeeded => return self.exchange_maps(from, &header, messages),
+            PeerClass::Foreign | PeerClass::Superseded => return,
+        }
         let known_boot_id = self.context.peers.get_header(from).boot_id;
         let has_restarted = known_boot_id != header.boot_id && known_boot_id != 0;
         if has_restarted {
@@ -24,7 +29,7 @@ impl Node {
         }
         let reachability = self.context.peers.record_packet(from, header, self.context.boot_id, self.context.time);
         if let Some(time_ms) = header.cluster_time_ms.filter(|time_ms| *time_ms <= MAX_TIME_MS) {
-            self.context.clock.raise_time(time_ms, header.has_followed_median, self.context.get_now_ms());
+            self.context.clock.receive_time(time_ms, &header, self.context.get_now_ms());
         }
         if known_boot_id != header.boot_id || reachability.is_some() {
             self.handle_peer_change(from, has_restarted);
@@ -67,7 +72,7 @@ impl Node {
             Message::RepairRequest(request) => self.receive_repair_request(from, request),
             Message::RepairChunk(chunk) => self.receive_repair_chunk(from, chunk),
             Message::RepairRefusal { transfer_id } => self.receive_repair_refusal(from, transfer_id),
-            Message::MapRequest => self.context.send(from, Message::Map(self.context.map.clone())),
+            Message::MapRequest => self.receive_map_request(from),
             Message::Map(map) => self.adopt_map(map),
             Message::ChangeRequest { change_id, change } => self.receive_change_request(from, change_id, change),
             Message::ChangeReply { change_id, result } => self.receive_change_reply(change_id, result),

@@ -96,4 +96,6 @@ pub enum Output {
     },
     MapChanged(Arc<ClusterMap>),
     ClockChanged(ClusterClock),
+    /// The node is superseded, for this reason. Handle no further output, and end it.
+    Stop(String),
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{LogEntry, LogPosition, Membership};
-use crate::{ClusterChange, ClusterMap, NodeId, NodeReport, ReplicaId, Result, ShardId};
+use crate::{ClusterChange, ClusterMap, DiskIdentity, NodeId, NodeReport, ReplicaId, Result, ShardId};
 
 /// Each lane has its own connection, so that catch-up and snapshots never delay live traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +50,25 @@ pub struct Header {
     pub accepts_leadership: bool,
     /// See [`crate::StateMachine::get_disk_allowance`].
     pub disk_allowance_bytes: Option<u64>,
+    #[serde(skip)]
+    pub extension: HeaderExtension,
+}
+
+/// The fields of Raft protocol 3. They rarely change, so a connection sends them in a frame of their own at each
+/// change. A peer that speaks protocol 2 has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderExtension {
+    pub disk: DiskIdentity,
+    /// That of the sender's credentials.
+    pub generation: u64,
+    /// The recipient's highest generation that the sender knows.
+    pub recipient_generation: u64,
+    /// The sender refuses the recipient's disk.
+    pub is_recipient_foreign: bool,
+    /// The sender knows the leader of at least one group.
+    pub knows_leader: bool,
+    /// After a stop of all nodes, cluster time has stepped to the earliest clock and is still behind the median.
+    pub has_partial_clock_step: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -246,6 +265,14 @@ impl Packet {
 }
 
 impl Message {
+    /// The first version of the Raft protocol that has this message. A connection with an earlier one drops it.
+    pub fn get_protocol_version(&self) -> u16 {
+        match self {
+            Self::ChangeRequest { change, .. } => change.get_protocol_version(),
+            _ => 2,
+        }
+    }
+
     pub(super) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Raft(message) => message.get_payload_bytes(),

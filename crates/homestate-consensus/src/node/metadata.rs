@@ -3,7 +3,11 @@
 //! Each entry of the group is a whole new map. Every packet header carries the sender's map version, and a node
 //! that sees a higher one fetches that map. Data shards use only the local copy, so they run while the group is down.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+    sync::Arc,
+};
 
 use super::{Message, Node, Output, Reply, RequestId, WalOperation, durable::encode_payload};
 use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
@@ -32,18 +36,33 @@ pub(super) struct Metadata {
     /// On the leader: nodes that others report as silent, with the time until which each is monitored.
     pub suspects: BTreeMap<NodeId, u64>,
     next_map_request_ms: u64,
+    /// The peers that have not answered a map request.
+    queried_peers: BTreeSet<NodeId>,
+    /// The write that holds the map.
+    map_write_sequence: u64,
 }
 
 impl Metadata {
     pub fn has_pending_changes(&self) -> bool {
         !self.pending.is_empty()
     }
+
+    fn iter_automatic_changes(&self) -> impl Iterator<Item = &ClusterChange> {
+        self.pending.values().filter(|pending| pending.request_id.is_none()).map(|pending| &pending.change)
+    }
 }
 
 impl Node {
     pub(super) fn observe_map_version(&mut self, from: NodeId, version: u64) {
         let now_ms = self.context.get_now_ms();
-        if version > self.context.map.version && now_ms >= self.metadata.next_map_request_ms {
+        // A peer that has not answered may not receive this node's packets, so every other one goes first.
+        let is_repeated = self.metadata.queried_peers.contains(&from);
+        let delay_ms = if is_repeated { self.context.options.peer_timeout_ms } else { 0 };
+        if version > self.context.map.version && now_ms >= self.metadata.next_map_request_ms + delay_ms {
+            if is_repeated {
+                self.metadata.queried_peers.clear();
+            }
+            self.metadata.queried_peers.insert(from);
             self.metadata.next_map_request_ms = now_ms + 2 * self.context.options.tick_interval_ms;
             self.context.send(from, Message::MapRequest);
         }
@@ -51,7 +70,7 @@ impl Node {
 
     pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
         let context = &mut self.context;
-        if map.version <= context.map.version {
+        if !map.is_successor_of(&context.map, context.node) {
             return;
         }
         if map.nodes != context.map.nodes || !map.has_same_layout(&context.map) {
@@ -61,9 +80,17 @@ impl Node {
         if map.has_different_settings(context.node) {
             self.active_shards.extend(self.replicas.keys().copied());
         }
-        context.wal.push_operation(WalOperation::SetMap(map.clone()));
+        self.metadata.map_write_sequence = context.wal.push_operation(WalOperation::SetMap(map.clone()));
+        self.metadata.queried_peers.clear();
+        context.filter.set_map(&map);
         context.outputs.push(Output::MapChanged(map.clone()));
         (context.map, context.has_membership_change) = (map, true);
+        // A replica of the group that a recreation has replaced must not commit a successor of this map.
+        let first_term = context.filter.lineage.get_first_metadata_term();
+        if self.replicas.get(&METADATA_SHARD).is_some_and(|replica| replica.get_term() < first_term) {
+            self.report_corruption(METADATA_SHARD);
+        }
+        self.check_own_generation(self.context.filter.get_generation(self.context.node));
         self.plan_bootstraps();
     }
 
@@ -148,6 +175,9 @@ impl Node {
             return;
         }
         let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
+        if !map.has_lineage() {
+            map.create_lineage(context.generate_nonce());
+        }
         for (node, change_id, change) in self.metadata.queued.drain(..) {
             match map.change_fields(&change) {
                 Ok(()) => requesters.push((node, change_id)),
@@ -165,12 +195,34 @@ impl Node {
         }
     }
 
+    /// Requests the records from which the cluster recognizes a superseded disk, process or group.
+    pub(super) fn request_fencing_changes(&mut self) {
+        let (map, node, filter) = (&self.context.map, self.context.node, &self.context.filter);
+        let mut changes = Vec::from_iter(self.build_group_counters_change());
+        let is_map_durable = self.metadata.map_write_sequence <= self.context.wal.durable_sequence;
+        if !map.has_lineage() {
+            let is_leader = self.replicas.get(&METADATA_SHARD).is_some_and(|replica| replica.is_ready_leader());
+            changes.extend(is_leader.then_some(ClusterChange::Read));
+        } else if filter.lineage.unmarked_nodes.contains(&node) && is_map_durable {
+            changes.push(ClusterChange::ReportMarkedDisk(node));
+        }
+        if filter.generation > map.list_node_generations().get(&node).copied().unwrap_or(0) {
+            changes.push(ClusterChange::RaiseGeneration(node, filter.generation));
+        }
+        for change in changes {
+            if self.metadata.iter_automatic_changes().all(|pending| discriminant(pending) != discriminant(&change)) {
+                self.request_change(None, change);
+            }
+        }
+    }
+
     /// Requests the changes that nodes make by themselves.
     pub(super) fn request_automatic_changes(&mut self) {
         let (map, context) = (self.context.map.clone(), &mut self.context);
         let now_ms = context.get_now_ms();
         context.has_membership_change |= self.metadata.suspects.extract_if(.., |_, until| now_ms >= *until).count() > 0;
-        if self.metadata.pending.values().any(|pending| pending.request_id.is_none()) {
+        // A later protocol's change stays pending for as long as the metadata leader is not upgraded.
+        if self.metadata.iter_automatic_changes().any(|change| change.get_protocol_version() == 2) {
             return;
         }
         let mut changes = Vec::new();

@@ -12,6 +12,7 @@ mod disk_space;
 mod dispatch;
 mod durable;
 mod election;
+mod fencing;
 mod io;
 mod leader;
 mod lifecycle;
@@ -45,19 +46,23 @@ pub use self::{
     io::{Output, Reply, Request, RequestId, Time},
     membership::{LogPosition, Membership},
     message::{
-        Header, Lane, LedShard, Message, Packet, RaftMessage, RaftMessageKind, RepairChunk, RepairRequest,
-        ReplicaState, SnapshotHeader, SnapshotProgress,
+        Header, HeaderExtension, Lane, LedShard, Message, Packet, RaftMessage, RaftMessageKind, RepairChunk,
+        RepairRequest, ReplicaState, SnapshotHeader, SnapshotProgress,
     },
     task::{Task, TaskResult, TaskRunner},
 };
 use self::{context::Context, peers::Peers, replica::Replica, shard_set::ShardSet};
-use crate::{ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, Result, ShardId, StateMachine};
+use crate::{
+    ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, Result, ShardId, StateMachine, peer_filter::PeerFilter,
+};
 
 /// Leader lists, truncation and automatic map changes run once in this many ticks.
 const MAINTENANCE_TICK_COUNT: u64 = 5;
 
 pub struct NodeConfig {
     pub node: NodeId,
+    /// See [`crate::Config::generation`].
+    pub generation: u64,
     /// Must differ at every start: the boot id and all nonces derive from it.
     pub seed: u64,
     pub options: Options,
@@ -112,6 +117,8 @@ impl Node {
             log_reader: config.log_reader,
             placement: Default::default(),
             peers: Peers::new(config.options.peer_timeout_ms),
+            filter: PeerFilter::new(config.generation, &map),
+            foreign_peers: BTreeMap::new(),
             options: config.options,
             wal: Default::default(),
             bulk: Default::default(),
@@ -162,6 +169,7 @@ impl Node {
             let replica = Replica::load(shard, stored, durable_index, &mut node.context)?;
             node.insert_replica(replica);
         }
+        node.check_own_generation(node.context.filter.get_generation(config.node));
         node.plan_bootstraps();
         Ok(node)
     }
@@ -209,6 +217,9 @@ impl Node {
             self.truncate_logs(&get_durable_index);
             self.query_orphans(&get_durable_index);
             self.request_automatic_changes();
+            self.request_fencing_changes();
+            self.expire_foreign_peers();
+            self.context.request_clock_samples();
         }
         self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));
         for (node, _) in self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored()) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Header, Time, round_trip::RoundTrip};
-use crate::NodeId;
+use crate::{ClusterMap, NodeId};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
@@ -47,6 +47,8 @@ pub(super) fn get_peer_bit(node: NodeId) -> u64 {
 
 pub(super) struct Peers {
     pub table: BTreeMap<NodeId, Peer>,
+    /// The last [`Peer::clock_offset_ms`] of every node that was heard in this boot, and this node's own.
+    pub clock_offsets_ms: BTreeMap<NodeId, i64>,
     timeout_ms: u64,
     /// As in [`Header`], at the last tick.
     pub round_trip_ms: Option<u64>,
@@ -58,6 +60,7 @@ impl Peers {
     pub fn new(timeout_ms: u64) -> Self {
         Self {
             table: BTreeMap::new(),
+            clock_offsets_ms: BTreeMap::new(),
             timeout_ms,
             round_trip_ms: None,
             lost_peer_bits: 0,
@@ -82,6 +85,19 @@ impl Peers {
 
     pub fn get_header(&self, node: NodeId) -> Header {
         self.table.get(&node).map(|peer| peer.header).unwrap_or_default()
+    }
+
+    /// The clock offset of each member that is not revoked, or `None` if it has not been heard.
+    pub fn list_member_clocks(&self, map: &ClusterMap) -> BTreeMap<NodeId, Option<i64>> {
+        let revoked_nodes = map.list_revoked_nodes();
+        let members = map.nodes.keys().filter(|node| !revoked_nodes.contains(node));
+        members.map(|node| (*node, self.clock_offsets_ms.get(node).copied())).collect()
+    }
+
+    /// Whether a peer that was heard recently has a map above `version`.
+    pub fn has_later_map(&self, version: u64) -> bool {
+        let mut recent = self.table.values().filter(|peer| peer.silence_ms < EXPIRY_TIMEOUT_COUNT * self.timeout_ms);
+        recent.any(|peer| peer.header.map_version > version)
     }
 
     pub fn set_needed(&mut self, needed: &BTreeSet<NodeId>) {
@@ -109,6 +125,7 @@ impl Peers {
         let offset_ms = (header.wall_time_ms as i64).wrapping_sub(time.monotonic_ms as i64);
         if peer.clock_offset_ms.is_none_or(|known| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS) {
             peer.clock_offset_ms = Some(offset_ms);
+            self.clock_offsets_ms.insert(node, offset_ms);
         }
         match (was_reachable, header.is_receiving) {
             (true, false) => tracing::warn!(peer = node, cause = "it receives nothing from this node", "lost a peer"),

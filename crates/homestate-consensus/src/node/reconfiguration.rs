@@ -39,12 +39,15 @@ impl Replica {
         }
         let targets = context.get_targets(self.shard);
         let now_ms = context.get_now_ms();
-        let successor = self.select_successor(&targets, context);
+        let is_map_current = !targets.is_empty() && !context.peers.has_later_map(context.map.version);
+        let successor = self.select_successor(&self.list_preferred_leaders(&targets, context), context);
         let leadership = self.leadership.as_ref().expect("checked above");
         if let Some((target, is_urgent)) = successor.filter(|_| now_ms >= leadership.next_transfer_ms) {
             let delay_ms = context.options.leader_return_delay_ms;
             let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
-                && context.peers.get_uptime_ms(target.get_node(), now_ms) >= Some(delay_ms);
+                && context.peers.get_uptime_ms(target.get_node(), now_ms) >= Some(delay_ms)
+                && is_map_current
+                && context.peers.get_header(target.get_node()).map_version == context.map.version;
             if is_urgent
                 || is_stable && now_ms >= context.next_transfer_ms && self.is_return_due(target.get_node(), context)
             {
@@ -52,6 +55,9 @@ impl Replica {
                 self.start_transfer(target, context);
                 return true;
             }
+        }
+        if !is_map_current {
+            return true;
         }
         if let Some(change) = self.plan_membership_change(&targets, context) {
             self.propose_membership(change);
@@ -74,6 +80,27 @@ impl Replica {
         uptime_ms.saturating_sub(context.options.leader_return_delay_ms) / interval_ms % turn_count == index
     }
 
+    /// The voters of which one must leave: those that are no targets, in the zone with the most voters.
+    fn list_surplus_voters(&self, targets: &[NodeId], context: &Context) -> Vec<ReplicaId> {
+        let voters = &self.membership.voters;
+        let get_zone = |voter: &ReplicaId| context.map.get_node(voter.get_node()).map(|info| &info.zone);
+        let count_zone_voters = |voter: &ReplicaId| match get_zone(voter) {
+            None => usize::MAX,
+            zone => voters.iter().filter(|other| get_zone(other) == zone).count(),
+        };
+        let surplus =
+            voters.iter().filter(|voter| voters.len() > targets.len() && !targets.contains(&voter.get_node()));
+        let highest_count = surplus.clone().map(count_zone_voters).max();
+        surplus.filter(|voter| Some(count_zone_voters(voter)) == highest_count).copied().collect()
+    }
+
+    /// `targets`, followed by the other voters if this leader is the one that must leave.
+    fn list_preferred_leaders(&self, targets: &[NodeId], context: &Context) -> Vec<NodeId> {
+        let must_leave = self.list_surplus_voters(targets, context) == [self.id];
+        let others = self.membership.voters.iter().filter(|voter| must_leave && **voter != self.id);
+        targets.iter().copied().chain(others.map(|voter| voter.get_node())).collect()
+    }
+
     fn plan_membership_change(&self, targets: &[NodeId], context: &Context) -> Option<MembershipChange> {
         let membership = &self.membership;
         if !membership.previous_voters.is_empty() {
@@ -92,7 +119,7 @@ impl Replica {
         }
         if membership.voters.len() > targets.len() {
             // A leader never removes itself: it is not a target, so it transfers leadership first.
-            let surplus = membership.voters.iter().copied().filter(|voter| !is_target(voter) && *voter != self.id);
+            let surplus = self.list_surplus_voters(targets, context).into_iter().filter(|voter| *voter != self.id);
             let removed = surplus.filter(keeps_quorum).min_by_key(|voter| self.is_member_ready(*voter));
             return removed.map(MembershipChange::Remove);
         }

@@ -3,23 +3,28 @@
 //! This node becomes the only voter, with its own log or an empty one, so committed entries may be lost and
 //! uncommitted ones kept. The caller's first entry tells the state machine so before anything else can be proposed. The
 //! group then grows to its placement as usual, and a former member that returns learns that it was removed.
+//!
+//! That needs a term and a membership version above the former members'. The map holds the highest that any group has
+//! reported, which covers the earlier recreations that this node has missed.
 
 use bytes::Bytes;
 
 use super::{
-    LogEntry, LogPosition, Membership, Node, ReplicaRecord, context::Context, recovery::Recovery, replica::Replica,
+    LogEntry, LogPosition, Membership, Node, ReplicaRecord, context::Context, durable::encode_payload,
+    recovery::Recovery, replica::Replica,
 };
-use crate::{Error, METADATA_SHARD, ReplicaId, Result, ShardId};
+use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, ReplicaId, Result, ShardId};
 
 /// How far the lost replicas' terms and membership versions may be ahead of those that this node knows.
 const UNKNOWN_CHANGE_COUNT: u32 = 1 << 12;
 
 impl Node {
-    /// `first_entry` is ignored for the metadata group, which continues from this node's map.
+    /// `first_entry` is ignored for the metadata group, which continues from this node's map as a new incarnation.
     pub(super) fn recreate_group(&mut self, shard: ShardId, first_entry: Bytes) -> Result<()> {
         if !self.context.map.contains_shard(shard) {
             return Err(Error::UnknownShard { shard });
         }
+        self.check_no_foreign_member()?;
         let replica = self.replicas.get(&shard);
         let has_unusable_data = replica.is_some_and(|replica| !replica.has_usable_state())
             || replica.is_none() && (self.orphans.contains(&shard) || self.pending_removals.contains_key(&shard))
@@ -27,12 +32,15 @@ impl Node {
         if has_unusable_data {
             return Err(Error::InvalidChange(format!("this node's copy of shard {shard} is damaged or incomplete")));
         }
-        // A node without a replica knows nothing of the group's history, so the clock gives a lower bound too.
-        let wall_ms = self.context.time.wall_ms;
-        let term = wall_ms.max(self.get_local_term(shard) + u64::from(UNKNOWN_CHANGE_COUNT));
+        // The map may have lost a report with the metadata group, so the clocks give a lower bound too.
+        let cluster_time_ms = self.context.clock.get_time_ms(self.context.get_now_ms());
+        let wall_ms = self.context.time.wall_ms.max(cluster_time_ms.unwrap_or(0));
+        let (reported_term, reported_version) = self.context.map.get_group_counters();
+        let term = wall_ms.max(self.get_local_term(shard).max(reported_term) + u64::from(UNKNOWN_CHANGE_COUNT));
         let known_membership = replica.map(|replica| &replica.membership);
         let known_membership = known_membership.or(self.tombstones.get(&shard).map(|tombstone| &tombstone.membership));
-        let version = known_membership.map_or(0, |membership| membership.version) + UNKNOWN_CHANGE_COUNT;
+        let version =
+            known_membership.map_or(0, |membership| membership.version).max(reported_version) + UNKNOWN_CHANGE_COUNT;
         let version = version.max((wall_ms / 1_000).min(u64::from(u32::MAX - (1 << 24))) as u32);
         if replica.is_none() {
             let id = ReplicaId::new(self.context.node, version);
@@ -52,9 +60,35 @@ impl Node {
         self.update_replica(shard, |replica, context| replica.become_sole_voter(term, version, first_entry, context));
         Ok(())
     }
+
+    /// Keeps the map's counters within [`UNKNOWN_CHANGE_COUNT`] of those of each group that this node leads.
+    pub(super) fn build_group_counters_change(&self) -> Option<ClusterChange> {
+        let led = || self.replicas.values().filter(|replica| replica.is_ready_leader());
+        let term = led().map(Replica::get_term).max()?;
+        let membership_version = led().map(|replica| replica.membership.version).max()?;
+        let (reported_term, reported_version) = self.context.map.get_group_counters();
+        let unreported_count =
+            term.saturating_sub(reported_term).max(membership_version.saturating_sub(reported_version).into());
+        (unreported_count >= u64::from(UNKNOWN_CHANGE_COUNT / 2))
+            .then_some(ClusterChange::RaiseGroupCounters { term, membership_version })
+    }
 }
 
 impl Replica {
+    /// It starts from the last map in the log, which the lost replicas may have committed.
+    fn build_recreated_map(&self, context: &mut Context) -> ClusterMap {
+        let entries = (self.applied_index + 1..=self.raft.get_last_index())
+            .map(|index| self.raft.get_log().get_unapplied_entry(index));
+        let mut logged_maps = entries
+            .filter(|(is_membership, _)| !is_membership)
+            .filter_map(|(_, data)| postcard::from_bytes::<ClusterMap>(&data).ok());
+        let latest = logged_maps.rfind(|map| map.is_successor_of(&context.map, context.node));
+        let mut map = latest.unwrap_or_else(|| ClusterMap::clone(&context.map));
+        map.add_incarnation(context.generate_nonce(), self.get_term());
+        map.raise_group_counters(self.get_term(), self.membership.version);
+        map
+    }
+
     /// The membership and `first_entry` go to the WAL in one operation.
     fn become_sole_voter(&mut self, term: u64, version: u32, first_entry: Bytes, context: &mut Context) {
         self.step_down(term, context);
@@ -63,7 +97,8 @@ impl Replica {
         self.raft.change_members(&self.membership, &membership);
         self.membership = membership;
         let position = self.raft.get_next_position();
-        let data = if self.shard == METADATA_SHARD { Bytes::new() } else { first_entry };
+        let data =
+            if self.shard == METADATA_SHARD { encode_payload(&self.build_recreated_map(context)) } else { first_entry };
         self.raft.force_entry(LogEntry { position, is_membership: false, data });
         (self.needs_write, context.has_membership_change) = (true, true);
         // The replies of the former members, and the log floor that they set, no longer count.

@@ -14,7 +14,7 @@ use super::{
     leader::Follower,
     replica::Replica,
 };
-use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
+use crate::{DiskIdentity, METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
 /// A transfer with no progress for this long is abandoned, and its staged data is dropped.
 const TRANSFER_TIMEOUT_MS: u64 = 60_000;
@@ -264,6 +264,12 @@ impl Node {
         let is_valid = header.membership.find_member(self.context.node) == Some(header.recipient)
             && offset.checked_add(data.len() as u64).is_some_and(|end| end <= header.length);
         if !is_valid || self.snapshots.incoming.get(&shard).is_some_and(|incoming| incoming.is_task_running) {
+            return;
+        }
+        // The map goes to the disk first, because it says which history a replica belongs to. The sender retries.
+        let is_unidentified =
+            self.context.filter.disk == DiskIdentity::Empty && self.context.peers.get_header(sender).map_version > 0;
+        if header.map.is_none() && (is_unidentified || !self.context.map.contains_shard(shard)) {
             return;
         }
         let build_reply = |progress| Message::SnapshotReply { shard, transfer_id, progress };

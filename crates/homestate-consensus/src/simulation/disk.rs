@@ -88,7 +88,9 @@ impl World {
         let (mut wal, stored) = Wal::open(&disk.file_system.get_location("/wal"), self.setup.wal_segment_bytes)?;
         wal.set_spare_bytes(boot_number % 4 * self.setup.wal_segment_bytes);
         let (options, initial_map) = (self.options.clone(), self.initial_map.clone());
-        let config = NodeConfig { node, seed: boot_number, options, initial_map, log_reader: wal.get_reader() };
+        let generation = self.machines[&node].generation;
+        let config =
+            NodeConfig { node, generation, seed: boot_number, options, initial_map, log_reader: wal.get_reader() };
         Ok(Process {
             node: Node::new(config, stored, &*state_machine, self.get_time(node))?,
             wal,
@@ -139,6 +141,18 @@ impl World {
         self.cut_power(node);
         self.get_machine(node).disk = disk.copy_after_crash(true, self.random.random());
         self.start_node(node);
+    }
+
+    /// Stops every node, and starts a new cluster on the initial nodes with empty disks, as a restore does.
+    pub fn replace_cluster(&mut self) {
+        self.list_nodes().into_iter().for_each(|node| self.cut_power(node));
+        // The packets in flight are lost.
+        self.run_for(5_000);
+        (self.checker, self.map) = (Default::default(), self.initial_map.clone());
+        for node in self.initial_map.clone().nodes.keys() {
+            self.restart_with_disk(*node, &Disk::default());
+        }
+        self.wait_until_settled();
     }
 
     /// Returns the state machine of a running or paused node.

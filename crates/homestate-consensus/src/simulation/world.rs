@@ -48,7 +48,11 @@ pub struct Machine {
     pub clock_offset_ms: u64,
     /// Added to the wall clock too.
     pub clock_error_ms: i64,
-    /// Why the last start failed.
+    /// The disk is from another history, so the checker ignores what the node replays from it. It must never lead.
+    pub has_foreign_disk: bool,
+    /// That of the credentials with which the node starts.
+    pub generation: u64,
+    /// Why the last start failed, or why the node has stopped by itself.
     pub start_error: Option<String>,
     pub sent_packet_count: u64,
     pub sent_bytes: u64,
@@ -251,6 +255,13 @@ impl World {
             let machine = self.machines.get_mut(&node).unwrap();
             let process = machine.process.as_mut().unwrap();
             match output {
+                Output::Apply { shard, entries } if machine.has_foreign_disk => {
+                    process.state_machine.apply(shard, &entries).unwrap();
+                }
+                Output::MapChanged(_) if machine.has_foreign_disk => {}
+                Output::LeaderChanged { shard, leader: Some(leader) } if machine.has_foreign_disk => {
+                    panic!("node {node} has a foreign disk, and names {leader:?} for shard {shard}")
+                }
                 Output::Send { to, lane, packet } => self.send_packet(node, to, lane, packet),
                 Output::Write(operations) => {
                     assert!(std::mem::replace(&mut process.write, operations).is_empty(), "two outstanding writes");
@@ -279,6 +290,10 @@ impl World {
                 }
                 Output::ClockChanged(clock) => process.clock = clock,
                 Output::Reconnect(_) => {}
+                Output::Stop(reason) => {
+                    machine.start_error = Some(reason);
+                    return self.kill_node(node);
+                }
             }
         }
     }

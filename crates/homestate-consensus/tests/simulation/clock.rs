@@ -120,3 +120,80 @@ fn time_of_a_commit_is_never_undone_and_the_lead_decays() {
         assert_time(&mut world, 0, false);
     }
 }
+
+/// Returns a cluster whose nodes are all stopped, and the voters of shard 0.
+fn create_stopped_world(node_count: u64) -> (World, Vec<NodeId>) {
+    let map = ClusterMap::new((1..=node_count).map(build_node_info).collect(), 1, 3).unwrap();
+    let mut world = World::new(1, map, Options::default());
+    let nodes = world.list_nodes();
+    set_clocks(&mut world, &nodes, 0);
+    world.wait_until_settled();
+    world.commit_entry(0, 8);
+    nodes.iter().for_each(|node| world.cut_power(*node));
+    world.run_for(10);
+    let voters = world.map.get_layout().get_targets(0).to_vec();
+    (world, voters)
+}
+
+fn start_nodes(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| world.start_node(*node));
+    world.commit_entry(0, 8);
+    world.run_for(2_000);
+}
+
+#[test]
+fn minority_of_wrong_clocks_that_starts_first_does_not_move_the_time() {
+    for (node_count, wrong_count) in [(5, 2), (7, 3)] {
+        let (mut world, voters) = create_stopped_world(node_count);
+        set_clocks(&mut world, &voters[..wrong_count], 30 * DAY_MS);
+        start_nodes(&mut world, &voters);
+        assert_time(&mut world, 0, true);
+        let nodes = world.list_nodes();
+        start_nodes(&mut world, &nodes);
+        set_clocks(&mut world, &voters, 0);
+        assert_time(&mut world, 0, false);
+    }
+}
+
+#[test]
+fn one_right_clock_prevents_a_step_at_a_restart_and_after_its_node_has_stopped() {
+    let (mut world, nodes) = create_stopped_world(3);
+    set_clocks(&mut world, &nodes[..2], 20 * DAY_MS);
+    start_nodes(&mut world, &nodes);
+    assert_time(&mut world, 0, true);
+    nodes[1..].iter().for_each(|node| world.kill_node(*node));
+    world.start_node(nodes[1]);
+    world.call(nodes[1], Request::ConfirmDisk).unwrap();
+    start_nodes(&mut world, &[]);
+    assert_time(&mut world, 0, true);
+}
+
+#[test]
+fn downtime_ends_at_a_slow_clock_and_the_rest_follows_once_every_member_agrees() {
+    for slow_node in 1..=3 {
+        let (mut world, nodes) = create_stopped_world(3);
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        set_clocks(&mut world, &[slow_node], DAY_MS);
+        start_nodes(&mut world, &nodes);
+        assert_time(&mut world, DAY_MS, true);
+        world.kill_node(slow_node);
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        start_nodes(&mut world, &nodes);
+        assert_time(&mut world, 3 * DAY_MS, false);
+    }
+}
+
+#[test]
+fn downtime_ends_beside_a_dead_node_and_a_clock_in_1970() {
+    // Among 60 nodes, none has a majority as its peers.
+    for node_count in [5, 60] {
+        let (mut world, voters) = create_stopped_world(node_count);
+        let mut nodes = world.list_nodes();
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        set_clocks(&mut world, &voters[..1], -ORIGIN_MS);
+        nodes.remove(nodes.iter().position(|node| !voters.contains(node)).unwrap());
+        start_nodes(&mut world, &nodes);
+        let error_ms = read_time_ms(&world) as i64 - ORIGIN_MS - world.now_ms as i64;
+        assert!(error_ms.abs_diff(3 * DAY_MS) <= 100, "the time is off by {error_ms} ms");
+    }
+}

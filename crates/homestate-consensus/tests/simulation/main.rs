@@ -9,4 +9,6 @@ mod placement;
 mod randomized;
 mod recovery;
 mod recreation;
+mod returning_nodes;
 mod scale;
+mod stale_maps;

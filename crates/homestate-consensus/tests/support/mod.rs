@@ -88,6 +88,7 @@ impl Cluster {
             listener: machine.listener.try_clone().unwrap(),
             peer_address: None,
             credentials: self.authority.issue_node_credentials(node, &[]).unwrap(),
+            generation: 0,
             initial_map: self.initial_map.clone(),
             options: Options::default(),
             clock: Arc::new(SystemClock),

@@ -30,6 +30,9 @@ pub struct ClusterConfiguration {
     pub nodes: Vec<NodeAddresses>,
     /// Their ids are never used again.
     pub revoked_nodes: Vec<NodeId>,
+    /// By node whose credentials were reissued: the highest generation with which it has run.
+    #[serde(default)]
+    pub node_generations: BTreeMap<NodeId, u64>,
     /// The SHA-256 hashes of the accepted tokens, the oldest first.
     pub admin_tokens: Vec<TokenHash>,
     pub service_tokens: Vec<TokenHash>,
@@ -100,6 +103,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
     Ok(Json(ClusterConfiguration {
         nodes: members.map(|record| NodeAddresses::from_node_info(&record.info)).collect(),
         revoked_nodes: revoked_nodes.into_iter().collect(),
+        node_generations: map.list_node_generations(),
         admin_tokens: node.list_token_hashes(Api::Admin),
         service_tokens: node.list_token_hashes(Api::Service),
         trust_root: node.get_device_trust().issuer.trust_root().clone(),

@@ -4,6 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use homestate_consensus::{Clock, SystemClock};
 
 use super::{ClusterDirectory, ClusterOptions, check_addresses};
 use crate::{
@@ -53,7 +54,8 @@ impl ClusterDirectory {
     }
 
     /// Writes a new certificate for member `id`, and its configuration with the addresses that `choose_addresses`
-    /// returns for the current ones. The node announces them when it starts.
+    /// returns for the current ones. The node announces them when it starts, and its peers then refuse any process
+    /// with its earlier credentials.
     pub async fn reissue_node(
         &mut self,
         id: NodeId,
@@ -68,6 +70,11 @@ impl ClusterDirectory {
             path if path.exists() => Config { node: node.clone(), ..files::read_toml(&path)? },
             _ => self.build_member_config(&client, &configuration, &node).await?,
         };
+        let directory = self.get_credentials_directory(id);
+        let running_generation = configuration.node_generations.get(&id).copied().unwrap_or(0);
+        let generation = credentials::read_generation(&directory)?.max(running_generation) + 1;
+        // The clock only separates the reissues from two copies of this directory, of which neither has run yet.
+        credentials::save_generation(&directory, generation.max(SystemClock.get_wall_time_ms()))?;
         self.write_member(&secrets, &configuration, &config)?;
         let listed = self.manifest.options.nodes.iter_mut().find(|member| member.id == id);
         *listed.expect("the list was just refreshed") = node.clone();

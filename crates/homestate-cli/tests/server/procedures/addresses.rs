@@ -74,6 +74,33 @@ async fn node_rejoins_at_a_new_address_once_its_certificate_is_reissued() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn former_host_of_a_moved_node_exits_and_changes_nothing() {
+    let mut cluster = Cluster::start().await;
+    let (load, host) = (Load::start(&cluster.admin).await, choose_host("127.0.0.1"));
+    cluster.processes.kill_node(2).unwrap();
+    let (root, source) = (tempfile::tempdir().unwrap(), cluster.processes.get_directory().get_node_directory(2));
+    let (former_directory, log_path) = (root.path().join("former"), root.path().join("former.log"));
+    assert!(std::process::Command::new("cp").arg("-a").arg(source).arg(&former_directory).status().unwrap().success());
+    expect_success(&format!("cluster reissue-node --node 2 --host {host}"), cluster.get_path()).await;
+    cluster.processes.start_node(2).unwrap();
+    let moved = parse_node_addresses(2, "zone-2", &host).unwrap();
+    wait_until("the map has the address", async || cluster.admin.get_configuration().await.unwrap().nodes[1] == moved)
+        .await;
+    reload_directory(&mut cluster);
+    cluster.processes.wait_until_healthy().await.unwrap();
+
+    let mut command = tokio::process::Command::new(PROGRAM);
+    command.args(["server", "--config"]).arg(former_directory.join("node.toml"));
+    let mut former = command.stderr(std::fs::File::create(&log_path).unwrap()).kill_on_drop(true).spawn().unwrap();
+    wait_until("the former host exits", async || former.try_wait().unwrap().is_some()).await;
+    let log = std::fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("reissued credentials"), "{log}");
+    assert_eq!(cluster.admin.get_configuration().await.unwrap().nodes[1], moved);
+    cluster.processes.wait_until_healthy().await.unwrap();
+    load.finish(&cluster.admin).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backup_is_restored_on_hosts_with_new_addresses() {
     let mut cluster = Cluster::start_with(|options| options.http_tls = true).await;
     let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);

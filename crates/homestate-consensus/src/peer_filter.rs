@@ -1,0 +1,76 @@
+//! Decides whose packets count, from a peer's [incarnation](crate::incarnation) and its generation.
+//!
+//! Each reissue of a node's credentials raises its *generation*. Of two processes with one node id, only that with the
+//! higher one counts. A replica votes only after the other voters have heard it, so they refuse its predecessor before
+//! the map has the generation.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    ClusterMap, NodeId,
+    incarnation::{DiskIdentity, DiskRelation, Lineage},
+    node::HeaderExtension,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerClass {
+    Current,
+    /// See [`DiskRelation::MapNeeded`].
+    MapNeeded,
+    Foreign,
+    /// Another process has its node id and a higher generation.
+    Superseded,
+}
+
+#[derive(Default)]
+pub(crate) struct PeerFilter {
+    pub generation: u64,
+    pub disk: DiskIdentity,
+    pub lineage: Lineage,
+    /// The highest of each node, from the map and from its packets. 0 has no key.
+    generations: BTreeMap<NodeId, u64>,
+}
+
+impl PeerFilter {
+    pub fn new(generation: u64, map: &ClusterMap) -> Self {
+        let mut filter = Self { generation, ..Self::default() };
+        filter.set_map(map);
+        filter
+    }
+
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        (self.disk, self.lineage) = (map.get_disk_identity(), map.get_lineage());
+        map.list_node_generations().into_iter().for_each(|(node, generation)| self.raise_generation(node, generation));
+    }
+
+    pub fn get_generation(&self, node: NodeId) -> u64 {
+        self.generations.get(&node).copied().unwrap_or(0)
+    }
+
+    fn raise_generation(&mut self, node: NodeId, generation: u64) {
+        if generation > self.get_generation(node) {
+            self.generations.insert(node, generation);
+        }
+    }
+
+    /// Also records the generation of a peer that is not foreign.
+    pub fn classify_peer(&mut self, node: NodeId, extension: &HeaderExtension) -> PeerClass {
+        let relation = match self.disk {
+            DiskIdentity::Empty => DiskRelation::Compatible,
+            _ => self.lineage.compare_disk(node, extension.disk),
+        };
+        let class = match relation {
+            DiskRelation::Foreign => return PeerClass::Foreign,
+            _ if extension.generation < self.get_generation(node) => return PeerClass::Superseded,
+            DiskRelation::MapNeeded => PeerClass::MapNeeded,
+            DiskRelation::Compatible => PeerClass::Current,
+        };
+        self.raise_generation(node, extension.generation);
+        class
+    }
+
+    pub fn build_extension(&self, recipient: NodeId) -> HeaderExtension {
+        let (disk, generation, recipient_generation) = (self.disk, self.generation, self.get_generation(recipient));
+        HeaderExtension { disk, generation, recipient_generation, ..HeaderExtension::default() }
+    }
+}

@@ -19,6 +19,18 @@ pub enum Request {
     SetQuota {
         quota_bytes: u64,
     },
+    /// A change of the policy or a budget that applies at most once, and never after a change that its sender did not
+    /// know. It needs [`crate::wire::Features::ORDERED_CHANGES`].
+    Change(ChangeId, Box<contract::Request>),
+}
+
+/// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeId {
+    /// Random.
+    pub id: u64,
+    /// The household's last change, from [`Response::Outdated`]. `None` only asks for that.
+    pub previous_id: Option<u64>,
 }
 
 impl Request {
@@ -34,6 +46,12 @@ pub enum Response {
     Membership(membership::Response),
     Written(Vec<Version>),
     Done,
+    /// This copy of a [`Request::Change`] changed nothing, because the household's last change is `last_id`.
+    Outdated {
+        last_id: u64,
+        /// Too many changes have followed to tell whether another copy was among them.
+        may_have_applied: bool,
+    },
 }
 
 /// One atomic step of the authority. If the step returns an error, its writes are discarded.

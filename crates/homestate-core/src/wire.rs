@@ -166,8 +166,13 @@ impl Message {
 pub struct Features(pub u64);
 
 impl Features {
-    /// Version 2 defines no extension.
-    pub const SUPPORTED: Self = Self(0);
+    /// The authority accepts [`Request::Change`].
+    pub const ORDERED_CHANGES: Self = Self(1);
+    pub const SUPPORTED: Self = Self::ORDERED_CHANGES;
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
 
     /// Returns the extensions that both sides support.
     pub fn negotiate(self) -> Self {

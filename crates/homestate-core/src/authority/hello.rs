@@ -103,7 +103,7 @@ impl Evaluator<'_> {
         queue_reply(Message::Welcome(welcome));
         session.phase = Phase::ReceivingBacklog;
         session.download = Some(download);
-        session.awaited_request_count = hello.request_count;
+        (session.awaited_request_count, session.hello_time_ms) = (hello.request_count, self.overlay.now_ms);
         (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);
         Ok(())
     }

@@ -14,6 +14,7 @@
 
 mod aging;
 mod archive;
+mod changes;
 mod download;
 mod generation;
 mod growth;

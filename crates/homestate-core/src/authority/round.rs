@@ -154,9 +154,9 @@ impl<'a> Evaluator<'a> {
                 self.evaluate_writes(session, writes)?;
             }
             (Phase::ReceivingBacklog, Message::BacklogEnd) => self.evaluate_backlog_end(session)?,
-            (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, request }) => {
+            (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, mut request }) => {
                 let must_outlive_restore = request.must_outlive_restore();
-                session.awaited_request_count = session.awaited_request_count.saturating_sub(1);
+                session.record_request(&mut request, self.overlay.now_ms);
                 let result = match self.evaluate_request(session, id, request).transpose() {
                     None => return Ok(()),
                     Some(Err(error @ Error::Storage(_))) => return Err(error),
@@ -281,6 +281,13 @@ impl<'a> Evaluator<'a> {
                 self.run_step(principal, |context| restore::handle_request(context, request))?;
                 self.household.restore = restore::get_state(&mut self.overlay)?;
                 Ok(Response::Done)
+            }
+            Request::Change(change, request) if request.is_owner_change() => {
+                return self.evaluate_change(session, id, Some(change), *request);
+            }
+            Request::Change(..) => Err(Error::Protocol("only a change of the policy or a budget has an id".to_owned())),
+            Request::Contract(request) if request.is_owner_change() => {
+                return self.evaluate_change(session, id, None, request);
             }
             Request::Contract(request) => return self.evaluate_contract_request(session, id, request),
             Request::Write(writes) => self.save_writes(principal, None, writes),

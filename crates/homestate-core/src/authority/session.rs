@@ -9,7 +9,9 @@ use super::{
 use crate::{
     Principal, Result,
     batch::Batch,
+    contract,
     knowledge::VersionVector,
+    request::Request,
     sync::{get_seen, manifest::ManifestReceiver},
     view::ItemView,
     wire::{CloseReason, FragmentKind, Message},
@@ -38,6 +40,8 @@ pub(super) struct Session {
     pub download: Option<Download>,
     /// The requests to answer before the download starts.
     pub awaited_request_count: u32,
+    /// When `Hello` was evaluated.
+    pub hello_time_ms: i64,
     pub is_downloading: bool,
     /// The upload of a rewound device, until its end.
     pub reupload: Option<Box<Upload>>,
@@ -65,6 +69,7 @@ impl Session {
             manifest_receiver: None,
             download: None,
             awaited_request_count: 0,
+            hello_time_ms: 0,
             is_downloading: false,
             reupload: None,
             unacknowledged: VersionVector::default(),
@@ -86,6 +91,15 @@ impl Session {
     pub fn push_reply(&mut self, reply: Message) {
         self.unconfirmed_replies.reserve_exact(usize::from(self.unconfirmed_replies.is_empty()));
         self.unconfirmed_replies.push(reply);
+    }
+
+    /// Counts a request that `Hello` announced. Its age ends at `Hello`, so the backlog's upload is added to that.
+    pub fn record_request(&mut self, request: &mut Request, now_ms: i64) {
+        let Some(remaining_count) = self.awaited_request_count.checked_sub(1) else { return };
+        self.awaited_request_count = remaining_count;
+        if let Request::Contract(contract::Request::Submit { attempt, .. }) = request {
+            attempt.age_ms = attempt.age_ms.saturating_add(now_ms.saturating_sub(self.hello_time_ms).max(0));
+        }
     }
 
     pub fn close(&mut self, reason: CloseReason) {

@@ -1,18 +1,18 @@
 //! An action as its caller states it, and the form in which it is evaluated.
 
-use std::{collections::BTreeSet, fmt};
+use std::fmt;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{ActionWrite, JsonText, policy::get_kind_policy, version_1::hash_action};
+use super::{ActionWrite, JsonText, policy::get_kind_policy, version_1::hash_action, write_basis::prepare_writes};
 use crate::{
     Cursor, DeviceId, Error, Result,
     escrow::{validate_amount, validate_budget_name},
     item::PreparedWrite,
     limits::{self, MAX_NAME_BYTES, validate_size},
-    token::{ReadSet, ReadToken, Selector},
+    token::{ReadSet, ReadToken},
     view::ItemView,
 };
 
@@ -223,40 +223,6 @@ impl Submission {
         let byte_count = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())?;
         validate_size("the action with its reads, writes and payload", byte_count, limits::MAX_ACTION_BYTES)
     }
-}
-
-/// Gives each write the basis of the caller's read of its key, or else the blind basis.
-pub(super) fn prepare_writes(
-    view: &mut dyn ItemView,
-    device: DeviceId,
-    writes: &[ActionWrite],
-    reads: &[ReadToken],
-) -> Result<Vec<PreparedWrite>> {
-    if writes.is_empty() {
-        return Ok(Vec::new());
-    }
-    limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-    let mut written_keys = BTreeSet::new();
-    let mut prepared = Vec::with_capacity(writes.len());
-    for write in writes {
-        if !written_keys.insert(&write.key) {
-            return Err(Error::InvalidInput(format!("writes names the key {:?} twice", write.key)));
-        }
-        let item = view.get_item(&write.key)?;
-        let read = reads.iter().find_map(|token| match &token.read.selector {
-            Selector::Key { key, versions, .. } if *key == write.key => Some((token, versions)),
-            _ => None,
-        });
-        let basis = match read {
-            Some((token, versions)) => {
-                let (read_position, verified_position) = token.get_positions(view, &item)?;
-                item.get_read_basis(versions, read_position, verified_position)
-            }
-            None => view.get_implicit_basis(&item, device)?,
-        };
-        prepared.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
-    }
-    Ok(prepared)
 }
 
 pub(super) fn compute_hash(value: &impl Serialize) -> Result<ContentHash> {

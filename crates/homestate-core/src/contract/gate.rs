@@ -18,6 +18,7 @@ use super::{
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
     watch::add_watch,
+    write_basis::resolve_listed_writes,
     write_record,
 };
 use crate::{
@@ -243,11 +244,12 @@ fn apply_commit(
     if id.device == DeviceId::CLOUD {
         add_watch(context, &id.request_id, &submission.reads, position)?;
     }
+    let writes = resolve_listed_writes(context.transaction, submission)?;
     Ok(Box::new(Commit {
         class: Consistency::Gated,
         executor: submission.executor,
         process: attempt.process.filter(|_| submission.executor == Executor::Device),
-        writes: apply_submitted_writes(context.transaction, submission.cursor, submission.writes.clone())?,
+        writes: apply_submitted_writes(context.transaction, submission.cursor, writes)?,
         charge,
         ..Commit::default()
     }))

@@ -118,6 +118,21 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// Reports whether the request changes the policy or a budget, so that a late copy could undo a later change.
+    pub(crate) fn is_owner_change(&self) -> bool {
+        matches!(
+            self,
+            Self::SetPolicy(_)
+                | Self::SetBudget { .. }
+                | Self::SetBudgetLimit { .. }
+                | Self::SplitBudget { .. }
+                | Self::RevokeShare { .. }
+                | Self::WriteOffShare { .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     /// A replica shows the request's result once its cursor has reached `position`.

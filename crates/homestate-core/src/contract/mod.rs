@@ -15,7 +15,7 @@
 //! | `\0outbox`, `\0effect/...` | authority | the cloud's pending effects |
 //!
 //! [`handle_request`] and [`handle_event`] are the authority's side, and [`evaluate_locally`] and
-//! [`commit_locally`] the device's. Every request is idempotent.
+//! [`commit_locally`] the device's. Every request is idempotent, and [`crate::request::Request::Change`] orders an owner's.
 
 mod action;
 mod checks;
@@ -44,6 +44,7 @@ mod sync_wait;
 mod version_1;
 mod watch;
 mod write;
+mod write_basis;
 
 pub(crate) use self::{
     action::validate_name,

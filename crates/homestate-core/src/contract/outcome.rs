@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Transition, WriteId,
-    action::{prepare_writes, validate_name},
+    action::validate_name,
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
     record::{apply_submitted_writes, find_records, replace_contradicting_versions},
     summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
     version_1::hash_report,
+    write_basis::prepare_writes,
 };
 use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,

@@ -103,6 +103,8 @@ pub struct Session {
     holder: Option<HolderId>,
     /// Present once the cloud has answered `Hello`.
     cloud_generation: Option<Generation>,
+    /// Present after `Welcome`.
+    features: Option<Features>,
     exchange: Option<Exchange>,
     /// Present once a peer has sent its `Hello`.
     log_sender: Option<LogSender>,
@@ -139,6 +141,7 @@ impl Session {
             kind,
             holder: None,
             cloud_generation: None,
+            features: None,
             exchange: None,
             log_sender: None,
             log_receiver: LogReceiver::default(),
@@ -375,6 +378,12 @@ impl Session {
             self.next_id += u64::from(request.is_some());
             return Ok(request.map(|request| Message::Request { id: self.next_id, request }));
         }
+        if let Some(Queued { message: Message::Request { request: Request::Change(..), .. }, .. }) =
+            self.queued_requests.front()
+            && self.features.is_none()
+        {
+            return Ok(None);
+        }
         match self.queued_requests.pop_front() {
             // The answer may lead to the request that the partial message is a prefix of.
             None if self.find_awaited_request().is_some() => Ok(None),
@@ -385,6 +394,11 @@ impl Session {
 
     fn finalize_request(&self, message: Message) -> Message {
         match message {
+            Message::Request { id, request: Request::Change(_, request) }
+                if !self.features.unwrap_or_default().contains(Features::ORDERED_CHANGES) =>
+            {
+                Message::Request { id, request: Request::Contract(*request) }
+            }
             Message::Request { id, request: Request::Contract(mut request) } => {
                 self.submission_ages.update_request(id, &mut request, self.now_ms);
                 Message::Request { id, request: Request::Contract(request) }
@@ -420,7 +434,8 @@ impl Session {
                 reply.into_iter().for_each(|reply| self.queue_control_message(reply));
                 hello.map_or(Ok(()), |(hello, manifest)| self.receive_hello(replica, &hello, manifest))?;
             }
-            Message::Welcome(Welcome { head, seen, partial, .. }) => {
+            Message::Welcome(Welcome { features, head, seen, partial, .. }) => {
+                self.features = Some(features);
                 if !is_peer {
                     self.remote_partial.accept_description(partial);
                     self.is_transfer_slow |= partial.is_some();

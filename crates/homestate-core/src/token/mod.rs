@@ -136,7 +136,7 @@ impl ReadToken {
     }
 
     /// Reports whether `view` has every version that this read saw.
-    fn is_seen_by(&self, view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+    pub(crate) fn is_seen_by(&self, view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
         if let Selector::Key { versions, .. } = &self.read.selector {
             return read_set::has_versions(view, versions.iter().copied());
         }

@@ -7,13 +7,13 @@ use homestate_core::{
     self as core, DeviceId,
     contract::{self, Action, ActionState, ActionStatus, Outcome, Policy, Reason, Report},
     escrow::{BudgetDefinition, PeriodLength},
-    request::{Request, Response},
+    request::{ChangeId, Request, Response},
 };
 use tokio::time::{Instant, MissedTickBehavior, timeout, timeout_at};
 
 use super::{EffectHandler, StartedEffect, coordinator::Coordinator, phase::Phase, progress::awaits_permit};
 use crate::{
-    Caller, Device, Result, Store,
+    Caller, Device, Error, Result, Store,
     network::{Context, run_blocking},
 };
 
@@ -274,8 +274,22 @@ impl Device {
         self.send_owner_request(contract::Request::WriteOffShare { name: name.to_owned(), device }).await
     }
 
+    /// Applies `request` directly after the household's last change, so that a copy which arrives later is void.
     async fn send_owner_request(&self, request: contract::Request) -> Result<()> {
-        self.send_request(Request::Contract(request)).await.map(drop)
+        let (started_at, options) = (Instant::now(), &self.context.options);
+        let mut change = ChangeId { id: options.random.generate_u64(), previous_id: None };
+        let mut connection = None;
+        loop {
+            // The request starts the connection, which clears the error of an earlier one.
+            let hold_connection = async { _ = connection.get_or_insert_with(|| self.hold_connection()) };
+            let (response, ()) = tokio::join!(biased; self.send_request(Request::Change(change, request.clone().into())), hold_connection);
+            let Response::Outdated { last_id, may_have_applied } = response? else { return Ok(()) };
+            if may_have_applied || started_at.elapsed() >= options.request_timeout {
+                let cause = "other changes of the policy or the budgets have overtaken it".to_owned();
+                return Err(Error::from_timeout("the request", started_at.elapsed(), cause));
+            }
+            change.previous_id = Some(last_id);
+        }
     }
 }
 

@@ -83,3 +83,15 @@ fn time_before_a_reboot_and_time_on_the_link_add_up() {
         assert_eq!(world.get_status(PHONE, "taxi").reason, expected_reason);
     }
 }
+
+#[test]
+fn upload_counts_against_an_expiry_that_only_the_gate_knows() {
+    let mut world = World::create();
+    let policy = serde_json::from_str(r#"{"kinds": {"book": {"expires_in_s": 8}}}"#).unwrap();
+    world.send_request(Request::SetPolicy(policy)).unwrap();
+    world.get_store(PHONE).put("photo", "bytes").unwrap();
+    world.submit(PHONE, Action::new("taxi", "book"));
+    world.open_link(PHONE);
+    deliver_with_delay(&mut world, |message| matches!(message, Message::Writes(_)), 9_000);
+    assert_refused(&world.get_status(PHONE, "taxi"), Reason::Expired);
+}

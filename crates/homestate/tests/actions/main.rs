@@ -10,6 +10,7 @@ mod expiry;
 mod guard_damage;
 mod held;
 mod ledger;
+mod owner_changes;
 mod policy;
 mod quota;
 mod random;

@@ -50,3 +50,16 @@ fn read_that_returned_no_items_resolves_no_conflict() {
         assert_eq!(count_versions(&mut world), [3; 3]);
     }
 }
+
+#[test]
+fn write_supersedes_what_a_listing_returned_on_any_replica() {
+    // The laptop has not received the versions that the phone listed.
+    for (kind, submitter) in [("timer", PHONE), ("gated", PHONE), ("gated", LAPTOP)] {
+        let mut world = World::create();
+        create_conflict(&mut world);
+        let action = build_action(kind, world.get_store(PHONE).list("timer/").unwrap().token);
+        assert_committed(&world.submit_and_sync(submitter, action.clone()));
+        assert_eq!(count_versions(&mut world), [1; 3], "{kind} on device {submitter}");
+        assert_committed(&world.submit(submitter, action));
+    }
+}

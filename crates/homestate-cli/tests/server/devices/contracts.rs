@@ -44,3 +44,29 @@ async fn online_report_contradicts_no_outcome_and_overwrites_no_write_that_its_d
         assert_eq!(laptop.get_action_status(request_id).unwrap().outcome, Some(outcome));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_whose_reply_was_lost_is_not_applied_again() {
+    let household = Household::create().await;
+    let ((laptop, faults), (phone, _)) = (household.join("laptop").await, household.join("phone").await);
+    let set_limit = async |device: Device, limit| {
+        device.set_budget_limit("weekly", limit, "EUR", homestate::action::PeriodLength::Week).await.unwrap()
+    };
+    let get_limit = async || phone.sync().await.map(|_| phone.get_budget("weekly").unwrap().limit).unwrap();
+    set_limit(phone.clone(), 1).await;
+    // Each part of the laptop's download waits until the phone has checked that the change is not applied yet.
+    let (sender, mut downloads) = tokio::sync::mpsc::unbounded_channel();
+    *faults.download_approvals.lock().unwrap() = Some(sender);
+    let first_change = tokio::spawn(set_limit(laptop, 500_000));
+    loop {
+        let approval = downloads.recv().await.unwrap();
+        if get_limit().await == 500_000 {
+            break set_limit(phone.clone(), 5_000).await;
+        }
+        let _ = approval.send(());
+    }
+    *faults.download_approvals.lock().unwrap() = None;
+    drop(downloads);
+    first_change.await.unwrap();
+    assert_eq!(get_limit().await, 5_000);
+}

@@ -1,0 +1,84 @@
+//! Late and repeated copies of an owner's changes to the policy and the budgets.
+
+use homestate::{
+    action::{BudgetDefinition, PeriodLength},
+    core::{
+        EpochId,
+        authority::Authority,
+        contract,
+        request::{ChangeId, Request, Response},
+        wire::{Features, Message},
+    },
+};
+
+use crate::world::*;
+
+fn build_limit_request(limit: u64) -> contract::Request {
+    let definition = BudgetDefinition { limit, currency: "EUR".into(), period: PeriodLength::Week, escrow: 0 };
+    contract::Request::SetBudgetLimit { name: BUDGET.into(), definition }
+}
+
+/// Returns `request` as its sender builds it after asking for the last change.
+fn prepare_change(world: &mut World, id: u64, request: contract::Request) -> Request {
+    let query = Request::Change(ChangeId { id, previous_id: None }, request.clone().into());
+    let Ok(Response::Outdated { last_id, may_have_applied: false }) = world.send_as_operator(query) else {
+        panic!("the query was not answered with the last change")
+    };
+    Request::Change(ChangeId { id, previous_id: Some(last_id) }, request.into())
+}
+
+#[test]
+fn copy_of_a_change_is_void_after_a_later_change_and_a_failover() {
+    let (name, device) = (BUDGET.to_owned(), get_device_id(WATCH));
+    let requests = [
+        contract::Request::SetPolicy(Default::default()),
+        build_limit_request(500_000),
+        contract::Request::SplitBudget { name: name.clone(), targets: Vec::new() },
+        contract::Request::RevokeShare { name: name.clone(), device },
+        contract::Request::WriteOffShare { name, device },
+    ];
+    for (request, was_applied) in requests.iter().flat_map(|request| [(request, false), (request, true)]) {
+        let mut world = World::create_with_shares([0, 0, 100]);
+        let (change, initial_head) = (prepare_change(&mut world, 7, request.clone()), world.get_head());
+        if was_applied {
+            world.send_as_operator(change.clone()).unwrap();
+            assert!(world.get_head() > initial_head);
+        }
+        world.send_request(build_limit_request(5_000)).unwrap();
+        world.authority = Authority::new(EpochId(1000));
+        let (head, response) = (world.get_head(), world.send_as_operator(change).unwrap());
+        match was_applied {
+            true => assert_eq!(response, Response::Done),
+            false => assert!(matches!(response, Response::Outdated { may_have_applied: false, .. }), "{response:?}"),
+        }
+        assert_eq!((world.get_head(), world.get_budget().limit), (head, 5_000));
+    }
+}
+
+#[test]
+fn copy_of_a_forgotten_change_is_void_and_its_outcome_unknown() {
+    let mut world = World::create();
+    let change = prepare_change(&mut world, 7, build_limit_request(500_000));
+    world.send_as_operator(change.clone()).unwrap();
+    (1..=64).for_each(|limit| drop(world.send_request(build_limit_request(limit)).unwrap()));
+    assert!(matches!(world.send_as_operator(change), Ok(Response::Outdated { may_have_applied: true, .. })));
+    assert_eq!(world.get_budget().limit, 64);
+}
+
+#[test]
+fn change_is_sent_without_its_id_to_an_authority_that_lacks_the_extension() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.open_link(LAPTOP);
+    let query = Request::Change(ChangeId { id: 7, previous_id: None }, build_limit_request(5_000).into());
+    world.devices[LAPTOP].link.as_mut().unwrap().exchange.send_request(query);
+    world.step_device(LAPTOP, Vec::new());
+    let mut messages = world.take_cloud_messages(LAPTOP);
+    for message in &mut messages {
+        if let Message::Welcome(welcome) = message {
+            welcome.features = Features(0);
+        }
+    }
+    world.step_device(LAPTOP, messages);
+    world.deliver_messages();
+    assert_eq!(world.get_budget().limit, 5_000);
+}

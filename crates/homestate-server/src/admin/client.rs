@@ -98,6 +98,17 @@ impl AdminClient {
         Self { nodes: nodes.into(), preferred_index, ..self.clone() }
     }
 
+    /// Returns a client that also has the members in `status`. For one that is up, it uses the address in `status`.
+    pub fn with_members(&self, status: &ClusterStatus) -> Self {
+        let mut nodes = std::collections::BTreeMap::from_iter(self.nodes.iter().cloned());
+        for node in status.nodes.iter().filter(|node| !node.revoked && !node.http_address.is_empty()) {
+            if node.up || !nodes.contains_key(&node.id) {
+                nodes.insert(node.id, node.http_address.clone());
+            }
+        }
+        self.with_nodes(nodes.into_iter().collect())
+    }
+
     /// Returns a client that never sends its token to `node`, unless it knows no other.
     pub fn exclude_node(&self, node: NodeId) -> Self {
         let others: Vec<_> = self.nodes.iter().filter(|(id, _)| *id != node).cloned().collect();

@@ -1,13 +1,13 @@
 //! Replaces a token or the device issuer in a running cluster and in its directory. Each function may be repeated
 //! after an interruption: the new secret is durable here before the cluster gets it.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use homestate_net::CertificateAuthority;
 
 use super::ClusterDirectory;
 use crate::{
-    admin::{AcceptedTokens, AdminClient, Done, Method, NewDeviceIssuer, RevokeNode},
-    credentials::{self, AUTHORITY_FILE, Api, DEVICE_ISSUER_FILE, TokenHash},
+    admin::{AcceptedTokens, AdminClient, ClusterConfiguration, Done, Method, NewDeviceIssuer, RevokeNode},
+    credentials::{self, AUTHORITY_FILE, Api, DEVICE_ISSUER_FILE, NodeSecrets, TokenHash},
     files,
 };
 
@@ -85,22 +85,30 @@ impl ClusterDirectory {
 
     /// Call it before a restore. Nodes that have lost every disk start from the files on their hosts, and would accept
     /// a replaced token or issuer, or a revoked node, again. It refuses in the first cases and repeats the revocations.
-    pub async fn prepare_restore(&self) -> Result<()> {
-        let (client, authority_path) = (self.build_admin_client()?, self.get_path().join(AUTHORITY_FILE));
-        let configuration = client.get_configuration().await?;
-        let describe = |file: &str| {
-            format!(
-                "the cluster does not use this directory's {file}; if the directory is current, create the nodes again \
-                 with `cluster init --from`"
-            )
-        };
-        if authority_path.exists() {
-            let authority: CertificateAuthority = credentials::read_json(&authority_path)?;
-            ensure!(*authority.trust_root() == configuration.trust_root, describe(AUTHORITY_FILE));
+    /// Without `is_whole_cluster`, the cluster may be in a rotation of which this directory has no record.
+    pub async fn prepare_restore(&self, is_whole_cluster: bool) -> Result<()> {
+        let client = self.build_admin_client()?;
+        let (configuration, status) = (client.get_configuration().await?, client.get_cluster_status().await?);
+        let members: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).collect();
+        for node in members.iter().filter(|node| node.up) {
+            let own = client.with_nodes(vec![(node.id, node.http_address.clone())]).get_configuration().await;
+            own.map_err(Into::into).and_then(|own| self.check_credentials(&own, is_whole_cluster)).with_context(|| {
+                format!(
+                    "node {} may have replaced credentials; if this directory is current, create the nodes again with \
+                     `cluster init --from`",
+                    node.id
+                )
+            })?;
         }
-        if let Ok(token) = self.read_service_token() {
-            let is_accepted = configuration.service_tokens.contains(&TokenHash::compute(token.as_bytes()));
-            ensure!(is_accepted, describe(Api::Service.get_token_file()));
+        self.check_credentials(&configuration, is_whole_cluster)?;
+        // The cluster map overrides the files of the nodes that could not be checked.
+        if is_whole_cluster && configuration.nodes.len() > members.iter().filter(|node| node.up).count() {
+            for api in [Api::Admin, Api::Service] {
+                self.set_accepted_tokens(&client, api, configuration.get_token_hashes(api)).await?;
+            }
+            if let Some(authority) = self.read_authority()? {
+                self.send_device_issuer(&authority).await?;
+            }
         }
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             let is_member = configuration.nodes.iter().any(|member| member.id == *node);
@@ -109,6 +117,40 @@ impl ClusterDirectory {
             client.call::<Done>(Method::POST, &path, &RevokeNode { force: true }).await?;
         }
         Ok(())
+    }
+
+    /// Fails if `configuration` lacks a credential of this directory, or has one that this directory has replaced.
+    fn check_credentials(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool) -> Result<()> {
+        if let Some(authority) = self.read_authority()? {
+            ensure!(
+                *authority.trust_root() == configuration.trust_root,
+                "this directory's {AUTHORITY_FILE} is not in use"
+            );
+        }
+        for api in [Api::Admin, Api::Service] {
+            let (file, hashes) = (api.get_token_file(), configuration.get_token_hashes(api));
+            if let Ok(token) = credentials::read_token(&self.get_path().join(file)) {
+                ensure!(
+                    hashes.contains(&TokenHash::compute(token.as_bytes())),
+                    "this directory's {file} is not accepted"
+                );
+            }
+            let nodes = self.get_nodes().iter();
+            let secrets: Vec<_> =
+                nodes.flat_map(|node| NodeSecrets::load(&self.get_credentials_directory(node.id), node.id)).collect();
+            let is_rotating = !secrets.is_empty() && secrets.iter().all(|other| other.get_token_hashes(api) == hashes);
+            ensure!(
+                hashes.len() == 1 || is_rotating || !is_whole_cluster,
+                "a second token is accepted beside {file}; `cluster rotate-token {} --finish` revokes it",
+                api.get_name()
+            );
+        }
+        Ok(())
+    }
+
+    fn read_authority(&self) -> Result<Option<CertificateAuthority>> {
+        let path = self.get_path().join(AUTHORITY_FILE);
+        path.exists().then(|| credentials::read_json(&path)).transpose()
     }
 
     fn list_credentials_directories(&self) -> impl Iterator<Item = std::path::PathBuf> {

@@ -104,12 +104,13 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
 
 /// Fails if only some nodes see the backups at `location`. One of the others would start a second repository.
 async fn check_shared_location(client: &AdminClient, location: &str) -> Result<()> {
-    let request = BackupLocation { location: location.to_owned() };
+    let (request, status) = (BackupLocation { location: location.to_owned() }, client.get_cluster_status().await?);
+    let client = client.with_members(&status);
     let count_shards = async |node| {
         let call = client.call_node::<BackupList>(node, Method::POST, "/v1/admin/backups/list", &request);
         Some((tokio::time::timeout(MOUNT_CHECK_TIMEOUT, call).await.ok()?.ok()?.shard_count, node))
     };
-    let nodes = client.get_cluster_status().await?.nodes.into_iter().filter(|node| node.up);
+    let nodes = status.nodes.into_iter().filter(|node| node.up);
     let counts = futures::future::join_all(nodes.map(|node| count_shards(node.id))).await.into_iter().flatten();
     // The second listing rules out a concurrent first backup.
     if let (Some((0, empty_node)), Some((1.., node))) = (counts.clone().min(), counts.max())

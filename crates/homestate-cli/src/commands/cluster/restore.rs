@@ -11,8 +11,8 @@ use homestate_core::HouseholdId;
 use homestate_server::{
     NodeId,
     admin::{
-        AdminClient, AdminError, ArchiveStatus, BackupPlan, BackupProgress, Done, METADATA_SHARD, Method, RecoverShard,
-        RecreateGroup, ReplicaRole, ReplicaStatus, StartRestore,
+        AdminClient, AdminError, ArchiveStatus, BackupPlan, BackupProgress, ClusterStatus, Done, METADATA_SHARD,
+        Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus, StartRestore,
     },
 };
 use serde_json::json;
@@ -65,7 +65,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
         return restore_stalled_shards(&client, &args, location.is_some()).await;
     }
     let location = location.context("the cluster has no archive; name the backups with --location")?;
-    args.cluster.open_directory()?.prepare_restore().await?;
+    args.cluster.open_directory()?.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
     let request = StartRestore { location, backup, household, allow_gaps, take_over };
     let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;
@@ -85,14 +85,22 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
 }
 
 async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_location: bool) -> Result<Output> {
-    let (mut stalled_shards, nodes, shard_count) = find_stalled_shards(client, &args.shard).await?;
+    let (mut stalled_shards, status) = find_stalled_shards(client, &args.shard).await?;
+    let (client, shard_count) = (&client.with_members(&status), status.shard_count);
     if let Some(shard) = args.shard.iter().find(|shard| **shard >= shard_count && **shard != METADATA_SHARD) {
         bail!("the cluster has no shard {shard}");
     }
     // Every node is asked, because the one that reported the status may itself be cut off from a working quorum.
-    let reports = futures::future::join_all(nodes.into_iter().map(|node| client.get_node_status(node))).await;
+    let nodes: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).map(|node| (node.id, node.up)).collect();
+    let reports = futures::future::join_all(nodes.iter().map(|(node, _)| client.get_node_status(*node))).await;
     let (mut up_nodes, mut replicas) = (Vec::new(), BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new());
-    for report in reports.into_iter().flatten() {
+    for ((node, is_up), report) in nodes.into_iter().zip(reports) {
+        let report = match report {
+            Err(_) if !is_up || stalled_shards.is_empty() => continue,
+            result => result.with_context(|| {
+                format!("node {node} is up and may have the most advanced replicas; make it reachable, or stop it")
+            })?,
+        };
         up_nodes.push(report.id);
         for replica in report.replicas.into_iter().filter(|replica| replica.role != ReplicaRole::Damaged) {
             let has_quorum = replica.ready_voters.len() > replica.voters.len() / 2;
@@ -135,8 +143,8 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
     Ok(build_output(total, "shards", json!(stalled_shards)))
 }
 
-/// Returns the shards among `selected`, or among all, that stay stalled; the nodes; and the shard count.
-async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(Vec<u32>, Vec<NodeId>, u32)> {
+/// Returns the shards among `selected`, or among all, that stay stalled, and the cluster's last status.
+async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(Vec<u32>, ClusterStatus)> {
     let (mut status, deadline) = (client.get_cluster_status().await?, Instant::now() + ELECTION_TIMEOUT);
     let mut shards = status.stalled_shards.clone();
     shards.retain(|shard| selected.is_empty() || selected.contains(shard) || *shard == METADATA_SHARD);
@@ -145,7 +153,7 @@ async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(
         status = client.get_cluster_status().await?;
         shards.retain(|shard| status.stalled_shards.contains(shard));
     }
-    Ok((shards, status.nodes.iter().map(|node| node.id).collect(), status.shard_count))
+    Ok((shards, status))
 }
 
 /// Uses the first of `nodes` that accepts. The start depends on `shard`, which spreads the restores.

@@ -252,7 +252,7 @@ async fn overwritten_household_is_repaired_from_an_export_beside_a_dead_node() {
     };
     // Cluster time may differ from this clock by the time of a message.
     let margin = Duration::from_millis(400);
-    let (expected, time) = (export(), tokio::time::sleep(margin).then(async |()| jiff::Timestamp::now()).await);
+    let (expected, time) = (export(), tokio::time::sleep(margin).map(|()| jiff::Timestamp::now()).await);
     tokio::time::sleep(margin).await;
     ["backed-up", "archived", "added"].into_iter().for_each(|key| _ = device.put(key, "bad").unwrap());
     device.sync().await.unwrap();

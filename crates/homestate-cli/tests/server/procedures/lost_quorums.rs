@@ -72,3 +72,21 @@ async fn last_node_of_a_cluster_without_backups_continues_and_takes_the_others_b
     cluster.processes.wait_until_healthy().await.unwrap();
     load.finish(&cluster.admin).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_uses_a_survivor_whose_address_the_directory_lacks() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let (household, copy) = (cluster.create_household().await, copy_operator_files(&cluster));
+    wait_until("node 3 has the household", async || cluster.list_keys(3, household).await.is_some()).await;
+    let (path, silent_listener) =
+        (copy.path().join("cluster.toml"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, text) = (silent_listener.local_addr().unwrap().to_string(), std::fs::read_to_string(&path).unwrap());
+    std::fs::write(path, text.replace(&cluster.get_node(3).http_address, &address)).unwrap();
+    erase_disks(&mut cluster, &[1, 2]);
+    wait_until("every node is up", async || {
+        let status = run_command("cluster status", copy.path()).await.1;
+        status["nodes"].as_array().is_some_and(|nodes| nodes.iter().filter(|node| node["up"] == true).count() == 3)
+    })
+    .await;
+    assert_eq!(expect_success("cluster restore --stalled-shards", copy.path()).await["restored_count"], 1);
+}

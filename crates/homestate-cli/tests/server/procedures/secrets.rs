@@ -163,3 +163,18 @@ async fn restore_on_emptied_nodes_brings_back_no_replaced_issuer_and_no_removed_
     expect_success(&format!("cluster restore {location}"), directory.path()).await;
     assert_eq!(cluster.admin.get_configuration().await.unwrap().revoked_nodes, [4]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_single_node_whose_files_have_a_replaced_token() {
+    let (mut cluster, location) = (Cluster::start().await, backups::Location::create());
+    location.back_up(&cluster).await;
+    for (api, has_current_token) in [("service", true), ("service", false), ("admin", true), ("admin", false)] {
+        let path = cluster.get_path().join(format!("nodes/3/credentials/{api}.token.sha256"));
+        let current_hash = std::fs::read_to_string(&path).unwrap();
+        let hashes = ["0".repeat(64), current_hash.clone()];
+        std::fs::write(&path, hashes[..=usize::from(has_current_token)].join("\n")).unwrap();
+        backups::erase_cluster(&mut cluster).await;
+        expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), "node 3").await;
+        std::fs::write(path, current_hash).unwrap();
+    }
+}

@@ -6,7 +6,7 @@
 use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{FromRequestParts, Path, Request, State},
     http::{HeaderMap, header, request::Parts, uri::Authority},
     middleware::{self, Next},
@@ -26,7 +26,10 @@ use homestate_api::{
 };
 use tokio::{net::TcpListener, time::timeout};
 
-use super::transfer::{export_lines, import_lines};
+use super::{
+    delivery::{PendingReads, RecordingBackend, record_delivered_reads},
+    transfer::{export_lines, import_lines},
+};
 use crate::local::LocalBackend;
 
 const CALLER_HEADER: &str = "homestate-caller";
@@ -55,6 +58,7 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
         .route("/v1/export", get(export_lines))
         .route("/v1/effect/stream", get(stream_effects))
         .route("/v1/{*operation}", any(handle_operation).layer(middleware::from_fn_with_state(budget, limit_memory)))
+        .route_layer(middleware::map_response(record_delivered_reads))
         .route_layer(middleware::from_fn_with_state(token, authenticate_request))
         .route("/openapi.json", get(async || Json(build_openapi_document(Scope::Device))))
         .merge(super::console::build_router())
@@ -87,14 +91,14 @@ impl FromRequestParts<LocalBackend> for CallerBackend {
 }
 
 async fn handle_operation(
-    State(anonymous_backend): State<LocalBackend>,
     CallerBackend(backend): CallerBackend,
     Path(name): Path<String>,
     request: Request,
 ) -> Result<Response> {
     // A write may cross an event on its way to the caller, so an event is no read.
-    let backend = if name == CHANGE_STREAM_PATH { anonymous_backend } else { backend };
-    serve_operation(backend, Scope::Device, &name, request).await
+    let reads = backend.get_caller().filter(|_| name != CHANGE_STREAM_PATH).map(PendingReads::new);
+    let response = serve_operation(RecordingBackend(backend, reads.clone()), Scope::Device, &name, request).await?;
+    Ok((reads.map(Extension), response).into_response())
 }
 
 async fn stream_effects(State(backend): State<LocalBackend>, request: Request) -> Result<Response> {

@@ -2,6 +2,7 @@
 
 mod client;
 mod console;
+mod delivery;
 mod endpoint;
 mod http;
 mod transfer;

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use homestate::Caller;
-use homestate_api::{Error, Item, Response, Result};
+use homestate_api::{Error, Result};
 use parking_lot::Mutex;
 
 const MAX_CALLER_COUNT: usize = 64;
@@ -32,19 +32,4 @@ impl Callers {
         callers.push_back((name, caller.clone()));
         Ok(caller)
     }
-}
-
-/// Records the items that `response` shows to `caller`.
-pub(super) fn record_response(caller: &Caller, response: &Response) {
-    let items: &[Item] = match response {
-        Response::Item(item) => std::slice::from_ref(item),
-        Response::ItemPage(page) => {
-            page.token.iter().for_each(|token| caller.record_read(token));
-            &page.items
-        }
-        Response::ChangePage(page) => &page.items,
-        Response::UnsyncedItems(unsynced) => &unsynced.items,
-        _ => &[],
-    };
-    items.iter().for_each(|item| caller.record_read(&item.token));
 }

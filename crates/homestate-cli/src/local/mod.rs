@@ -86,6 +86,10 @@ impl LocalBackend {
         Ok(Self { caller: Some(self.callers.get_or_create(name)?), ..self })
     }
 
+    pub fn get_caller(&self) -> Option<Arc<Caller>> {
+        self.caller.clone()
+    }
+
     pub fn get_device(&self) -> &Device {
         &self.device
     }
@@ -365,9 +369,7 @@ fn list_unsynced_items(view: &mut StoreTransaction<'_>) -> homestate::Result<Uns
 
 impl Backend for LocalBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        let response = self.execute_online(request).await.map_err(|Failure(error)| error)?;
-        self.caller.iter().for_each(|caller| callers::record_response(caller, &response));
-        Ok(response)
+        self.execute_online(request).await.map_err(|Failure(error)| error)
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use homestate_api::{ActionState, ActionStatus, Changes, Get, GetActionStatus, Item, MAX_PAGE_ITEMS};
+use homestate_api::{Action, ActionState, ActionStatus, Changes, Get, GetActionStatus, Item, MAX_PAGE_ITEMS};
 use homestate_core::{
     Version,
     token::{Coverage, Read, ReadToken, Selector},
@@ -66,16 +66,25 @@ impl ReadLog {
         covering.map(|(_, token)| token.clone())
     }
 
-    pub fn iter_tokens(&self) -> impl Iterator<Item = &ReadToken> {
-        self.declared.values()
+    fn is_declared(&self, key: &str) -> bool {
+        self.declared.keys().any(|id| covers_key(id, key))
+    }
+
+    /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite.
+    pub fn list_tokens(&self, action: &Action) -> Vec<ReadToken> {
+        let known_keys = action.writes.iter().filter_map(|write| self.item_tokens.get_key_value(&write.key));
+        let undeclared = known_keys.filter(|(key, _)| !self.is_declared(key)).map(|(_, token)| token);
+        self.declared.values().chain(undeclared).cloned().collect()
     }
 
     /// Returns the arguments of the `recall` calls that renew the reads which cover `keys`.
     pub fn find_covering_reads(&self, keys: &[String]) -> Vec<Value> {
-        let covers =
-            |name: &String, is_prefix| keys.iter().any(|key| key == name || (is_prefix && key.starts_with(name)));
-        let reads = self.declared.keys().filter(|(name, is_prefix)| covers(name, *is_prefix));
-        reads.map(|(name, is_prefix)| json!({ if *is_prefix { "prefix" } else { "key" }: name })).collect()
+        let reads = self.declared.keys().filter(|id| keys.iter().any(|key| covers_key(id, key)));
+        let undeclared = keys.iter().filter(|key| !self.is_declared(key)).map(|key| json!({ "key": key }));
+        reads
+            .map(|(name, is_prefix)| json!({ if *is_prefix { "prefix" } else { "key" }: name }))
+            .chain(undeclared)
+            .collect()
     }
 
     /// Notes that the submitted action writes `keys` when it commits, for [`Self::absorb_action_writes`].
@@ -150,6 +159,10 @@ impl ReadLog {
         }
         Ok(())
     }
+}
+
+fn covers_key((name, is_prefix): &ReadId, key: &str) -> bool {
+    key == name || (*is_prefix && key.starts_with(name))
 }
 
 fn build_read_id(token: &ReadToken) -> ReadId {

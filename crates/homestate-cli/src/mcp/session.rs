@@ -166,7 +166,7 @@ impl Session {
         self.reads.absorb_action_writes(target).await?;
         match self.attached_reads.get(&action.request_id) {
             Some(reads) => action.reads.extend(reads.iter().cloned()),
-            None => action.reads.extend(self.reads.iter_tokens().cloned()),
+            None => action.reads.extend(self.reads.list_tokens(&action)),
         }
         Ok(action)
     }

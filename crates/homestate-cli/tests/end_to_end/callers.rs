@@ -1,5 +1,7 @@
 //! A named caller of the daemon supersedes only what it last read.
 
+use std::{io::Write, net::TcpStream};
+
 use serde_json::{Value, json};
 
 use crate::{http::HttpClient, support::*};
@@ -154,4 +156,25 @@ fn a_put_supersedes_the_version_that_a_middle_page_returned() {
     }
     planner.post("put", json!({ "key": "b", "value": "edited" }));
     assert_eq!(laptop.get_values("b"), ["edited"]);
+}
+
+#[test]
+fn a_read_that_the_memory_budget_refuses_is_no_read() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let (planner, read) = (connect_caller(&daemon, "planner"), json!({ "key": "seat" }));
+    planner.post("get", read.clone());
+    laptop.run_with_input(&["put", "seat", "--file", "-"], "unseen".repeat(20_000)).expect_json(0);
+    let [address, token] = ["http_address", "token"].map(|name| daemon.get_field(name));
+    let mut upload = TcpStream::connect(address).unwrap();
+    let headers = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", 16 << 20);
+    write!(upload, "POST /v1/write HTTP/1.1\r\n{headers}\r\n\r\n{}", " ".repeat(8 << 20)).unwrap();
+    wait_until("the upload has the budget", || {
+        HttpClient::for_daemon(&daemon).fetch("POST", "get", read.clone()).0 == 503
+    });
+    assert_eq!(planner.fetch("POST", "get", read).0, 503);
+    drop(upload);
+    planner.post("put", json!({ "key": "seat", "value": "planned" }));
+    assert_eq!(laptop.call(&["status"])["conflict_count"], 1);
 }

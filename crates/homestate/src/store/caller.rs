@@ -299,9 +299,12 @@ impl StoreTransaction<'_> {
         let (mut tokens, evicted_cursor) = (table.find_reads(&item.key), table.evicted.get_cursor());
         drop(table);
         if tokens.iter().all(Option::is_none) {
-            let Some(cursor) = evicted_cursor else { return Ok(None) };
-            // The caller may never have read the key, so this resolves no conflict.
-            let cursor = if item.is_conflict() { Cursor::default() } else { cursor };
+            let cursor = match evicted_cursor {
+                None if self.caller.is_none() || !item.is_conflict() => return Ok(None),
+                Some(cursor) if !item.is_conflict() => cursor,
+                // The caller may never have read the key, so in a conflict it supersedes only its own versions.
+                _ => Cursor::default(),
+            };
             tokens[0] = Some(build_token(Selector::Prefix(String::new()), cursor));
         }
         let mut basis = Basis::default();

@@ -137,3 +137,18 @@ fn a_caller_supersedes_its_own_writes_but_not_a_reused_version() {
     put_all(&["seat/a"]).unwrap();
     assert_eq!(count_versions(), 2);
 }
+
+#[test]
+fn a_caller_that_read_nothing_keeps_the_conflict_of_other_callers() {
+    let network = create_network();
+    let (store, callers) = (&network.stores[LAPTOP], [(); 3].map(|()| Arc::new(Caller::new(16))));
+    callers[..2].iter().for_each(|caller| caller.record_read(&store.get("seat/a").unwrap().token));
+    for caller in callers.iter().chain(callers.last()) {
+        let put = store.write(|transaction| {
+            transaction.set_caller(caller.clone());
+            transaction.save_transaction(&[Write::put("seat/a", "caller")])
+        });
+        put.unwrap();
+    }
+    assert_eq!(store.get("seat/a").unwrap().item.versions.len(), 3);
+}

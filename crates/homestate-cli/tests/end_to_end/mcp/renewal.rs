@@ -62,3 +62,24 @@ fn a_key_whose_recall_is_unfinished_is_not_overwritten() {
     assert!(agent.call_tool("remember", json!({ "key": KEY, "value": "edited" }))["error"].is_string());
     assert_eq!(laptop.get_values(KEY), ["unseen"]);
 }
+
+#[test]
+fn an_action_does_not_overwrite_a_key_that_changed_after_the_model_wrote_it() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect(&laptop);
+    let submit = |request_id| {
+        let writes = json!([{ "key": "seat", "value": request_id }]);
+        agent.call_tool("submit_action", json!({ "request_id": request_id, "kind": "book", "writes": writes }))
+    };
+    agent.call_tool("remember", json!({ "key": "seat", "value": "draft" }));
+    for request_id in ["first", "second"] {
+        assert_eq!(submit(request_id)["state"], "committed");
+    }
+    laptop.call(&["put", "seat", "unseen"]);
+    let refused = submit("stale");
+    assert_eq!(laptop.get_values("seat"), ["unseen"]);
+    agent.call_tool("recall", refused["recall"][0].clone());
+    submit("planned");
+    assert_eq!(laptop.get_values("seat"), ["planned"]);
+}

@@ -183,6 +183,11 @@ pub trait Replica: LogSource {
 
     fn write_pinned_ends(&mut self, pinned: &crate::sync::PinnedEnds) -> Result<()>;
 
+    /// Returns what [`Self::write_takeovers`] last stored.
+    fn read_takeovers(&mut self) -> Result<crate::sync::Takeovers>;
+
+    fn write_takeovers(&mut self, takeovers: &crate::sync::Takeovers) -> Result<()>;
+
     /// Makes the staged catch-up visible and moves the head and the compaction horizon to
     /// `end.head`, which is above the head and equal to the end of what is staged.
     ///

@@ -2,6 +2,7 @@
 //!
 //! Several sessions may feed one replica, so any part may repeat what another has delivered.
 
+use super::SessionKind;
 use crate::{
     Cursor, Error, Position, Result, Version,
     log::Replica,
@@ -14,6 +15,7 @@ pub(super) fn build_divergence_error() -> Error {
 
 #[derive(Debug, Default)]
 pub(super) struct LogReceiver {
+    is_peer: bool,
     /// Offered in `Hello`, and kept until the first staged chunk shows whether it was resumed.
     offered_staged: Option<StagedCatchUp>,
     /// A required head that is known to be in the sender's log.
@@ -24,16 +26,20 @@ pub(super) struct LogReceiver {
 }
 
 impl LogReceiver {
-    pub fn new(offered_staged: Option<StagedCatchUp>) -> Self {
-        Self { offered_staged, verified_head: offered_staged.map(|staged| staged.required_head), shared_position: 0 }
+    pub fn new(kind: SessionKind, offered_staged: Option<StagedCatchUp>) -> Self {
+        Self {
+            is_peer: kind == SessionKind::Peer,
+            offered_staged,
+            verified_head: offered_staged.map(|staged| staged.required_head),
+            shared_position: 0,
+        }
     }
 
     pub fn receive_chunk(&mut self, replica: &mut (impl Replica + ?Sized), chunk: &LogChunk) -> Result<()> {
         validate_chunk(chunk)?;
         let offered_staged = self.offered_staged.take_if(|_| chunk.required_head.is_some());
         if offered_staged.is_some_and(|staged| staged.through != chunk.after) {
-            self.verified_head = None;
-            replica.discard_staged()?;
+            self.take_over_catch_up(replica)?;
         }
         let head = replica.get_head()?;
         if chunk.through.position <= head.position {
@@ -48,7 +54,9 @@ impl LogReceiver {
             return Ok(());
         }
         check_continuation(chunk, staged.through)?;
-        if !self.is_same_log(staged.required_head, sender_head) {
+        if !self.is_same_log(staged.required_head, sender_head)
+            || !has_comparable_requirements(replica, staged, chunk, sender_head)?
+        {
             return Err(build_takeover_error(sender_head));
         }
         let required_head = std::cmp::max_by_key(staged.required_head, sender_head, |cursor| cursor.position);
@@ -56,6 +64,24 @@ impl LogReceiver {
             self.verified_head = Some(sender_head);
         }
         replica.stage_chunk(chunk, StagedCatchUp { through: chunk.through, required_head })
+    }
+
+    /// Discards what another sender has staged, unless [`super::Takeovers`] leaves the catch-up to that one.
+    fn take_over_catch_up(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<()> {
+        if let Some(staged) = replica.get_staged()?.filter(|_| self.is_peer) {
+            let mut takeovers = replica.read_takeovers()?;
+            let is_allowed = takeovers.record_attempt(replica.get_head()?, staged.through);
+            replica.write_takeovers(&takeovers)?;
+            if !is_allowed {
+                return Err(Error::Protocol(format!(
+                    "another sender took over the catch-up, and this peer cannot resume it at position {}; a later \
+                     sync restarts it if it does not advance",
+                    staged.through.position
+                )));
+            }
+        }
+        self.verified_head = None;
+        replica.discard_staged()
     }
 
     pub fn receive_catch_up_end(&mut self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
@@ -83,6 +109,20 @@ impl LogReceiver {
     fn is_same_log(&self, required_head: Cursor, sender_head: Cursor) -> bool {
         required_head.epoch == sender_head.epoch || self.verified_head == Some(required_head)
     }
+}
+
+/// Reports whether the head and the writes that `chunk` requires include those of the `staged` chunks, or the reverse.
+/// Otherwise neither sender may be able to finish a catch-up of both.
+fn has_comparable_requirements(
+    replica: &mut (impl Replica + ?Sized),
+    staged: StagedCatchUp,
+    chunk: &LogChunk,
+    sender_head: Cursor,
+) -> Result<bool> {
+    let staged_writes = replica.get_staged_required_writes()?;
+    Ok((sender_head.position >= staged.required_head.position && chunk.required_writes.contains_all(&staged_writes))
+        || (sender_head.position <= staged.required_head.position
+            && staged_writes.contains_all(&chunk.required_writes)))
 }
 
 /// Reports whether `replica` or `end` has the required writes of every staged chunk. Since `Hello`, a peer may have

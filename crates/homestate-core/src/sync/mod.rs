@@ -14,6 +14,7 @@ mod pinned_ends;
 pub mod resumption;
 mod session;
 mod submission_age;
+mod takeovers;
 mod uploader;
 mod window;
 
@@ -21,6 +22,7 @@ pub(crate) use self::log_sender::LogSender;
 pub use self::{
     pinned_ends::PinnedEnds,
     session::{Event, Progress, Session, SessionKind, Statistics},
+    takeovers::Takeovers,
 };
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};
 

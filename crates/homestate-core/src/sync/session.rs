@@ -542,7 +542,7 @@ impl Session {
             holder: self.holder,
             restore_id: restore::get_restore_id(replica)?,
         };
-        self.log_receiver = LogReceiver::new(hello.staged);
+        self.log_receiver = LogReceiver::new(self.kind, hello.staged);
         self.log_receiver.record_shared(hello.knowledge.cursor);
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),

@@ -9,7 +9,7 @@ use homestate_core::{
     limits::MAX_TRANSACTION_BYTES,
     log::{ActorEntry, LogSource, Replica, Withholding},
     record::Record,
-    sync::{PinnedEnds, check_sequences},
+    sync::{PinnedEnds, Takeovers, check_sequences},
     system,
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},
@@ -27,6 +27,7 @@ use super::{
 use crate::Result;
 
 const PINNED_ENDS_DOCUMENT: &str = "pinned-ends";
+const TAKEOVERS_DOCUMENT: &str = "takeovers";
 
 impl LogSource for StoreTransaction<'_> {
     fn get_head(&mut self) -> core::Result<Cursor> {
@@ -207,6 +208,14 @@ impl Replica for StoreTransaction<'_> {
 
     fn write_pinned_ends(&mut self, pinned: &PinnedEnds) -> core::Result<()> {
         Ok(self.write_document(PINNED_ENDS_DOCUMENT, pinned)?)
+    }
+
+    fn read_takeovers(&mut self) -> core::Result<Takeovers> {
+        Ok(self.read_document(TAKEOVERS_DOCUMENT)?.unwrap_or_default())
+    }
+
+    fn write_takeovers(&mut self, takeovers: &Takeovers) -> core::Result<()> {
+        Ok(self.write_document(TAKEOVERS_DOCUMENT, takeovers)?)
     }
 
     fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> core::Result<()> {

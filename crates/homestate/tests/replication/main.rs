@@ -11,4 +11,5 @@ mod reference;
 mod restores;
 mod resumption;
 mod scenarios;
+mod takeovers;
 mod tokens;

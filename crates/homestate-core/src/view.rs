@@ -1,7 +1,7 @@
 //! The interfaces through which contract, escrow and membership logic reads and writes items.
 
 use crate::{
-    ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Position, Result, Version,
+    ActorId, Cursor, DeviceId, EpochId, HouseholdId, Knowledge, Position, Result, Version,
     item::{Basis, Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
@@ -86,7 +86,15 @@ pub trait ItemView {
 
     /// Returns the basis of a write by `device` to `item` that names no read.
     fn get_implicit_basis(&mut self, item: &Item, device: DeviceId) -> Result<Basis> {
-        Ok(item.get_blind_basis(device, self.get_knowledge()?.cursor.position))
+        let mut basis = item.get_blind_basis(device, self.get_knowledge()?.cursor.position);
+        // A marker has the cloud's device too. Only the service's own write has the epoch of its position as its actor.
+        for live in item.versions.iter().filter(|_| device == DeviceId::CLOUD && item.is_conflict()) {
+            let cursor = live.position.map(|position| Cursor { epoch: EpochId(live.version.actor.0), position });
+            if !cursor.map_or(Ok(false), |cursor| self.contains_cursor(cursor))? {
+                basis.supersedes.retain(|version| *version != live.version);
+            }
+        }
+        Ok(basis)
     }
 
     /// Returns the writes that `range` stands for, or `None` unless this replica issued it and still has it.
@@ -114,4 +122,9 @@ pub trait Transaction: ItemView {
 
     /// Attributes the following user writes to `device`. A store attributes all its writes to its own device.
     fn set_author(&mut self, _device: DeviceId) {}
+
+    /// Returns `false` once work that can be continued must be left to a later transaction.
+    fn has_room(&self) -> bool {
+        true
+    }
 }

@@ -250,6 +250,26 @@ fn removed_device_is_disconnected_and_its_relayed_delete_is_flagged() {
 }
 
 #[test]
+fn write_of_the_cloud_service_without_a_read_supersedes_its_own_version_and_no_marker() {
+    let mut cloud = Cloud::new();
+    let rule = build_put(PHONE, 1, "rule");
+    cloud.upload(PHONE, &[rule]);
+    cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    cloud.upload(PHONE, &[build_successor(LAPTOP, 1, rule, Some("unauthorized"))]);
+    for (epoch, value) in [(78, "first"), (79, "second")] {
+        cloud.authority = Authority::new(EpochId(epoch));
+        cloud.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
+        let item = cloud.log.get_item("rule").unwrap();
+        let basis = cloud.log.get_implicit_basis(&item, DeviceId::CLOUD).unwrap();
+        let write = PreparedWrite { key: item.key, value: Some(value.into()), basis };
+        cloud.exchange_messages(OPERATOR, [Message::Request { id: 1, request: Request::Write(vec![write]) }]);
+        let mut values: Vec<_> = cloud.log.get_item("rule").unwrap().iter_values().cloned().collect();
+        values.sort();
+        assert_eq!(values, [value, "unauthorized", "value"]);
+    }
+}
+
+#[test]
 fn removing_a_device_discards_its_unfinished_reupload() {
     let mut cloud = Cloud::new();
     let Message::Hello(hello) = build_hello(Knowledge::default()) else { unreachable!() };

@@ -1,6 +1,6 @@
 //! The deterministic simulator, on fixed seeds.
 
-use std::process::Command;
+use std::{num::NonZeroU64, process::Command};
 
 use homestate_sim::simulate::{Options, run_seeds};
 use serde_json::Value;
@@ -83,6 +83,12 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
     }
     assert!(summary.counts["cloud.host_started"] > 2 * summary.seed_count);
+}
+
+#[test]
+fn rounds_that_are_full_after_one_step_violate_no_promise() {
+    let summary = run_seeds(0, 40, 2, &Options { max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);
 }
 
 #[test]

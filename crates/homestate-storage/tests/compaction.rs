@@ -52,6 +52,24 @@ impl Fixture {
 }
 
 #[test]
+fn record_above_the_batch_limit_is_read_and_compacted() {
+    let fixture = Fixture::new(build_tiny_options());
+    let build_value = |number: u8| vec![number; if number == 19 { 17 << 20 } else { 1_000_000 }];
+    let build_write =
+        |number| Write { ends_transaction: false, ..Write::put(format!("{number}"), build_value(number)) };
+    fixture.write_batch((0..20).map(build_write));
+    fixture.write_batch((0..18).map(|number| Write::delete(format!("{number}"))));
+
+    let household = fixture.get_household();
+    fixture.storage.compact_household(&household).unwrap();
+    let mut reader = household.lock().unwrap();
+    assert_eq!(reader.get_compaction_horizon().unwrap(), 18);
+    for number in [18, 19] {
+        assert!(reader.get_item(&format!("{number}")).unwrap().iter_values().eq([&build_value(number)]));
+    }
+}
+
+#[test]
 fn dropping_a_superseding_write_does_not_revive_a_held_one() {
     let fixture = Fixture::new(build_tiny_options());
     let stable_writes = (0..30).map(|number| Write::put(format!("stable/{number}"), generate_bytes(number, 500)));

@@ -15,6 +15,7 @@
 mod aging;
 mod archive;
 mod changes;
+mod continuation;
 mod download;
 mod generation;
 mod growth;
@@ -49,7 +50,7 @@ use self::{
 };
 pub use self::{
     aging::DEFAULT_SUMMARY_AGE_MS, generation::begin_generation, growth::SYSTEM_ALLOWANCE_BYTES,
-    reupload::is_reupload_running,
+    overlay::DEFAULT_MAX_ROUND_BYTES, reupload::is_reupload_running,
 };
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract, escrow,
@@ -81,6 +82,7 @@ struct Household {
     is_reupload_running: bool,
     /// For the next batch of the reupload.
     copied_versions: markers::CopiedVersions,
+    has_unfinished_step: bool,
     deadline_ms: Option<i64>,
     watches: contract::ServiceWatches,
     held: HeldActions,
@@ -110,6 +112,7 @@ impl Household {
             repair_horizon: system::get_repair_horizon(view)?,
             is_reupload_running: is_reupload_running(view)?,
             copied_versions: Default::default(),
+            has_unfinished_step: continuation::has_unfinished_step(view)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
             aging: Aging::default(),
@@ -150,6 +153,7 @@ pub struct Authority {
     archive_progress: ArchiveProgress,
     store_idle_timeout_ms: u64,
     summary_age_ms: i64,
+    max_round_bytes: u64,
     /// Its state at the start of a round.
     growth: Growth,
 }
@@ -170,8 +174,14 @@ impl Authority {
             archive_progress: ArchiveProgress::Disabled,
             store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
             summary_age_ms: DEFAULT_SUMMARY_AGE_MS,
+            max_round_bytes: DEFAULT_MAX_ROUND_BYTES,
             growth: Growth::default(),
         }
+    }
+
+    /// Sets the size, at least 1, from which on a round takes no further step.
+    pub fn set_max_round_bytes(&mut self, byte_count: u64) {
+        self.max_round_bytes = byte_count;
     }
 
     /// A principal whose device is [`DeviceId::CLOUD`] may send `Request` and `Ping` without `Hello`.
@@ -240,7 +250,10 @@ impl Authority {
         self.is_reupload_running()
             || self.is_timer_due(now_ms)
             || self.sessions.values().map(Box::as_ref).any(has_input)
-            || self.household.as_ref().is_some_and(|household| household.partial_uploads.needs_round())
+            || self
+                .household
+                .as_ref()
+                .is_some_and(|household| household.has_unfinished_step || household.partial_uploads.needs_round())
     }
 
     /// Reports whether every queued message is an upload of system writes alone.
@@ -263,6 +276,7 @@ impl Authority {
         }
         self.now_ms = now_ms;
         let mut overlay = Overlay::new(log, self.epoch, now_ms)?;
+        overlay.max_round_bytes = self.max_round_bytes;
         overlay.set_item_cache(std::mem::take(&mut self.item_cache));
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
             self.household = Some(Household::load(&mut overlay)?);
@@ -272,6 +286,7 @@ impl Authority {
             let household = self.household.as_mut().expect("loaded above");
             let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
             evaluator.continue_reupload(&mut self.repair)?;
+            evaluator.household.record_unfinished_step(&mut evaluator.overlay)?;
             self.growth.forget_usage();
             self.sessions.values_mut().for_each(|session| session.queue_keepalive());
             self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
@@ -289,6 +304,7 @@ impl Authority {
 
         let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
         evaluator.growth = self.growth;
+        evaluator.continue_unfinished_steps()?;
         if is_timer_due {
             evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;
         }
@@ -327,6 +343,7 @@ impl Authority {
         if is_timer_due || (overlay.get_write_count() > decision_write_count && overlay.has_system_writes()) {
             household.deadline_ms = contract::get_next_deadline_ms(&mut overlay)?;
         }
+        household.record_unfinished_step(&mut overlay)?;
         household.aging.record_head(&mut overlay, self.summary_age_ms)?;
         growth.record_round(&overlay);
         (self.growth, self.item_cache) = (growth, overlay.take_item_cache()?);

@@ -25,7 +25,7 @@ use crate::{
 const MAX_BATCH_RAW_BYTES: usize = 256 << 10;
 /// A round takes no further request, upload, held action or marker once it has this size. The largest such step, a
 /// relayed transaction of 12 MiB with a marker for each value, then still fits a Raft entry of 32 MiB.
-const MAX_ROUND_BYTES: u64 = 4 << 20;
+pub const DEFAULT_MAX_ROUND_BYTES: u64 = 4 << 20;
 /// A larger transaction omits the values of the system writes that it supersedes itself.
 const MAX_UNELIDED_TRANSACTION_BYTES: u64 = 256 << 10;
 
@@ -58,6 +58,7 @@ impl PendingWrite {
 pub(super) struct Overlay<'a> {
     pub log: &'a mut dyn HouseholdLog,
     pub now_ms: i64,
+    pub max_round_bytes: u64,
     /// Answers the scans that it includes.
     pub shared_scan: Option<SharedScan>,
     /// A put through [`Transaction::write`] from below this position may get a marker, as an uploaded one does.
@@ -71,7 +72,7 @@ pub(super) struct Overlay<'a> {
     /// The position of the last record's last write. `writes` follow it.
     record_head: Position,
     writes: Vec<PendingWrite>,
-    /// The size of the uploaded batches as they are encoded, and of the authority's writes before compression.
+    /// The size of the uploaded batches as they are encoded, and of the authority's writes before elision and compression.
     round_bytes: u64,
     sequences: FxHashMap<ActorId, u64>,
     /// The device to which user writes are attributed.
@@ -84,6 +85,7 @@ impl<'a> Overlay<'a> {
         Ok(Self {
             log,
             now_ms,
+            max_round_bytes: DEFAULT_MAX_ROUND_BYTES,
             shared_scan: None,
             purge_horizon: 0,
             system_values: FxHashMap::default(),
@@ -130,7 +132,7 @@ impl<'a> Overlay<'a> {
     }
 
     pub fn count_free_bytes(&self) -> u64 {
-        MAX_ROUND_BYTES.saturating_sub(self.round_bytes)
+        self.max_round_bytes.saturating_sub(self.round_bytes)
     }
 
     /// Calls `visit` for the writes of this round that match `selectors`.
@@ -185,7 +187,7 @@ impl<'a> Overlay<'a> {
         for write in self.writes.iter_mut().skip(first_index).rev().filter(|write| is_system_key(&write.key)) {
             if write.operation == Operation::Put && superseded.contains(&write.version) {
                 write.operation = Operation::Retire;
-                self.round_bytes -= std::mem::take(&mut write.value).len() as u64;
+                write.value = Bytes::new();
             }
             superseded.extend(write.basis.supersedes.iter().copied());
         }
@@ -395,6 +397,10 @@ impl ItemView for Overlay<'_> {
 impl Transaction for Overlay<'_> {
     fn set_author(&mut self, device: DeviceId) {
         self.device = device;
+    }
+
+    fn has_room(&self) -> bool {
+        Overlay::has_room(self)
     }
 
     fn write(&mut self, write: PreparedWrite) -> Result<Version> {

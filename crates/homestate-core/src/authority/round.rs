@@ -126,11 +126,10 @@ impl<'a> Evaluator<'a> {
         if oldest_read == u64::MAX {
             return Ok(());
         }
-        overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            watches.mark_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
-                overlay.visit_headers(selectors, visit)
-            })
-        })
+        let request_ids = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
+            overlay.visit_headers(selectors, visit)
+        })?;
+        if request_ids.is_empty() { Ok(()) } else { self.contest_actions(request_ids) }
     }
 
     fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {

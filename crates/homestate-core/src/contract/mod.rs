@@ -50,10 +50,11 @@ pub(crate) use self::{
     action::validate_name,
     hold::HoldIndex,
     record::find_charges,
+    restore::{apply_reported_writes, has_due_reported_writes},
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,
-    watch::ServiceWatches,
+    watch::{ServiceWatches, contest_action},
     write::{RepeatedTransaction, save_writes},
 };
 pub use self::{

@@ -60,13 +60,16 @@ fn has_lost_writes(transaction: &mut dyn Transaction, commit: &Commit) -> Result
 }
 
 /// Applies the reported writes whose originals no store had. They take new versions, so this waits for the end of the
-/// hold, until which the originals may return.
-pub(super) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
+/// hold, until which the originals may return. Those that the transaction has no room for stay due.
+pub(crate) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
     let transaction = &mut *context.transaction;
     if restore::get_awaited_devices(transaction)?.is_some() {
         return Ok(());
     }
     for item in transaction.list_items(REPORTED_WRITES_PREFIX, None, usize::MAX)? {
+        if !transaction.has_room() {
+            break;
+        }
         if let Some(ReportedWrites { id, cursor, writes }) = system::decode_item(&item, |first, _| first)?
             && let Some(mut record) = get_record(transaction, &id)?
             && let Some(commit) = record.get_commit_mut()
@@ -81,6 +84,11 @@ pub(super) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
         system::delete_value(transaction, &item.key)?;
     }
     Ok(())
+}
+
+pub(crate) fn has_due_reported_writes(transaction: &mut dyn Transaction) -> Result<bool> {
+    Ok(!transaction.list_items(REPORTED_WRITES_PREFIX, None, 1)?.is_empty()
+        && restore::get_awaited_devices(transaction)?.is_none())
 }
 
 /// Writes the parts of a gate decision that the submitter knows from the reply and that its log lacks, and returns

@@ -194,15 +194,15 @@ impl ServiceWatches {
         self.overflow.end_index > 0 && now_ms.saturating_sub(self.overflow.committed_at_ms) <= WATCH_DURATION_MS
     }
 
-    /// Marks the actions that the new writes of `transaction` contest, and stops watching them. `oldest_read` is the
+    /// Returns the actions that the new writes of `transaction` contest, and stops watching them. `oldest_read` is the
     /// lowest read position among those writes, and `visit_writes` visits the ones that match its selectors.
-    pub fn mark_contested<T: Transaction>(
+    pub fn take_contested<T: Transaction>(
         &mut self,
         transaction: &mut T,
         oldest_read: Position,
         now_ms: i64,
         visit_writes: impl Fn(&T, &SelectorSet<'_>, &mut dyn FnMut(&WriteHeader<'_>)),
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<String>> {
         let is_unseen = |watch: &Watch| watch.position >= oldest_read && !watch.is_expired(now_ms);
         let find_contested = |transaction: &T, mut watches: Vec<&Watch>| {
             let mut request_ids = BTreeSet::new();
@@ -231,12 +231,15 @@ impl ServiceWatches {
             }
             request_ids.extend(find_contested(transaction, page.iter().collect()));
         }
-        for request_id in request_ids {
-            let id = ActionId::new(&request_id, DeviceId::CLOUD);
-            if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) {
-                apply_transition(transaction, &id, record, Transition::Contest)?;
-            }
-        }
-        Ok(())
+        Ok(request_ids)
     }
+}
+
+/// Marks the cloud service's action `request_id` as contested, if it has committed.
+pub(crate) fn contest_action(transaction: &mut dyn Transaction, request_id: &str) -> Result<()> {
+    let id = ActionId::new(request_id, DeviceId::CLOUD);
+    if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) {
+        apply_transition(transaction, &id, record, Transition::Contest)?;
+    }
+    Ok(())
 }

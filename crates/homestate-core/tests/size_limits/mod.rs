@@ -200,3 +200,28 @@ fn action_that_exceeds_a_batch_is_an_error_and_is_refused_if_a_device_has_saved_
     let status = contract::get_action_status(&mut cloud.log, "large", DeviceId(LAPTOP)).unwrap();
     assert_eq!((status.state, status.reason), (ActionState::Refused, Some(Reason::Policy)));
 }
+
+#[test]
+fn new_leader_continues_to_mark_the_actions_that_one_write_contests() {
+    let mut cloud = Cloud::new();
+    cloud.allow_all_kinds();
+    let reads = vec![ReadToken::for_item(&Item::new("rule", Vec::new()), cloud.log.get_knowledge().unwrap())];
+    let report = serde_json::json!({"outcome": "succeeded", "result": "r".repeat(16_000)}).to_string();
+    let request_ids: Vec<_> = (0..1_100).map(|index| format!("action-{index}")).collect();
+    for request_id in request_ids.iter().cloned() {
+        let action = Action { reads: reads.clone(), executor: Executor::None, ..Action::new(&request_id, "book") };
+        cloud.send_contract_request(OPERATOR, contract::Request::SubmitAction(action)).unwrap();
+        let report = serde_json::from_str(&report).unwrap();
+        cloud.send_contract_request(OPERATOR, contract::Request::Report { request_id, report }).unwrap();
+    }
+    cloud.authority.receive(PHONE, build_upload(&[build_put(PHONE, 1, "rule")]));
+    let Some(Round::Append(append)) = cloud.authority.prepare_round(&mut cloud.log, 0).unwrap() else { panic!() };
+    assert_within_limits(&append);
+    assert!(cloud.log.apply(&append).unwrap());
+
+    cloud.authority = Authority::new(EpochId(78));
+    cloud.connect(LAPTOP, Knowledge::default());
+    for request_id in &request_ids {
+        assert!(contract::get_action_status(&mut cloud.log, request_id, DeviceId::CLOUD).unwrap().contested);
+    }
+}

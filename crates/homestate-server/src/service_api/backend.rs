@@ -168,7 +168,7 @@ fn prepare_write(
     let item = view.get_item(&key)?;
     let basis = match replaces {
         Some(token) => token.get_basis(view, &item)?,
-        None => item.get_blind_basis(DeviceId::CLOUD, view.get_knowledge()?.cursor.position),
+        None => view.get_implicit_basis(&item, DeviceId::CLOUD)?,
     };
     Ok(PreparedWrite { key, value, basis })
 }

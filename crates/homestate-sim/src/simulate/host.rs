@@ -53,7 +53,7 @@ impl Drop for Charge {
 
 /// What every host of a seed shares.
 pub struct HostSettings {
-    limits: Limits,
+    pub limits: Limits,
     /// Applies during the faults. A short one makes every round write.
     pub store_idle_timeout_ms: u64,
     pub has_faults: bool,

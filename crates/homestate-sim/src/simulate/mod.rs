@@ -36,7 +36,7 @@ mod workload;
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
-    num::NonZeroUsize,
+    num::{NonZeroU64, NonZeroUsize},
     panic,
     process::ExitCode,
     sync::atomic::{AtomicU64, Ordering},
@@ -81,6 +81,9 @@ pub struct Options {
     /// Runs only the scenario of slow links and changed addresses, for every seed.
     #[arg(long, conflicts_with = "kinds")]
     pub links: bool,
+    /// Lowers the size at which a round of the authority is full, so that its steps continue in later rounds.
+    #[arg(long, conflicts_with = "links")]
+    pub max_round_bytes: Option<NonZeroU64>,
 }
 
 fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {

@@ -52,7 +52,10 @@ impl Scenario {
         if options.trace {
             eprintln!("{kinds:?}");
         }
-        let cloud = Cloud::new(random.random(), &kinds);
+        let mut cloud = Cloud::new(random.random(), &kinds);
+        if let Some(max_round_bytes) = options.max_round_bytes {
+            cloud.settings.limits.max_round_bytes = max_round_bytes.get();
+        }
         let create_household = |id| Household::new(id, random.random(), kinds.clone(), options.trace);
         let households = cloud.list_households().into_iter().map(create_household).collect();
         let (victim, restore_cycle) = Default::default();

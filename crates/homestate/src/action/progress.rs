@@ -22,10 +22,12 @@ use crate::Result;
 /// The audited position is saved once a check has read this many records, so that no later process reads them again.
 const MAX_REAUDITED_RECORDS: usize = 32;
 
+/// The writes of each action are a transaction of their own, because those of all may exceed a batch.
 pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     for (request_id, result) in step.results {
         if let Some(index) = find_entry(entries, request_id) {
             finish_effect(step, &mut entries[index], result.clone(), None)?;
+            step.transaction.end_local_transaction()?;
         }
     }
     step.output.has_stored_results = true;
@@ -36,6 +38,7 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
         } else {
             entries.push(entry);
         }
+        step.transaction.end_local_transaction()?;
     }
     Ok(())
 }
@@ -55,6 +58,7 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
         };
         if let Some(record) = record.filter(|record| record.get_commit().is_some()) {
             let record = contract::apply_transition(step.transaction, &id, record, Transition::Contest)?;
+            step.transaction.end_local_transaction()?;
             step.output.statuses.push(record.get_status(&id));
         }
     }

@@ -120,7 +120,7 @@ impl<'a> StoreTransaction<'a> {
     }
 
     /// Ends the replicated transaction of the local writes so far. Later writes form another.
-    pub(super) fn end_local_transaction(&mut self) -> Result<()> {
+    pub(crate) fn end_local_transaction(&mut self) -> Result<()> {
         self.unterminated_id.take().map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
     }
 

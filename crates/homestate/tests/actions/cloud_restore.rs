@@ -3,7 +3,7 @@
 use homestate::{
     Exchange, ReadToken,
     action::{Action, ActionWrite, Executor, Outcome, Reason},
-    core::{view::ItemView, wire::Message},
+    core::{log::LogSource, view::ItemView, wire::Message},
 };
 
 use crate::world::*;
@@ -40,6 +40,31 @@ fn writes_of_a_lost_commit_apply_once_whether_or_not_another_device_has_them() {
         assert_eq!((versions.len(), &versions), (1, &world.get_status(WATCH, "trip").write_versions));
         assert_eq!(world.get_store(WATCH).get_restore_hold().unwrap(), None);
     }
+}
+
+#[test]
+fn writes_of_large_lost_commits_take_several_rounds_and_precede_the_next_decision() {
+    let mut world = World::create();
+    let backup = world.log.clone();
+    let reads = vec![world.get_store(PHONE).get("photo/4/6").unwrap().token];
+    for group in 0..5 {
+        let build_write =
+            |index| ActionWrite { key: format!("photo/{group}/{index}"), value: Some(vec![1; 1_000_000].into()) };
+        let action = Action { writes: (0..7).map(build_write).collect(), ..Action::new(group.to_string(), "book") };
+        world.get_store(LAPTOP).submit_action(action).unwrap();
+        world.open_link(LAPTOP);
+        world.step_device(LAPTOP, Vec::new());
+        (0..3).for_each(|_| deliver_only_replies(&mut world));
+        assert_committed(&world.get_status(LAPTOP, &group.to_string()));
+    }
+    world.disconnect(LAPTOP);
+    world.restore_snapshot(backup);
+    assert_held(&world.submit_and_sync(PHONE, Action { reads, ..Action::new("trip", "book") }), Reason::CloudRestored);
+    [LAPTOP, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+
+    assert!(world.log.read_records(0, usize::MAX).unwrap().iter().all(|record| !record.is_oversized()));
+    assert_eq!(world.log.list_items("photo/", None, usize::MAX).unwrap().len(), 35);
+    assert_refused(&world.get_status(PHONE, "trip"), Reason::StaleRead);
 }
 
 #[test]

@@ -33,12 +33,15 @@ pub struct Limits {
     pub max_small_catch_up_write_count: u64,
     /// An older duplicate record is replaced by its summary.
     pub summary_age_ms: i64,
+    /// A round of this size takes no further step.
+    pub max_round_bytes: u64,
 }
 
 impl Limits {
     pub const PRODUCTION: Self = Self {
         idle_timeout_ms: 2_000,
         summary_age_ms: homestate_core::authority::DEFAULT_SUMMARY_AGE_MS,
+        max_round_bytes: homestate_core::authority::DEFAULT_MAX_ROUND_BYTES,
         max_deadline_wait_ms: 3_600_000,
         release_batch_delay_ms: 50,
         first_keepalive_delay_ms: 40,

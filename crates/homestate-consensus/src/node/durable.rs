@@ -97,6 +97,12 @@ pub struct StoredState {
 pub trait LogReader: Send + Sync {
     /// Returns the payload of one entry. Only [`DamagedEntry`](crate::Error::DamagedEntry) is permanent.
     fn read_payload(&self, shard: ShardId, index: u64) -> Result<Bytes>;
+
+    /// Returns, by shard, the last entry that the WAL has failed to relocate since the previous call. It frees no
+    /// space until the log is truncated past them.
+    fn take_damaged_entries(&self) -> BTreeMap<ShardId, u64> {
+        BTreeMap::new()
+    }
 }
 
 pub(super) fn encode_payload(value: &impl Serialize) -> Bytes {

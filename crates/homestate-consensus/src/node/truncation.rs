@@ -42,6 +42,7 @@ impl Node {
         let context = &mut self.context;
         let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
         let mut has_volatile_entries = false;
+        let damaged_entries = context.log_reader.take_damaged_entries();
         for (&shard, replica) in &mut self.replicas {
             replica.expire_retentions(context.get_now_ms());
             let truncated_index = replica.raft.get_log().truncated.index;
@@ -52,7 +53,8 @@ impl Node {
             let durable_index = if shard == METADATA_SHARD { u64::MAX } else { get_durable_index(shard) };
             has_volatile_entries |= durable_index < replica.applied_index;
             // A follower that needs a damaged entry gets a snapshot instead.
-            let damaged_index = replica.raft.get_log().damaged_index.get();
+            let damaged_index =
+                replica.raft.get_log().damaged_index.get().max(damaged_entries.get(&shard).copied().unwrap_or(0));
             let unneeded_index = replica.get_unneeded_index(node_log_bytes, context).max(damaged_index);
             let index = durable_index.min(replica.applied_index).min(unneeded_index);
             if index > truncated_index {

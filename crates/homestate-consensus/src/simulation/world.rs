@@ -43,6 +43,8 @@ pub(super) struct Process {
 pub struct Machine {
     pub disk: Disk,
     pub sync_delay_ms: u64,
+    /// The time that the state machine takes to open a part for a repair.
+    pub verification_delay_ms: u64,
     /// If it is not 0, writes are deferred until a multiple of it, as in the driver's cycles.
     pub write_period_ms: u64,
     pub clock_offset_ms: u64,
@@ -65,6 +67,9 @@ pub struct Network {
     pub max_extra_delay_ms: u64,
     /// Added to each packet that the node sends.
     pub node_delays_ms: BTreeMap<NodeId, u64>,
+    /// The bandwidth of each lane of each link, whose packets then arrive in order.
+    pub lane_bytes_per_ms: Option<u64>,
+    lanes_busy_until_ms: BTreeMap<(NodeId, NodeId, Lane), u64>,
     pub loss_share: f64,
     /// The share of packets of which a second copy arrives up to 3 s later.
     pub duplicate_share: f64,
@@ -275,6 +280,9 @@ impl World {
                 }
                 Output::Task(task) => {
                     process.last_task_ms = process.last_task_ms.max(self.now_ms + self.random.random_range(1..=5));
+                    if matches!(task, Task::OpenPart { .. }) {
+                        process.last_task_ms += machine.verification_delay_ms;
+                    }
                     let delay_ms = process.last_task_ms - self.now_ms;
                     self.schedule(delay_ms, node, boot_number, Event::Task(task));
                 }
@@ -326,7 +334,12 @@ impl World {
         }
         let node_delay_ms = self.network.node_delays_ms.get(&from).unwrap_or(&0);
         let delay_ms = 1 + node_delay_ms + self.random.random_range(0..=self.network.max_extra_delay_ms);
-        self.schedule(delay_ms, to, None, Event::Packet(from, packet));
+        let transmission_ms = self.network.lane_bytes_per_ms.map_or(0, |bytes_per_ms| {
+            let busy_until_ms = self.network.lanes_busy_until_ms.entry((from, to, lane)).or_default();
+            *busy_until_ms = self.now_ms.max(*busy_until_ms) + length / bytes_per_ms;
+            *busy_until_ms - self.now_ms
+        });
+        self.schedule(delay_ms + transmission_ms, to, None, Event::Packet(from, packet));
     }
 
     pub fn deliver_packets(&mut self, from: NodeId, to: NodeId, packets: Vec<Packet>) {

@@ -1,4 +1,4 @@
-//! Damaged parts and entries, and snapshots that are slower than the log's growth. Each test has one shard.
+//! Damaged parts and entries, and snapshots that are slower than the log's growth.
 
 use homestate_consensus::{
     NodeId, Options, ReplicaRole, StateMachine,
@@ -97,4 +97,28 @@ fn voter_whose_installation_failed_in_its_checkpoint_keeps_its_vote() {
     assert!(world.get_replica(lagging, 0).unwrap().applied_index < expected_index);
     state_machine.set_checkpoint_failing(false);
     world.commit_entry(0, 8);
+}
+
+#[test]
+fn damaged_entry_that_is_retained_for_a_stopped_node_does_not_block_reclamation() {
+    let mut world = World::start(1, 4, 8, Options { checkpoint_bytes: 1, ..Options::default() });
+    let layout = world.map.get_layout();
+    let mut shards = (0..8).filter(|shard| layout.get_targets(*shard).contains(&2));
+    let idle = shards.clone().find(|shard| layout.get_targets(*shard).contains(&4)).unwrap();
+    let busy = shards.find(|shard| !layout.get_targets(*shard).contains(&4)).unwrap();
+    world.run_for(10_000);
+    world.kill_node(4);
+    world.commit_entry(idle, 100);
+    world.run_for(100);
+    let index = world.get_replica(2, idle).unwrap().last_index;
+    // Each write rewrites the last page.
+    world.commit_entry(busy, 10_000);
+    world.run_for(100);
+    world.damage_entry(2, idle, index);
+    for _ in 0..300 {
+        world.commit_entry(busy, 10_000);
+        world.run_for(100);
+    }
+    let file_count = world.machines[&2].disk.file_system.list_files("/wal".as_ref()).len();
+    assert!(file_count < 40, "{file_count} files");
 }

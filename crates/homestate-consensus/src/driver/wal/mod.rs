@@ -14,14 +14,14 @@ mod replay;
 mod tests;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io::{self, ErrorKind},
     sync::Arc,
 };
 
 use bytes::Bytes;
 use homestate_fs::{AlignedBuffer, File, Location, OpenMode, PAGE_BYTES};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use self::{
     frame::{FrameHeader, HEADER_BYTES},
@@ -53,6 +53,13 @@ struct Segment {
 struct Reader {
     directory: Location,
     index: RwLock<Index>,
+    damaged_entries: Mutex<BTreeMap<ShardId, u64>>,
+}
+
+/// Whether a read failed because of the stored bytes or their sectors, so that a retry would fail too.
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+        || error.raw_os_error() == Some(libc::EIO)
 }
 
 impl Reader {
@@ -78,12 +85,14 @@ impl LogReader for Reader {
         let guard = self.index.read();
         let location = guard.find_entry(shard, index);
         let location = location.ok_or(Error::DamagedEntry { shard, index })?;
-        self.read_location(location).map_err(|error| match error.kind() {
-            ErrorKind::InvalidData | ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
-                Error::DamagedEntry { shard, index }
-            }
-            _ => self.convert_error(error),
+        self.read_location(location).map_err(|error| match is_damage(&error) {
+            true => Error::DamagedEntry { shard, index },
+            false => self.convert_error(error),
         })
+    }
+
+    fn take_damaged_entries(&self) -> BTreeMap<ShardId, u64> {
+        std::mem::take(&mut self.damaged_entries.lock())
     }
 }
 
@@ -107,7 +116,11 @@ pub(crate) struct Wal {
 
 impl Wal {
     pub fn open(directory: &Location, segment_bytes: u64) -> Result<(Self, StoredState)> {
-        let reader = Arc::new(Reader { directory: directory.to_owned(), index: RwLock::default() });
+        let reader = Arc::new(Reader {
+            directory: directory.to_owned(),
+            index: RwLock::default(),
+            damaged_entries: Mutex::default(),
+        });
         Self::load(reader.clone(), segment_bytes).map_err(|error| reader.convert_error(error))
     }
 
@@ -251,11 +264,20 @@ impl Wal {
             total_bytes > 2 * index.live_bytes.values().sum::<u64>() + SLACK_SEGMENT_COUNT * self.segment_bytes;
         if files.is_empty() && (is_sparse || self.is_erasing()) {
             files.extend(sealed.take(1));
+            let mut result = Ok(());
             for (shard, entry_index, location) in files.iter().flat_map(|file| index.list_entries(*file)) {
                 let position = LogPosition { term: location.summary.term, index: entry_index };
-                let data = self.reader.read_location(location)?;
-                entries.push((shard, LogEntry { position, is_membership: location.summary.is_membership, data }));
+                let is_membership = location.summary.is_membership;
+                match self.reader.read_location(location) {
+                    Ok(data) => entries.push((shard, LogEntry { position, is_membership, data })),
+                    Err(error) if is_damage(&error) => {
+                        self.reader.damaged_entries.lock().insert(shard, entry_index);
+                        result = Err(error);
+                    }
+                    Err(error) => return Err(error),
+                }
             }
+            result?;
         }
         if files.is_empty() {
             return Ok(());

@@ -86,9 +86,7 @@ impl Repository {
         }
         // The record is damaged, or a lifecycle rule has deleted it. Only an owner writes manifests and summaries, and a
         // restore writes no summary.
-        if let Some(id) = self.list_numbers(&locate_manifests(0)).await?.pop()
-            && let Some(manifest) = ignore_damage(self.read_manifest(0, id).await)?
-        {
+        if let Some(manifest) = self.read_newest_manifest(0).await? {
             return Ok((last_number, manifest.cluster));
         }
         match self.list_summary_ids().await?.pop() {
@@ -219,10 +217,7 @@ impl Repository {
         while let Some(id) = ids.pop().filter(|_| summary.is_none()) {
             summary = gaps.tolerate_result(self.read_summary(Some(id)).await)?;
         }
-        let archive_summary: Option<BackupSummary> = match self.list_numbers(&locate_archive_summaries()).await?.pop() {
-            Some(numbers) => ignore_damage(self.read_object(&locate_archive_summaries().build_name(numbers)).await)?,
-            None => None,
-        };
+        let archive_summary = self.read_archive_summary().await?;
         let archived_shard_count = archive_summary.as_ref().map_or(0, |summary| summary.shard_count);
         let mut summary = summary.or(archive_summary).ok_or(BackupError::NotFound(None))?;
         summary.shard_count = summary.shard_count.max(archived_shard_count).max(self.count_shards().await?);
@@ -250,6 +245,32 @@ impl Repository {
     /// Records that the cluster goes on without the archive, so that a restore from here relies on no activation.
     pub async fn mark_archive_stopped(&self, archive_id: u64) -> Result<()> {
         self.write_object(locate_stopped_archives().build_name([archive_id]), &()).await.map(drop)
+    }
+
+    pub async fn is_archive_stopped(&self, archive_id: u64) -> Result<bool> {
+        self.has_object(&locate_stopped_archives().build_name([archive_id])).await
+    }
+
+    /// Returns the id of the last archive that `cluster` started here, unless that was stopped.
+    pub async fn find_running_archive(&self, cluster: ClusterId) -> Result<Option<u64>> {
+        // The archive of a restore, or of an earlier release, has no summary until its next backup.
+        let manifest = self.read_newest_manifest(0).await?.filter(|manifest| manifest.cluster == Some(cluster));
+        let summary = self.read_archive_summary().await?.filter(|summary| summary.cluster == Some(cluster));
+        let last_id =
+            manifest.and_then(|manifest| Some(manifest.session?.archive_id)).max(summary.map(|summary| summary.id));
+        let Some(id) = last_id else { return Ok(None) };
+        Ok((!self.is_archive_stopped(id).await?).then_some(id))
+    }
+
+    async fn read_archive_summary(&self) -> Result<Option<BackupSummary>> {
+        let Some(numbers) = self.list_numbers(&locate_archive_summaries()).await?.pop() else { return Ok(None) };
+        ignore_damage(self.read_object(&locate_archive_summaries().build_name(numbers)).await)
+    }
+
+    /// Returns `None` if it is damaged, too.
+    pub(crate) async fn read_newest_manifest(&self, shard: u32) -> Result<Option<Manifest>> {
+        let Some(id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else { return Ok(None) };
+        ignore_damage(self.read_manifest(shard, id).await)
     }
 
     /// Takes a generation of `shard` above `known_generation` and every other one, by a conditional write.

@@ -18,7 +18,6 @@ use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange,
 use crate::{
     LedShard, ReplayOptions, Repository, Result, ShardEntry,
     image::HouseholdImage,
-    layout::locate_manifests,
     replay::{ReplayScope, ShardImage},
     repository::run_blocking,
 };
@@ -84,8 +83,7 @@ impl Repository {
     }
 
     async fn has_own_manifest(&self, target: &impl LedShard) -> Result<bool> {
-        let Some(id) = self.list_numbers(&locate_manifests(target.get_shard())).await?.pop() else { return Ok(false) };
-        let manifest = crate::error::ignore_damage(self.read_manifest(target.get_shard(), id).await)?;
+        let manifest = self.read_newest_manifest(target.get_shard()).await?;
         Ok(manifest.is_some_and(|manifest| manifest.cluster == Some(target.get_cluster_id())))
     }
 

@@ -246,7 +246,7 @@ pub async fn recover_shard(
             return Ok(BackupProgress::default());
         }
         let target = NodeShard::acquire(node, shard).await?;
-        let archive = node.read_archive_setting().await.filter(|setting| setting.phase != ArchivePhase::Stopped);
+        let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
         let report = match body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location)) {
             Some(location) => {

@@ -7,6 +7,7 @@ use homestate_backup::ClusterId;
 use homestate_consensus::{Clock, ClusterChange, SystemClock};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::open_repository;
 use crate::{Node, NodeError, NodeResult, settings::BACKED_UP_RECORDS};
@@ -82,7 +83,7 @@ impl Node {
 
     /// Returns the current setting or, while the metadata group has no leader, this node's copy.
     pub(crate) async fn read_archive_setting(&self) -> Option<ArchiveSetting> {
-        let _ = tokio::time::timeout(METADATA_TIMEOUT, self.consensus.change_cluster(ClusterChange::Read)).await;
+        let _ = timeout(METADATA_TIMEOUT, self.consensus.change_cluster(ClusterChange::Read)).await;
         self.get_archive_setting()
     }
 
@@ -95,6 +96,49 @@ impl Node {
         let id = SystemClock.get_wall_time_ms().max(self.get_archive_setting().map_or(0, |previous| previous.id + 1));
         tracing::info!(id, location, "starting an archive");
         self.set_setting(ARCHIVE_RECORD, &ArchiveSetting { id, location, phase }).await.map(|()| id)
+    }
+
+    /// Returns the archive in which a recovered shard continues. The cluster map may be that of a survivor that missed a
+    /// stop or a move, so the setting is first corrected from `named_location`, or else from its own location.
+    pub(crate) async fn reconcile_archive_setting(
+        &self,
+        named_location: Option<&str>,
+    ) -> NodeResult<Option<ArchiveSetting>> {
+        let setting = self.read_archive_setting().await;
+        let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
+        let Some(location) = named_location.or(setting.as_ref().map(|setting| setting.location.as_str())) else {
+            return Ok(None);
+        };
+        let search = async {
+            let (repository, cluster) = (open_repository(location).await?, self.get_cluster_id().await?);
+            NodeResult::Ok(repository.find_running_archive(cluster).await?)
+        };
+        let running_id = match named_location.is_some() || active.is_some() {
+            true => search.await?,
+            // The location of a stopped archive may be gone.
+            false => timeout(STOP_MARK_TIMEOUT, search).await.ok().and_then(Result::ok).flatten(),
+        };
+        if let Some(id) = running_id.filter(|id| setting.as_ref().is_none_or(|setting| *id > setting.id)) {
+            tracing::warn!(id, location, "continuing an archive that the cluster map lacked");
+            let current = ArchiveSetting { id, location: location.to_owned(), phase: ArchivePhase::Running };
+            return self.set_setting(ARCHIVE_RECORD, &current).await.map(|()| Some(current));
+        }
+        let Some(active) = active else { return Ok(None) };
+        let check =
+            async { NodeResult::Ok(open_repository(&active.location).await?.is_archive_stopped(active.id).await?) };
+        if named_location.is_some() {
+            return match timeout(STOP_MARK_TIMEOUT, check).await {
+                Ok(Ok(true)) => self.set_archive_phase(active, ArchivePhase::Stopped).await.map(|()| None),
+                _ => Ok(Some(active)),
+            };
+        }
+        match check.await? {
+            false => Ok(Some(active)),
+            true => Err(NodeError::Conflict(format!(
+                "the archive at {location} was stopped or moved, and the surviving nodes missed that; name the cluster's \
+                 last location with --location"
+            ))),
+        }
     }
 
     /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
@@ -127,5 +171,5 @@ impl Node {
 async fn write_stop_mark(setting: &ArchiveSetting) -> bool {
     let mark =
         async { NodeResult::Ok(open_repository(&setting.location).await?.mark_archive_stopped(setting.id).await?) };
-    matches!(tokio::time::timeout(STOP_MARK_TIMEOUT, mark).await, Ok(Ok(())))
+    matches!(timeout(STOP_MARK_TIMEOUT, mark).await, Ok(Ok(())))
 }

@@ -102,3 +102,25 @@ async fn replaced_cluster_does_not_send_a_webhook_that_it_had_archived() {
     expect_success("cluster stop-archive", replaced.get_path()).await;
     assert_eq!(requests.recv().await.unwrap(), "pending");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_continues_at_the_location_whose_move_the_survivor_missed() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let [former, current] = [(); 2].map(|()| Location::create());
+    former.back_up(&cluster).await;
+    cluster.processes.kill_node(3).unwrap();
+    let arguments = format!("cluster move-archive {}", current.option);
+    wait_until("the archive has moved", async || cluster.run_command(&arguments).await.0 == 0).await;
+    cluster.create_household().await;
+    current.back_up(&cluster).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+
+    expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "was stopped or moved").await;
+    let restore =
+        expect_success(&format!("cluster restore --stalled-shards {}", current.option), cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
+    let archive = expect_success("cluster show-archive", cluster.get_path()).await;
+    assert_eq!(archive["location"], current.path.to_str().unwrap());
+}

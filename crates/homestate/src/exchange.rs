@@ -8,10 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
-    self as core, DeviceId, Position, membership,
+    self as core, DeviceId, Knowledge, Position, membership,
     request::{Request, Response},
     sync::{self, Session, SessionKind, Statistics},
-    wire::{CloseReason, Message},
+    wire::{CloseReason, Message, Welcome},
 };
 use tokio::sync::watch;
 
@@ -83,6 +83,8 @@ pub struct Exchange {
     is_restored: bool,
     /// How often the store had been rebuilt at the first step.
     rebuild_count: u64,
+    /// Present while salvaged writes may wait. See [`Store::finish_repair`].
+    repair_knowledge: Option<Knowledge>,
     is_welcomed: bool,
     is_synchronized: bool,
     caller_request_ids: BTreeSet<u64>,
@@ -123,6 +125,7 @@ impl Exchange {
             started_at: None,
             is_restored: false,
             rebuild_count: 0,
+            repair_knowledge: None,
             is_welcomed: false,
             is_synchronized: false,
             caller_request_ids: BTreeSet::new(),
@@ -219,6 +222,13 @@ impl Exchange {
     ) -> Step {
         let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
+        // A rebuilt store shows nothing, so a peer that cannot refill it must not start the rebuild.
+        if self.started_at.is_none()
+            && store.has_found_damage()
+            && let Err(error @ Error::Core(_)) = store.read(|transaction| self.check_peer(transaction, &mut step))
+        {
+            return Step { error: Some(error), ..step };
+        }
         match store.start_repair() {
             Ok(rebuild_count) if self.started_at.is_none() => self.rebuild_count = rebuild_count,
             Ok(_) => {}
@@ -291,9 +301,9 @@ impl Exchange {
             Ok(position) => position,
             Err(error) => return result.and(Err(error)),
         };
-        let is_synchronized =
-            self.is_synchronized || events.iter().any(|event| matches!(event, sync::Event::Synchronized));
-        if is_synchronized && store.is_repairing() && store.finish_repair(self.is_cloud())? {
+        let is_repair_due = events.iter().any(|event| matches!(event, sync::Event::Synchronized))
+            || (self.is_synchronized && (store.is_repairing() || self.repair_knowledge.is_some()));
+        if is_repair_due && store.finish_repair(self.is_cloud(), &mut self.repair_knowledge)? {
             // A requested sync also waits for the salvaged writes.
             self.needs_sync_ping = true;
             self.start_actions(store);
@@ -357,6 +367,13 @@ impl Exchange {
         let Some(message) = self.session.expand_message(message) else { return Ok(()) };
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), _) => {}
+            // The session finds the last restore in the log, which a rebuilt store lacks.
+            (_, Message::Welcome(Welcome { generation, .. }) | Message::Diverged { generation, .. })
+                if transaction.get_store().is_repairing()
+                    && *generation < transaction.read_revocations()?.unwrap_or_default().restore_id.generation =>
+            {
+                return Err(CloseReason::StaleGeneration.into());
+            }
             (_, Message::Welcome(_) | Message::Seen(_)) if self.session.is_fenced(transaction, &message)? => {}
             // A restored cloud may have lost what an earlier session reported.
             (_, Message::Welcome(welcome)) => transaction.start_cloud_session(&welcome.seen),
@@ -367,8 +384,13 @@ impl Exchange {
     }
 
     fn check_peer(&self, transaction: &mut StoreTransaction<'_>, step: &mut Step) -> Result<()> {
-        if let Counterpart::Peer(peer) = self.counterpart
-            && membership::get_device(transaction, peer)?.is_some_and(|record| record.is_removed())
+        let Counterpart::Peer(peer) = self.counterpart else { return Ok(()) };
+        let revocations = transaction.read_revocations()?;
+        if revocations.is_none() && transaction.get_store().is_repairing() {
+            return Err(Error::Damaged("its list of removed devices is lost, so only the cloud can repair it".into()));
+        }
+        if revocations.is_some_and(|revocations| revocations.removed_devices.contains(&peer))
+            || membership::get_device(transaction, peer)?.is_some_and(|record| record.is_removed())
         {
             step.messages.push(Message::Close(CloseReason::DeviceRemoved));
             return Err(core::Error::PermissionDenied(format!("peer {peer} was removed from the household")).into());

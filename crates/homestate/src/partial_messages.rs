@@ -47,6 +47,10 @@ pub(crate) fn store_own_manifest(store: &Store, session: &mut Session) -> Result
     store.write_without_maintenance(|transaction| write_manifest(transaction, MANIFEST_DOCUMENT, bytes))
 }
 
+pub(crate) fn discard_own_manifest(transaction: &StoreTransaction<'_>) -> Result<()> {
+    transaction.delete_document(MANIFEST_DOCUMENT)
+}
+
 fn read_index(transaction: &StoreTransaction<'_>) -> Result<Index> {
     Ok(transaction.read_document(INDEX_DOCUMENT)?.unwrap_or_default())
 }

@@ -48,14 +48,19 @@ impl Losses {
         for (index, write) in household.writes.iter().enumerate().filter(|_| !lost.is_empty()) {
             let transaction = household.get_transaction(index);
             let is_own = household.is_same_device(transaction.client, store);
+            // The store may have had the only copy of a gate's write, whose version no status has shown.
+            let is_lost_by_gate = household.find_lost_interval(transaction).is_some()
+                && transaction.start_ns < damage_ns
+                && write.version.map_or(has_unknown_version, |version| lost.contains(&version));
             // The repair downloads such a write again, whatever it reports.
-            if transaction.client == store && transaction.end_ns < upload_ns {
+            if transaction.client == store && transaction.end_ns < upload_ns && !is_lost_by_gate {
                 continue;
             }
             // The report of a later repair names a rewritten write by its new version.
             let may_be_renamed = is_own && has_unknown_version && earlier_rewritten.contains(&index);
-            if may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
-                let holder = Some(transaction.client).filter(|&client| !is_own && !household.is_retired(client));
+            if is_lost_by_gate || may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
+                let holder = Some(transaction.client)
+                    .filter(|&client| !is_own && !is_lost_by_gate && !household.is_retired(client));
                 self.absences.entry(index).or_default().push(Absence { damage_ns, holder });
             } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
                 self.rewritten.insert(index);

@@ -52,6 +52,8 @@ pub struct DeviceRecord {
 impl system::SystemValue for DeviceRecord {}
 
 impl DeviceRecord {
+    pub const KEY_PREFIX: &str = DEVICE_PREFIX;
+
     pub fn is_removed(&self) -> bool {
         self.removed_at_ms.is_some()
     }

@@ -18,12 +18,16 @@ pub fn get_sync_time_ms(view: &mut (impl ItemView + ?Sized), device: DeviceId) -
     system::read_value(view, &build_key(device), i64::max)
 }
 
+pub fn write_sync_time(transaction: &mut dyn Transaction, device: DeviceId, now_ms: i64) -> Result<()> {
+    system::write_value(transaction, &build_key(device), &now_ms)
+}
+
 /// Records `now_ms` unless the recorded time is within the resolution. Returns whether it wrote.
 pub fn record_sync_time(transaction: &mut dyn Transaction, device: DeviceId, now_ms: i64) -> Result<bool> {
     let recorded_ms = get_sync_time_ms(transaction, device)?;
     let is_due = recorded_ms.is_none_or(|recorded_ms| recorded_ms.abs_diff(now_ms) >= SYNC_TIME_RESOLUTION_MS);
     if is_due {
-        system::write_value(transaction, &build_key(device), &now_ms)?;
+        write_sync_time(transaction, device, now_ms)?;
     }
     Ok(is_due)
 }

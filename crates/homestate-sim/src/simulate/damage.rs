@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use homestate::{Error, action::ActionState::Refused};
+use homestate::{Error, HouseholdId, Store, Version, action::ActionState::Refused};
 use homestate_check::history::Operation;
-use homestate_core::Error::NotFound;
+use homestate_core::{
+    Error::NotFound, log::Replica as _, membership::sync_time::write_sync_time, system::is_system_key,
+};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{choose, cloud::Cloud, holds::DataLoss, household::Household};
+use super::{choose, cloud::Cloud, holds::DataLoss, household::Household, reference::Reference};
 use crate::fleet::household::convert_version;
 
 /// Parts of the rows that have no other copy: unsent writes, actions and escrow counters.
@@ -27,6 +29,30 @@ fn damage_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
     random.fill(&mut bytes[start..end]);
 }
 
+/// Lists the writes that `store` has seen, except the pending ones of its own device.
+fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
+    let expand = |last: Version| (1..=last.sequence).map(move |sequence| Version { sequence, ..last });
+    let mut versions = BTreeSet::from_iter(store.get_version_summary()?.visible.iter().flat_map(expand));
+    let pending = store.read(|replica| Ok(replica.read_unpositioned(&Default::default(), usize::MAX)?))?;
+    for (version, device) in pending.iter().flat_map(|batch| batch.versions.iter()) {
+        if device == store.get_principal().device {
+            versions.remove(&version);
+        }
+    }
+    Ok(versions)
+}
+
+/// Lists the writes that a restore has lost and no store has brought back. A report that calls itself incomplete may omit them.
+fn list_missing_versions(cloud: &Cloud, household: HouseholdId) -> BTreeSet<Version> {
+    let list_versions = |logs: &Reference| {
+        let appends = logs.households.get(&household).into_iter().flat_map(|log| &log.appends);
+        let entries = appends.flat_map(|append| &append.records).flat_map(|record| record.batch.iter_entries());
+        BTreeSet::from_iter(entries.filter(|entry| !is_system_key(entry.header.key)).map(|entry| entry.header.version))
+    };
+    let replaced = BTreeSet::from_iter(cloud.lost_logs.values().flat_map(|logs| list_versions(&logs.replaced)));
+    &replaced - &list_versions(&cloud.cluster.reference)
+}
+
 impl Household {
     pub(super) fn damage_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         if !self.begin_data_loss(cloud, index, DataLoss::Damage)? {
@@ -35,6 +61,8 @@ impl Household {
         self.history.count_event("device.damage");
         self.close_connections(|connection| connection.involves_device(index));
         let (device, random) = (&mut self.devices[index], &mut self.random);
+        self.history.log(format_args!("the store of {:?} is damaged", device.get_replica()));
+        device.damaged_versions = list_shared_versions(&device.store)?;
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());
@@ -46,14 +74,31 @@ impl Household {
         device.salvage_store(random.random(), |bytes| damage_bytes(bytes, random))
     }
 
+    /// The command line does this after a sync. It ends a repair's wait for a write that its author has lost too.
+    fn record_sync_times(&mut self) -> Result<()> {
+        for device in self.devices.iter_mut().filter(|device| !device.store.is_repairing()) {
+            let (id, now_ms) = (device.get_id(), device.store.get_clock().get_wall_time_ms());
+            device.store.write(|transaction| Ok(write_sync_time(transaction, id, now_ms)?))?;
+            device.revision += 1;
+        }
+        Ok(())
+    }
+
     /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
-    pub(super) fn check_repair(&mut self, cloud: &Cloud, index: usize) -> Result<()> {
+    pub(super) fn check_repair(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        if self.devices[index].store.is_repairing() && !cloud.settings.has_faults && self.random.random_bool(0.01) {
+            self.record_sync_times()?;
+        }
         let device = &mut self.devices[index];
         let Some(damage_ns) = device.damage_ns.take_if(|_| !device.store.is_repairing()) else { return Ok(()) };
         let losses = device.store.get_losses()?;
         self.history.log(format_args!("the repair of {:?} lost {losses}", device.get_replica()));
         if !losses.is_empty() {
-            let versions = losses.writes.iter().map(|write| convert_version(write.version)).collect();
+            let mut versions = Vec::from_iter(losses.writes.iter().map(|write| convert_version(write.version)));
+            if losses.is_incomplete {
+                let unlisted = &list_missing_versions(cloud, self.id) & &device.damaged_versions;
+                versions.extend(unlisted.into_iter().map(convert_version));
+            }
             self.history
                 .record_since(damage_ns, Operation::DeviceRepaired { device: device.history_index, lost: versions });
         }
@@ -62,6 +107,10 @@ impl Household {
             // A put is refused if its token names a lost write.
             device.reads.clear();
         }
+        if !losses.is_empty() {
+            self.record_repair_loss(cloud, self.devices[index].get_id())?;
+        }
+        let device = &self.devices[index];
         let submitted = device.submitted.iter().map(|(_, description)| description.id);
         for id in submitted.chain(device.held.keys().copied()).collect::<BTreeSet<_>>() {
             if let Err(Error::Core(NotFound(_))) = self.devices[index].store.get_action_status(&id.to_string()) {

@@ -1,6 +1,9 @@
 //! A device: the production store in memory, with its clock, its rollback guard and what its application remembers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use homestate::{
@@ -86,6 +89,8 @@ pub struct SimulatedDevice {
     pub forgotten_actions: Vec<ActionId>,
     /// The time of the damage whose repair has not been checked.
     pub damage_ns: Option<u64>,
+    /// The writes that the store had seen at its last damage, except the pending ones of its own device.
+    pub damaged_versions: BTreeSet<homestate::Version>,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
@@ -140,6 +145,7 @@ impl SimulatedDevice {
             held: BTreeMap::new(),
             forgotten_actions: Vec::new(),
             damage_ns: None,
+            damaged_versions: Default::default(),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Waiver {
 pub enum DataLoss {
     Backup,
     Damage,
+    /// A repair has reported a loss.
+    Repair,
 }
 
 #[derive(Default)]
@@ -75,23 +77,35 @@ impl Household {
     }
 
     fn may_combine(&self, loss: DataLoss) -> bool {
-        loss == DataLoss::Backup && self.kinds.contains(Kind::CombinedLoss)
+        loss != DataLoss::Backup || self.kinds.contains(Kind::CombinedLoss)
     }
 
     /// Returns whether the store at `index` may lose data now, and if so, notes that it does.
     pub(super) fn begin_data_loss(&mut self, cloud: &mut Cloud, index: usize, loss: DataLoss) -> Result<bool> {
         let device = self.devices[index].get_id();
         // A store whose report was waived may hold the only copy at any later time.
-        let is_combined = self.may_hold_only_copy(cloud)? || loss == DataLoss::Damage && !self.holds.waivers.is_empty();
-        if self.history.outcomes.removed_devices.contains(&device) || is_combined && !self.may_combine(loss) {
+        let may_be_waived = loss == DataLoss::Damage && !self.holds.waivers.is_empty();
+        let is_combined = self.may_hold_only_copy(cloud)?;
+        if self.history.outcomes.removed_devices.contains(&device)
+            || may_be_waived
+            || is_combined && !self.may_combine(loss)
+        {
             return Ok(false);
         }
-        if is_combined {
+        if is_combined && loss == DataLoss::Damage {
+            self.history.count_event("device.damage_during_hold");
+        } else if is_combined {
             self.history.count_event("device.restore_during_hold");
             self.waive_reports(cloud, Some(device))?;
         }
         self.holds.loss_times_ms.insert((device, loss), cloud.now_ms);
         Ok(true)
+    }
+
+    /// Damage waives a store's report only if its repair reports a loss.
+    pub(super) fn record_repair_loss(&mut self, cloud: &mut Cloud, device: DeviceId) -> Result<()> {
+        self.holds.loss_times_ms.insert((device, DataLoss::Repair), cloud.now_ms);
+        self.waive_reports(cloud, Some(device))
     }
 
     /// Reports whether `device` may never report what it knew.
@@ -222,7 +236,12 @@ impl Household {
         self.history.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
         self.record_inactive_stores(cloud, start_ns)?;
         self.holds.is_first_hold = self.is_held(cloud)?;
-        let losses = self.holds.loss_times_ms.clone().into_iter().filter(|(_, time_ms)| *time_ms > archive_ms);
+        let losses = self
+            .holds
+            .loss_times_ms
+            .clone()
+            .into_iter()
+            .filter(|((_, loss), time_ms)| *loss != DataLoss::Damage && *time_ms > archive_ms);
         for ((device, _), _) in losses {
             self.history.count_event("cloud.restore_after_device_restore");
             self.waive_reports(cloud, Some(device))?;

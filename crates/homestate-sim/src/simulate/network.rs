@@ -153,6 +153,8 @@ impl Endpoint {
         step.messages.iter().try_for_each(|message| outgoing.send_message(message, context))?;
         for event in step.events {
             match event {
+                // `Device::sync` fails if the repair still waits.
+                Event::SyncCompleted if device.store.is_repairing() => self.exchange.request_sync(),
                 Event::SyncCompleted => self.record_sync(device, peer, context.history),
                 Event::Rewound { .. } => context.history.count_event("sync.rewound"),
                 Event::Response { id, result } => drop(self.responses.insert(id, result)),
@@ -171,6 +173,11 @@ impl Endpoint {
             }
             Some(error) if involves_removed_device && is_removal(&error) => {
                 context.history.count_event("sync.removed_device_refused");
+                Ok(false)
+            }
+            // A repair that finds the cloud restored starts its sessions again.
+            Some(homestate::Error::Damaged(_)) if context.generation > 0 && device.store.is_repairing() => {
+                context.history.count_event("sync.repair_reupload");
                 Ok(false)
             }
             Some(homestate::Error::Closed(CloseReason::Overloaded { .. })) => {

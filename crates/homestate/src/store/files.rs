@@ -30,7 +30,7 @@ pub(super) const WAL_FILE: &str = "store.sqlite-wal";
 const TEMPORARY_FILE: &str = "store.tmp";
 const REPLACEMENT_FILE: &str = "store.next";
 pub(super) const BULK_CACHE_KIB: u32 = 2048;
-const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
+pub(super) const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 const USER_VERSION_OFFSET: usize = 60;
 
 /// A locked directory.

@@ -71,6 +71,10 @@ impl ActorTable {
         Ok(statement.query_row([actor.0 as i64], decode_actor).optional()?)
     }
 
+    pub fn get_recent_entries(&self) -> &[ActorEntry] {
+        &self.recent_entries
+    }
+
     /// Iterates over the highest sequences of the actors that changed last.
     pub fn iter_recent_versions(&self) -> impl Iterator<Item = Version> + '_ {
         self.recent_entries.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence })

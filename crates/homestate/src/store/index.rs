@@ -302,15 +302,14 @@ fn decode_key(key: &[u8]) -> Result<&str> {
     std::str::from_utf8(key).map_err(Error::from_corruption)
 }
 
-/// Returns the pending writes that the entries of one block list, with their keys.
-pub(super) fn list_pending_keys(block: &[u8]) -> Vec<(Version, String)> {
-    let (mut cursor, mut keys) = (super::blocks::BlockCursor::default(), Vec::new());
+/// Returns the keys and rows of one block. A removed key has an empty row.
+pub(super) fn list_block_rows(block: &[u8]) -> Vec<(String, IndexRow)> {
+    let (mut cursor, mut rows) = (super::blocks::BlockCursor::default(), Vec::new());
     while cursor.advance(block).unwrap_or(false) {
         let (_, row) = decode_row(cursor.get_value(block)).unwrap_or_default();
-        let pending = row.entries.iter().filter(|entry| entry.get_position().is_none());
-        keys.extend(pending.map(|entry| (entry.version, String::from_utf8_lossy(&cursor.key).into_owned())));
+        rows.push((String::from_utf8_lossy(&cursor.key).into_owned(), row));
     }
-    keys
+    rows
 }
 
 pub(super) fn read_row(connection: &Connection, key: &str) -> Result<IndexRow> {

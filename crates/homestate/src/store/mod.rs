@@ -41,6 +41,7 @@ mod read_tests;
 mod reading;
 mod records;
 mod replica;
+mod revocations;
 mod rewind;
 mod spill;
 mod state;
@@ -212,6 +213,7 @@ impl Store {
             files,
         };
         if !store.is_repairing() {
+            store.initialize_revocations();
             crate::action::handle_open(&store);
         }
         if let Some(files) = &store.files {

@@ -5,14 +5,15 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use homestate_core::{
     Cursor, Position, Version,
     knowledge::VersionVector,
-    log::LogSource,
+    log::{ActorEntry, LogSource},
     wire::{ReuploadActor, encode_positions},
 };
 use roaring::RoaringTreemap;
+use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 
 use super::{
-    StoreTransaction, history,
+    StoreTransaction, documents, history,
     index::{self, IndexEntry, KeyRange, Location, RowFilter},
     pending,
     records::{self, RecordBuilder},
@@ -59,7 +60,7 @@ impl StoreTransaction<'_> {
         prefix.flush(self.connection)?;
         unterminated_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
 
-        let mut lost_positions = self.read_lost_positions()?;
+        let mut lost_positions = read_lost_positions(self.connection)?;
         for mut entry in self.state.actors.read_entries(self.connection, fork)? {
             if let Some(first_sequence) = first_sequences.get(&entry.actor) {
                 let last_version = Version { actor: entry.actor, sequence: entry.sequence };
@@ -115,7 +116,7 @@ impl StoreTransaction<'_> {
     /// Returns every actor seen, with the sequences of its live writes.
     pub(super) fn list_reupload_actors(&mut self) -> Result<Vec<ReuploadActor>> {
         self.flush_index()?;
-        let (mut actors, mut positioned) = (BTreeMap::new(), self.read_lost_positions()?);
+        let (mut actors, mut positioned) = (BTreeMap::new(), read_lost_positions(self.connection)?);
         for entry in self.state.actors.read_entries(self.connection, 0)? {
             positioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
             actors.insert(entry.actor, (entry.device, entry.sequence, RoaringTreemap::new()));
@@ -141,8 +142,25 @@ impl StoreTransaction<'_> {
         Ok(actors.into_iter().map(build_actor).collect())
     }
 
-    /// Returns the highest sequence that had a position, of each actor whose entry a rewind has lowered.
-    fn read_lost_positions(&self) -> Result<VersionVector> {
-        Ok(self.read_document(LOST_POSITIONS_DOCUMENT)?.unwrap_or_default())
+    /// Records in a rewound store that the writes through `entries` had positions. Those that are not pending are superseded.
+    pub(super) fn add_rewound_actors(&mut self, entries: impl Iterator<Item = ActorEntry>) -> Result<()> {
+        let mut lost_positions = read_lost_positions(self.connection)?;
+        for entry in entries {
+            let last_version = Version { actor: entry.actor, sequence: entry.sequence };
+            if self.state.unpositioned.get_sequence(entry.actor) > 0 {
+                self.state.unpositioned.insert(last_version);
+                lost_positions.insert(last_version);
+            } else if self.state.actors.read_sequence(self.connection, entry.actor)? < entry.sequence {
+                self.state.actors.replace_entry(self.connection, &entry)?;
+            }
+        }
+        self.write_document(LOST_POSITIONS_DOCUMENT, &lost_positions)?;
+        self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
+        self.reapply_pending_writes()
     }
+}
+
+/// Returns the highest sequence that had a position, of each actor whose entry a rewind has lowered.
+pub(super) fn read_lost_positions(connection: &Connection) -> Result<VersionVector> {
+    Ok(documents::read_document(connection, LOST_POSITIONS_DOCUMENT)?.unwrap_or_default())
 }

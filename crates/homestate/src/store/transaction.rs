@@ -1,6 +1,6 @@
 //! One SQLite transaction on the store, as the core's [`ItemView`] and [`Transaction`].
 
-use std::{cell::Cell, ops::ControlFlow, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use homestate_core::{
     self as core, ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
@@ -22,6 +22,7 @@ use super::{
     journal, pending,
     read_ahead::ReadAhead,
     records,
+    revocations::Revocations,
     state::State,
 };
 use crate::Result;
@@ -47,6 +48,9 @@ pub struct StoreTransaction<'a> {
     pub(super) caller: Option<Arc<Caller>>,
     /// The uncommitted writes of each caller.
     pub(super) caller_writes: Vec<(Arc<Caller>, VersionRange)>,
+    pub(super) may_change_revocations: bool,
+    /// The other devices' actors whose first pending write this transaction has added.
+    pub(super) relayed_actors: BTreeMap<ActorId, core::DeviceId>,
     /// A mutation failed halfway, so the transaction must not commit.
     failure: Option<core::Error>,
 }
@@ -72,6 +76,8 @@ impl<'a> StoreTransaction<'a> {
             is_in_session: false,
             caller: None,
             caller_writes: Vec::new(),
+            may_change_revocations: false,
+            relayed_actors: BTreeMap::new(),
             failure: None,
         }
     }
@@ -152,6 +158,7 @@ impl<'a> StoreTransaction<'a> {
         placement: Placement,
     ) -> Result<()> {
         self.item_cache.invalidate_key(header.key);
+        self.may_change_revocations |= Revocations::depends_on_key(header.key);
         self.updates.push(header, value_bytes, placement);
         if self.updates.is_full() { self.flush_index() } else { Ok(()) }
     }
@@ -164,6 +171,12 @@ impl<'a> StoreTransaction<'a> {
         // A rewind makes writes pending without `add_pending_write`.
         if !self.contains_cursor(initial_state.head)? {
             self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
+        }
+        self.store_relayed_actors()?;
+        // The end of a catch-up reveals what earlier transactions have staged.
+        self.may_change_revocations |= initial_state.staged.is_some() && self.state.head != initial_state.head;
+        if self.may_change_revocations {
+            self.update_revocations()?;
         }
         if self.state == *initial_state && self.connection.total_changes() == initial_change_count {
             return Ok(());
@@ -184,7 +197,18 @@ impl<'a> StoreTransaction<'a> {
     }
 
     pub(super) fn add_pending_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<i64> {
-        let id = pending::insert_write(self.connection, None, header, value)?;
+        self.insert_pending_write(None, header, value)
+    }
+
+    /// Adds the write after all others, or with the row id `id` if that is given.
+    pub(super) fn insert_pending_write(
+        &mut self,
+        id: Option<i64>,
+        header: &WriteHeader<'_>,
+        value: &[u8],
+    ) -> Result<i64> {
+        let id = pending::insert_write(self.connection, id, header, value)?;
+        self.record_arrival(header);
         self.state.unpositioned.insert(header.version);
         self.state.journal.add_version(self.connection, &self.state.unpositioned, header.version)?;
         self.update_index(header, value.len(), Placement::Pending { read_position: header.read_position })?;

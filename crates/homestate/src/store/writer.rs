@@ -113,6 +113,9 @@ impl Writer {
                     None => commit()?,
                 }
                 transaction.publish_caller_writes();
+                if let Some(files) = store.files.as_ref().filter(|_| transaction.may_change_revocations) {
+                    files.update_spare(connection);
+                }
             }
             (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
             Ok((value, has_changed))

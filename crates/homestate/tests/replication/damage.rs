@@ -1,6 +1,8 @@
 //! Damage to a store's files ends in the right answer or in an error that names it, and a sync repairs it.
 
 mod commits;
+mod dependencies;
+mod restored_cloud;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -322,22 +324,33 @@ fn a_damaged_write_comes_back_from_a_peer_and_a_relayed_one_from_its_author() {
 
 #[test]
 fn a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal() {
-    let mut network = Network::new(3);
-    network.sync_all();
-    let lost_version = network.stores[PHONE].put("limit", "max=1000").unwrap();
-    let following_version = network.stores[PHONE].put("seat", "aisle").unwrap();
-    network.try_sync(PHONE, Some(LAPTOP)).unwrap();
-    network.stores[LAPTOP].put("limit", "max=2000").unwrap();
-    damage_text(&mut network, LAPTOP, "max=1000");
-    network.sync_cloud(LAPTOP);
-    let lost = network.stores[LAPTOP].get_losses().unwrap().writes;
-    assert_eq!(lost.iter().map(|write| write.version).collect::<Vec<_>>(), [lost_version, following_version]);
-    network.try_sync(PHONE, Some(LAPTOP)).unwrap();
-    network.sync_all();
-    for store in &network.stores {
-        let mut values = read_values(store, "limit");
-        values.sort();
-        assert_eq!([values, read_values(store, "seat")], [vec!["max=1000", "max=2000"], vec!["aisle"]]);
+    // The write waits for the lost one's author. If that has lost it too, only the hub delivers it, and late.
+    for (is_lost_by_author, expected) in [(false, vec!["max=2000"]), (true, vec!["max=1000", "max=2000"])] {
+        let mut network = Network::new(3);
+        network.sync_all();
+        let phone_backup = network.copy_store(PHONE);
+        let versions = [("limit", "max=1000"), ("seat", "aisle")]
+            .map(|(key, value)| network.stores[PHONE].put(key, value).unwrap());
+        [LAPTOP, HUB].into_iter().for_each(|peer| network.try_sync(PHONE, Some(peer)).unwrap());
+        let token = network.stores[LAPTOP].get("limit").unwrap().token;
+        network.stores[LAPTOP].save_write(Write::put("limit", "max=2000").with_replaces(token)).unwrap();
+        damage_text(&mut network, LAPTOP, "max=1000");
+        if is_lost_by_author {
+            network.replace_store(PHONE, phone_backup);
+            network.stores[PHONE].put("note", "after the restore").unwrap();
+            network.sync_cloud(PHONE);
+        }
+        network.sync_cloud(LAPTOP);
+        assert_eq!(network.stores[LAPTOP].is_repairing(), !is_lost_by_author);
+        let lost = network.stores[LAPTOP].verify().unwrap().lost.writes;
+        assert_eq!(lost.iter().map(|write| write.version).collect::<Vec<_>>(), versions);
+        network.try_sync(HUB, Some(LAPTOP)).unwrap();
+        network.sync_all();
+        for store in &network.stores {
+            let mut values = read_values(store, "limit");
+            values.sort();
+            assert_eq!([values, read_values(store, "seat")], [expected.clone(), vec!["aisle"]]);
+        }
     }
 }
 
@@ -390,6 +403,7 @@ fn store_that_is_damaged_during_its_upload_to_a_restored_cloud_syncs_again() {
     }
     network.disconnect(connection);
     damage_text(&mut network, LAPTOP, "max=1000");
+    sync_with_retry(&mut network);
     network.sync_all();
     let lost = network.stores[LAPTOP].get_losses().unwrap().writes;
     for key in ["a", "b", "c"] {

@@ -1,6 +1,8 @@
-//! Reads the rows of one B-tree page, without the pages above it.
+//! Reads the rows of B-tree pages without SQLite, and so also below a damaged page.
 //!
 //! The format is in sections 1.6 and 2.1 of <https://www.sqlite.org/fileformat2.html>.
+
+use std::collections::BTreeSet;
 
 use rusqlite::types::ValueRef;
 
@@ -8,9 +10,12 @@ use super::{
     image::PageSource,
     page::{Condition, INDEX_LEAF, Page, TABLE_LEAF, read_u16, read_u32},
 };
-use crate::Result;
+use crate::{Result, store::files::SQLITE_MAGIC};
 
 const INDEX_INTERIOR: u8 = 0x02;
+const TABLE_INTERIOR: u8 = 0x05;
+/// The header of the file precedes that of its first page.
+const FILE_HEADER_BYTES: usize = 100;
 /// No table of the store has more.
 const MAX_COLUMNS: usize = 16;
 /// Above any row of the store.
@@ -25,6 +30,48 @@ pub(super) struct Row<'a> {
     pub is_checked: bool,
 }
 
+/// Calls `visit` with the rows of every page.
+pub(super) fn scan_rows(source: &dyn PageSource, mut visit: impl FnMut(Row<'_>) -> Result<()>) -> Result<()> {
+    source.visit_pages(&mut |page, condition| visit_rows(source, page, condition, &mut visit))
+}
+
+/// Calls `visit` in any order with the rows of the table at page `root`. Returns `false` at the first damaged page.
+pub(super) fn walk_table(
+    source: &dyn PageSource,
+    root: u32,
+    mut visit: impl FnMut(Row<'_>) -> Result<()>,
+) -> Result<bool> {
+    let (mut page_numbers, mut visited) = (vec![root], BTreeSet::from([0]));
+    while let Some(page_number) = page_numbers.pop() {
+        if !visited.insert(page_number) {
+            return Ok(false);
+        }
+        let (page, condition) = source.read_page(page_number)?;
+        let header = skip_file_header(&page);
+        let is_interior = header[0] == TABLE_INTERIOR;
+        if condition == Condition::Damaged || !(is_interior || header[0] == TABLE_LEAF) {
+            return Ok(false);
+        }
+        page_numbers.extend(is_interior.then(|| read_u32(header, 8)));
+        for pointer in header[if is_interior { 12 } else { 8 }..].as_chunks::<2>().0.iter().take(read_u16(header, 3)) {
+            let cell = page.get(read_u16(pointer, 0)..source.get_usable_bytes()).unwrap_or_default();
+            if is_interior {
+                page_numbers.push(cell.first_chunk().map_or(0, |bytes| u32::from_be_bytes(*bytes)));
+                continue;
+            }
+            let mut is_intact = false;
+            visit_cell(source, cell, true, true, &mut |row| {
+                is_intact = row.is_checked;
+                if is_intact { visit(row) } else { Ok(()) }
+            })?;
+            if !is_intact {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
 /// Calls `visit` with each row of `page`. In a damaged page, that is whatever parses at any offset.
 pub(super) fn visit_rows(
     source: &dyn PageSource,
@@ -36,17 +83,22 @@ pub(super) fn visit_rows(
     if condition == Condition::Damaged {
         return (0..cells.len()).try_for_each(|offset| visit_cell(source, &cells[offset..], true, false, &mut visit));
     }
-    let (header_bytes, child_pointer_bytes) = match page[0] {
+    let header = skip_file_header(cells);
+    let (header_bytes, child_pointer_bytes) = match header[0] {
         TABLE_LEAF | INDEX_LEAF => (8, 0),
         // A pointer map page may start with the same byte, but has no cells that parse.
         INDEX_INTERIOR => (12, 4),
         _ => return Ok(()),
     };
-    for pointer in cells[header_bytes..].as_chunks::<2>().0.iter().take(read_u16(page, 3)) {
+    for pointer in header[header_bytes..].as_chunks::<2>().0.iter().take(read_u16(header, 3)) {
         let cell = cells.get(read_u16(pointer, 0) + child_pointer_bytes..).unwrap_or_default();
-        visit_cell(source, cell, page[0] == TABLE_LEAF, true, &mut visit)?;
+        visit_cell(source, cell, header[0] == TABLE_LEAF, true, &mut visit)?;
     }
     Ok(())
+}
+
+fn skip_file_header(page: &[u8]) -> &[u8] {
+    if page.starts_with(SQLITE_MAGIC) { &page[FILE_HEADER_BYTES..] } else { page }
 }
 
 fn visit_cell(

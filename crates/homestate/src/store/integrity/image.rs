@@ -24,6 +24,12 @@ pub(super) trait PageSource {
 
     /// Returns the newest version of a page, whatever its condition.
     fn read_page(&self, page_number: u32) -> io::Result<(Page, Condition)>;
+
+    /// Reports whether all intact pages belong to one commit.
+    fn is_current(&self) -> bool;
+
+    /// Calls `visit` with the committed pages, the oldest writes first.
+    fn visit_pages(&self, visit: &mut dyn FnMut(&Page, Condition) -> Result<()>) -> Result<()>;
 }
 
 pub(super) struct Image<'a> {
@@ -119,12 +125,19 @@ impl<'a> Image<'a> {
         if self.is_wal_damaged { invalid_count.max(1) } else { 0 }
     }
 
-    /// Calls `visit` with the committed pages, the oldest writes first. For a damaged frame, that is
-    /// both the frame and the page's previous version.
-    pub fn visit_pages<E: From<io::Error>>(
-        &self,
-        mut visit: impl FnMut(&Page, Condition) -> Result<(), E>,
-    ) -> Result<(), E> {
+    fn read_frame(&self, frame: &Frame) -> io::Result<(Page, Condition)> {
+        let condition = if frame.is_valid { Condition::Intact } else { Condition::Damaged };
+        Ok((read_page_at(self.wal.file.as_ref(), frame.offset)?, condition))
+    }
+}
+
+impl PageSource for Image<'_> {
+    fn is_current(&self) -> bool {
+        !self.is_wal_damaged
+    }
+
+    /// For a damaged frame, it visits both the frame and the page's previous version.
+    fn visit_pages(&self, visit: &mut dyn FnMut(&Page, Condition) -> Result<()>) -> Result<()> {
         for page_number in self.iter_page_numbers().filter(|number| !self.frame_indexes.contains_key(number)) {
             let (page, condition) = self.read_page(page_number)?;
             visit(&page, condition)?;
@@ -139,13 +152,6 @@ impl<'a> Image<'a> {
         Ok(())
     }
 
-    fn read_frame(&self, frame: &Frame) -> io::Result<(Page, Condition)> {
-        let condition = if frame.is_valid { Condition::Intact } else { Condition::Damaged };
-        Ok((read_page_at(self.wal.file.as_ref(), frame.offset)?, condition))
-    }
-}
-
-impl PageSource for Image<'_> {
     fn get_usable_bytes(&self) -> usize {
         USABLE_BYTES
     }

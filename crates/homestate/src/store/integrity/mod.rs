@@ -6,12 +6,16 @@
 //! | More of a page | the same | a rebuild |
 //! | A damaged, truncated or missing WAL or database | the [`witness`] and [`recovery`], at open | a rebuild |
 //!
-//! A rebuild [`salvage`]s what has no other copy, the documents and the pending writes, into a new
-//! database with an empty log. That store shows nothing until a sync has fetched the log again and
-//! [`replay`] has put the pending writes back.
+//! A rebuild [`salvage`]s the documents, the pending writes and the [`former_log`] into a new database
+//! with an empty log. That store shows nothing until a sync has fetched the log again, a restored
+//! cloud has its [`lost_log`] back, and [`replay`] has put the pending writes back.
 
+mod arrivals;
 mod cells;
+mod completion;
+mod former_log;
 mod image;
+mod lost_log;
 mod monitor;
 pub(super) mod page;
 mod recovery;

@@ -3,16 +3,16 @@
 use std::{os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
 
 use homestate_core::{
+    Knowledge,
     damage::{Losses, Repair, Verification},
-    view::ItemView,
 };
 use rusqlite::Connection;
 
 use super::{
+    completion::{self, LOSSES_DOCUMENT, RepairProgress},
     image::{Image, PageSource, get_page_offset},
     page::{self, Condition},
-    replay,
-    salvage::{self, Salvage},
+    salvage::{self, Scope},
 };
 use crate::{
     Error, Options, Result, Store, StoreTransaction,
@@ -22,9 +22,6 @@ use crate::{
         writer::Writer,
     },
 };
-
-const LOSSES_DOCUMENT: &str = "repair/losses";
-const MARKER_DOCUMENT: &str = "repair/marker";
 
 /// The result of reading every page.
 #[derive(Default)]
@@ -77,7 +74,7 @@ impl Store {
             files.monitor.set_damaged(verification.repair.is_some());
             if damaged_count > 0 {
                 let target = Connection::open_in_memory()?;
-                salvage::salvage_image(&image, &files.directory, files.monitor.get_witness(), &target)?;
+                salvage::salvage_image(&image, &files.directory, files.monitor.get_witness(), Scope::Report, &target)?;
                 return Ok(Verification {
                     repair: Some(Repair::Download),
                     lost: self.predict_losses(&target)?,
@@ -95,13 +92,12 @@ impl Store {
     }
 
     fn predict_losses(&self, salvaged: &Connection) -> Result<Losses> {
-        let salvage = documents::read_document(salvaged, salvage::DOCUMENT_NAME)?.unwrap_or_default();
-        replay::predict_losses(salvaged, self.get_principal().device, salvage)
+        completion::predict_losses(salvaged, self.get_principal().device)
     }
 
     /// Returns what the last repair could not bring back.
     pub fn get_losses(&self) -> Result<Losses> {
-        self.read(|transaction| Ok(transaction.read_document(LOSSES_DOCUMENT)?.unwrap_or_default()))
+        self.read(|transaction| transaction.read_losses())
     }
 
     /// Reports whether the store was rebuilt, and shows nothing until a sync has fetched its log again.
@@ -159,24 +155,45 @@ impl Store {
         Ok(true)
     }
 
-    /// Puts the salvaged writes back, once a session is synchronized. A peer, unlike the cloud, may
-    /// lack a part of the log. Returns whether the repair has ended.
-    pub(crate) fn finish_repair(&self, is_cloud_session: bool) -> Result<bool> {
-        let losses = self.write_without_maintenance(|transaction| {
-            let Some(mut salvage) = transaction.read_document::<Salvage>(salvage::DOCUMENT_NAME)? else {
-                return Ok(None);
-            };
-            let has_former_log = transaction.has_former_log(&salvage)?;
-            // A cloud that was restored meanwhile lacks writes of which this store may have had the last copy.
-            salvage.is_incomplete |= !has_former_log;
-            (is_cloud_session || has_former_log).then(|| transaction.restore_writes(salvage)).transpose()
+    pub(crate) fn has_found_damage(&self) -> bool {
+        self.files.as_ref().is_some_and(|files| files.monitor.is_damaged())
+    }
+
+    /// Puts back the salvaged writes that can be, once a session is synchronized. `attempted_knowledge` is the store's at
+    /// the session's last call. Returns whether the store has new writes or its repair has ended.
+    pub(crate) fn finish_repair(
+        &self,
+        is_cloud_session: bool,
+        attempted_knowledge: &mut Option<Knowledge>,
+    ) -> Result<bool> {
+        let (progress, has_new_writes) = self.write_without_maintenance(|transaction| {
+            let knowledge = transaction.state.get_knowledge();
+            if attempted_knowledge.as_ref() == Some(&knowledge) {
+                return Ok((RepairProgress::Waiting, false));
+            }
+            transaction.is_in_session = true;
+            let progress = transaction.advance_repair(is_cloud_session)?;
+            if let RepairProgress::Reuploading = progress {
+                // It ends the other sessions.
+                self.rebuild_count.fetch_add(1, SeqCst);
+            }
+            Ok((progress, *attempted_knowledge.insert(transaction.state.get_knowledge()) != knowledge))
         })?;
-        let Some(losses) = losses else { return Ok(false) };
-        self.is_repairing.store(false, SeqCst);
-        if !losses.is_empty() {
-            tracing::error!("the store was damaged, and its repair lost {losses}");
+        match progress {
+            RepairProgress::Idle => *attempted_knowledge = None,
+            RepairProgress::Waiting => {}
+            RepairProgress::Reuploading => {
+                return Err(Error::from_corruption("it has yet to upload the writes that the restored cloud lacks"));
+            }
+            RepairProgress::Finished(losses) => {
+                self.is_repairing.store(false, SeqCst);
+                if !losses.is_empty() {
+                    tracing::error!("the store was damaged, and its repair lost {losses}");
+                }
+                return Ok(true);
+            }
         }
-        Ok(true)
+        Ok(has_new_writes)
     }
 }
 
@@ -188,39 +205,5 @@ impl StoreTransaction<'_> {
             true => Ok(()),
             false => Err(Error::Damaged("it was rebuilt during this session".to_owned())),
         }
-    }
-
-    /// Fails while a repair has yet to bring back what the store showed.
-    pub(crate) fn check_complete(&self) -> Result<()> {
-        match self.state.is_repairing && !self.is_in_session {
-            true => Err(Error::from_corruption("it shows nothing until it has downloaded the household again")),
-            false => Ok(()),
-        }
-    }
-
-    /// Returns `true` once after each repair that salvaged the store.
-    pub(crate) fn take_salvage_marker(&self) -> Result<bool> {
-        let is_marked = self.read_document::<()>(MARKER_DOCUMENT)?.is_some();
-        if is_marked { self.delete_document(MARKER_DOCUMENT).map(|()| true) } else { Ok(false) }
-    }
-
-    /// Reports whether the session has delivered everything that the damaged store had from the cloud.
-    fn has_former_log(&mut self, salvage: &Salvage) -> Result<bool> {
-        for version in salvage.confirmed.iter() {
-            if self.get_highest_sequence(version.actor)? < version.sequence {
-                return Ok(false);
-            }
-        }
-        Ok(salvage.head.is_some_and(|head| head <= self.state.head.position))
-    }
-
-    fn restore_writes(&mut self, salvage: Salvage) -> Result<Losses> {
-        self.state.is_repairing = false;
-        let losses = self.replay_writes(salvage)?;
-        database::run_statement(self.connection, "DELETE FROM salvaged")?;
-        self.delete_document(salvage::DOCUMENT_NAME)?;
-        self.write_document(LOSSES_DOCUMENT, &losses)?;
-        self.write_document(MARKER_DOCUMENT, &())?;
-        Ok(losses)
     }
 }

@@ -3,6 +3,7 @@
 //! A write keeps its version only if the store holds its predecessors: the earlier writes of its actor, and those that
 //! it supersedes. After a gap in the sequences every replica would drop an intact copy of the lost write as a duplicate.
 //! A superseded write that arrived late would be live on the replicas that lacked it, and dead on the others.
+//! A write that follows a lost one may also have to [wait](super::arrivals).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,116 +18,230 @@ use homestate_core::{
 };
 use rusqlite::Connection;
 
-use super::salvage::Salvage;
+use super::{
+    arrivals::{Arrivals, Gap},
+    salvage::Salvage,
+};
 use crate::{
     Result, StoreTransaction,
     store::pending::{self, PendingRow},
 };
 
-/// An intact write that the store lacks.
-struct SalvagedWrite<'a> {
-    header: WriteHeader<'a>,
-    value: &'a [u8],
+/// What happens to an intact transaction that the store lacks.
+#[derive(Clone, Copy, PartialEq)]
+enum Disposition {
+    /// No lost write precedes it.
+    Independent,
+    KeepsVersions,
+    TakesNewVersions,
+    Deferred,
 }
 
-impl StoreTransaction<'_> {
-    /// This device's writes that lack a predecessor get new versions. Another device's are left to their author.
-    pub(super) fn replay_writes(&mut self, salvage: Salvage) -> Result<Losses> {
-        let (connection, device) = (self.connection, self.store.get_principal().device);
-        let mut actors: BTreeSet<_> = salvage.pending.iter().map(|version| version.actor).collect();
-        pending::scan_salvaged(connection, |row| {
-            actors.extend(row.decode_header()?.supersedes.iter().chain([&row.version]).map(|version| version.actor));
+pub(super) struct Replay {
+    /// By the row id of a transaction's first write.
+    dispositions: BTreeMap<i64, Disposition>,
+    /// The devices for which a write of this device waits.
+    pub awaited_devices: BTreeSet<DeviceId>,
+    /// The pending writes that are neither put back nor held.
+    pub losses: Losses,
+}
+
+impl Replay {
+    /// `held` covers the store's writes. `is_drained` selects the devices that deliver no lost write.
+    ///
+    /// The writes of `device` that lack a predecessor get new versions. Another device's are left to their author.
+    pub fn plan(
+        connection: &Connection,
+        device: DeviceId,
+        salvage: &Salvage,
+        arrivals: &Arrivals,
+        mut held: VersionVector,
+        is_drained: impl Fn(DeviceId) -> bool,
+    ) -> Result<Self> {
+        let (mut pending, mut keys) = (salvage.pending.clone(), salvage.keys.clone());
+        let mut gaps = list_gaps(connection, arrivals, &held, &mut pending)?;
+        let records = salvage.lost_documents.iter().cloned().collect();
+        let mut losses = Losses { records, is_incomplete: salvage.is_incomplete, ..Losses::default() };
+        // The writes that are held, put back or reported.
+        let mut seen = held.clone();
+        let mut add_losses =
+            |seen: &VersionVector, keys: &BTreeMap<Version, String>, Version { actor, sequence: end }| {
+                for version in (seen.get_sequence(actor) + 1..end).map(|sequence| Version { actor, sequence }) {
+                    losses.add_write(version, keys.get(&version).map(String::as_str));
+                }
+            };
+        let (mut dispositions, mut awaited_devices) = (BTreeMap::new(), BTreeSet::new());
+        // The devices that can deliver a write which is missing so far.
+        let (mut holders, mut follows_gap) = (BTreeSet::new(), false);
+        scan_transactions(connection, |rows, is_intact| {
+            let headers = rows.iter().filter(|row| !held.contains(row.version)).map(PendingRow::decode_header);
+            let headers = headers.collect::<Result<Vec<_>>>()?;
+            keys.extend(headers.iter().map(|header| (header.version, header.key.to_owned())));
+            if !is_intact || headers.is_empty() {
+                return Ok(());
+            }
+            while let Some(gap) = gaps.pop_if(|gap| gap.row_id < rows[0].id) {
+                follows_gap = true;
+                holders.extend(gap.author.filter(|author| !is_drained(*author)));
+            }
+            let authors = BTreeSet::from_iter(headers.iter().map(|header| header.device));
+            // Its author has whatever it depends on.
+            holders.extend(authors.iter().filter(|author| follows_gap && !is_drained(**author)));
+            let disposition = if !holders.is_empty() {
+                awaited_devices.extend(holders.iter().filter(|_| authors.contains(&device)));
+                Disposition::Deferred
+            } else if has_predecessors(&headers, &held) {
+                held.extend(headers.iter().map(|header| header.version));
+                if follows_gap { Disposition::KeepsVersions } else { Disposition::Independent }
+            } else if authors == BTreeSet::from([device]) {
+                follows_gap = true;
+                Disposition::TakesNewVersions
+            } else {
+                follows_gap = true;
+                holders.extend(authors.iter().filter(|author| !is_drained(**author)));
+                return Ok(());
+            };
+            dispositions.insert(rows[0].id, disposition);
+            for header in headers.iter().filter(|_| disposition != Disposition::Deferred) {
+                add_losses(&seen, &keys, header.version);
+                seen.insert(header.version);
+                keys.remove(&header.version);
+            }
             Ok(())
         })?;
-        let mut held = VersionVector::default();
-        for actor in actors {
-            held.insert(Version { actor, sequence: self.get_highest_sequence(actor)? });
-        }
-        let mut new_versions = BTreeMap::new();
-        visit_intact_transactions(connection, device, salvage, held, |writes, held| {
-            for SalvagedWrite { header, value } in writes {
-                if held.contains(header.version) {
-                    self.add_pending_write(header, value)?;
-                } else if header.operation != Operation::Retire {
-                    let find_version =
-                        |old: &Version| new_versions.get(old).copied().or(held.contains(*old).then_some(*old));
-                    let supersedes = header.supersedes.iter().filter_map(find_version).collect();
-                    let write = PreparedWrite {
-                        key: header.key.to_owned(),
-                        value: (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(value)),
-                        basis: Basis { supersedes, read_position: header.read_position },
-                    };
-                    new_versions.insert(header.version, self.add_local_write(&write)?);
-                }
-            }
-            self.end_local_transaction()
-        })
+        pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
+        Ok(Self { dispositions, awaited_devices, losses })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.dispositions.is_empty()
     }
 }
 
-/// Returns what the repair of `device` loses if no other replica has it.
-pub(super) fn predict_losses(connection: &Connection, device: DeviceId, salvage: Salvage) -> Result<Losses> {
-    let confirmed = salvage.confirmed.clone();
-    visit_intact_transactions(connection, device, salvage, confirmed, |_, _| Ok(()))
+impl StoreTransaction<'_> {
+    pub(super) fn plan_replay(&mut self, salvage: &Salvage, arrivals: &Arrivals) -> Result<Replay> {
+        let (connection, device) = (self.connection, self.store.get_principal().device);
+        let mut versions = salvage.pending.clone();
+        pending::scan_salvaged(connection, |row| {
+            versions.extend(row.decode_header()?.supersedes.into_iter().chain([row.version]));
+            Ok(())
+        })?;
+        let (held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
+        Replay::plan(connection, device, salvage, arrivals, held, |author| drained.contains(&author))
+    }
+
+    /// Puts back the writes that wait for nothing, and keeps every salvaged row.
+    pub(super) fn replay_independent_writes(&mut self, replay: &Replay) -> Result<()> {
+        scan_transactions(self.connection, |rows, _| match replay.dispositions.get(&rows[0].id) {
+            Some(Disposition::Independent) => self.add_salvaged_writes(rows),
+            _ => Ok(()),
+        })
+    }
+
+    /// Puts the writes back, and keeps only the salvaged rows of deferred ones. Returns whether there are none.
+    pub(super) fn replay_writes(&mut self, replay: &Replay) -> Result<bool> {
+        let (connection, mut new_versions) = (self.connection, BTreeMap::new());
+        scan_transactions(connection, |rows, _| {
+            match replay.dispositions.get(&rows[0].id) {
+                Some(Disposition::Independent | Disposition::KeepsVersions) => self.add_salvaged_writes(rows)?,
+                Some(Disposition::TakesNewVersions) => self.rewrite_salvaged_writes(rows, &mut new_versions)?,
+                Some(Disposition::Deferred) => return Ok(()),
+                None => {}
+            }
+            rows.iter().try_for_each(|row| row.delete_salvaged(connection))
+        })?;
+        Ok(replay.dispositions.values().all(|disposition| *disposition != Disposition::Deferred))
+    }
+
+    fn has_write(&mut self, version: Version) -> Result<bool> {
+        Ok(version.sequence <= self.get_highest_sequence(version.actor)?)
+    }
+
+    fn add_salvaged_writes(&mut self, rows: &[PendingRow<'_>]) -> Result<()> {
+        let mut last_id = None;
+        for row in rows {
+            if !self.has_write(row.version)? {
+                last_id = Some(self.add_pending_write(&row.decode_header()?, &row.value)?);
+            }
+        }
+        last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
+    }
+
+    /// `new_versions` maps the versions of the writes that were rewritten so far.
+    fn rewrite_salvaged_writes(
+        &mut self,
+        rows: &[PendingRow<'_>],
+        new_versions: &mut BTreeMap<Version, Version>,
+    ) -> Result<()> {
+        for row in rows {
+            let header = row.decode_header()?;
+            if header.operation == Operation::Retire || self.has_write(row.version)? {
+                continue;
+            }
+            let mut basis = Basis { read_position: header.read_position, ..Basis::default() };
+            for old in header.supersedes {
+                basis.supersedes.extend(new_versions.get(&old).copied().or(self.has_write(old)?.then_some(old)));
+            }
+            let value = (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value));
+            let write = PreparedWrite { key: header.key.to_owned(), value, basis };
+            new_versions.insert(row.version, self.add_local_write(&write)?);
+        }
+        self.end_local_transaction()
+    }
 }
 
-/// Calls `visit` in arrival order with each transaction to put back, and with `held`, which then covers the
-/// transaction if it keeps its versions. Returns the pending writes that are neither visited nor in `held`.
-fn visit_intact_transactions(
+/// Calls `visit` in arrival order with the salvaged rows of each transaction, and whether those are all its rows.
+fn scan_transactions(
     connection: &Connection,
-    device: DeviceId,
-    salvage: Salvage,
-    mut held: VersionVector,
-    mut visit: impl FnMut(&[SalvagedWrite<'_>], &VersionVector) -> Result<()>,
-) -> Result<Losses> {
-    let Salvage { mut pending, mut keys, lost_documents, is_incomplete, .. } = salvage;
-    let mut losses = Losses { records: lost_documents.into_iter().collect(), is_incomplete, ..Losses::default() };
-    // The writes that are held, visited or reported.
-    let mut seen = held.clone();
-    let mut add_losses = |seen: &VersionVector, keys: &BTreeMap<Version, String>, Version { actor, sequence: end }| {
-        for version in (seen.get_sequence(actor) + 1..end).map(|sequence| Version { actor, sequence }) {
-            losses.add_write(version, keys.get(&version).map(String::as_str));
-        }
-    };
+    mut visit: impl FnMut(&[PendingRow<'_>], bool) -> Result<()>,
+) -> Result<()> {
     let mut rows: Vec<PendingRow<'_>> = Vec::new();
     pending::scan_salvaged(connection, |row| {
-        let follows = |last: &PendingRow<'_>| last.id + 1 == row.id && !row.starts_transaction;
-        if !rows.last().is_some_and(follows) {
-            rows.clear();
+        if rows.last().is_some_and(|last| last.id + 1 != row.id || row.starts_transaction) {
+            visit(&std::mem::take(&mut rows), false)?;
         }
-        // The key of a write whose transaction turns out to be broken is needed for the report.
-        keys.insert(row.version, row.decode_header()?.key.to_owned());
-        pending.insert(row.version);
         let ends_transaction = row.ends_transaction;
         rows.push(row);
-        if !ends_transaction || !rows[0].starts_transaction {
-            return Ok(());
-        }
-        let rows = std::mem::take(&mut rows);
-        let writes = (rows.iter().filter(|row| !held.contains(row.version)))
-            .map(|row| Ok(SalvagedWrite { header: row.decode_header()?, value: &row.value }))
-            .collect::<Result<Vec<_>>>()?;
-        let versions = || writes.iter().map(|write| write.header.version);
-        if has_predecessors(&writes, &held) {
-            held.extend(versions());
-        } else if writes.iter().any(|write| write.header.device != device) {
-            return Ok(());
-        }
-        for version in versions() {
-            add_losses(&seen, &keys, version);
-            seen.insert(version);
-            keys.remove(&version);
-        }
-        visit(&writes, &held)
+        let has_start = rows[0].starts_transaction;
+        if ends_transaction { visit(&std::mem::take(&mut rows), has_start) } else { Ok(()) }
     })?;
-    pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
-    Ok(losses)
+    if rows.is_empty() { Ok(()) } else { visit(&rows, false) }
+}
+
+/// Returns the first lost write of each actor that `held` does not cover, the last to arrive first. Adds the salvaged
+/// writes to `pending`.
+fn list_gaps(
+    connection: &Connection,
+    arrivals: &Arrivals,
+    held: &VersionVector,
+    pending: &mut VersionVector,
+) -> Result<Vec<Gap>> {
+    let (mut consecutive, mut previous_ids, mut intact_ids) = (held.clone(), BTreeMap::new(), Vec::new());
+    scan_transactions(connection, |rows, is_intact| {
+        pending.extend(rows.iter().map(|row| row.version));
+        intact_ids.extend(is_intact.then(|| rows[0].id..=rows[rows.len() - 1].id));
+        for row in rows.iter().filter(|_| is_intact) {
+            if row.version.sequence <= consecutive.get_sequence(row.version.actor) + 1 {
+                consecutive.insert(row.version);
+                previous_ids.insert(row.version.actor, row.id);
+            }
+        }
+        Ok(())
+    })?;
+    let build_gap = |Version { actor, .. }| {
+        let version = Version { actor, sequence: consecutive.get_sequence(actor) + 1 };
+        let row_id = arrivals.find_row_id(version, previous_ids.get(&actor).copied(), &intact_ids);
+        Gap { row_id, author: arrivals.devices.get(&actor).copied() }
+    };
+    let mut gaps = Vec::from_iter(pending.iter().filter(|last| !consecutive.contains(*last)).map(build_gap));
+    gaps.sort_by_key(|gap| std::cmp::Reverse(gap.row_id));
+    Ok(gaps)
 }
 
 /// After a cloud restore a transaction may have only its live writes, and so gaps and several actors.
-fn has_predecessors(writes: &[SalvagedWrite<'_>], held: &VersionVector) -> bool {
+fn has_predecessors(headers: &[WriteHeader<'_>], held: &VersionVector) -> bool {
     let mut added = VersionVector::default();
-    writes.iter().all(|SalvagedWrite { header, .. }| {
+    headers.iter().all(|header| {
         let (Version { actor, sequence }, is_held) =
             (header.version, |old: &Version| held.contains(*old) || added.contains(*old));
         let is_next = sequence == held.get_sequence(actor).max(added.get_sequence(actor)) + 1

@@ -1,7 +1,7 @@
-//! Copies what has no other copy from the pages of a damaged store to a new database.
+//! Copies what may have no other copy from the pages of a damaged store to a new database.
 //!
 //! It reads each page by itself, so a damaged page hides no other. Rows are recognized by their
-//! columns. Those that are copied have checksums of their own, and the others only inform the report.
+//! columns. Documents and pending writes have checksums of their own, and are also found in a damaged page.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use homestate_core::{ActorId, Position, Version, knowledge::VersionVector};
+use homestate_core::{ActorId, DeviceId, Position, Version, knowledge::VersionVector};
 use rusqlite::{
     Connection,
     types::ValueRef::{Blob, Integer, Null, Text},
@@ -18,17 +18,33 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Monitor, Witness,
+    arrivals::{self, Arrivals, RELAYED_ACTORS_DOCUMENT},
     cells::{self, Row},
+    former_log::{self, FormerLog},
     image::{Image, PageSource, open_existing},
     page::{Condition, PAGE_BYTES, Page, RESERVED_BYTES_OFFSET},
     spare,
 };
 use crate::{
     Error, Result,
-    store::{database, documents, files, index, pending::PendingRow, state::State},
+    store::{
+        database, documents, files, index,
+        pending::PendingRow,
+        revocations::{self, Revocations},
+        state::State,
+    },
 };
 
 pub(super) const DOCUMENT_NAME: &str = "repair/salvage";
+/// Added to the row ids of an earlier salvage, so that they collide with none of the pending writes since.
+const EARLIER_ROW_ID_OFFSET: i64 = 1 << 40;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Scope {
+    /// Only what a prediction of the losses needs.
+    Report,
+    Rebuild,
+}
 
 /// What the damaged store held, as far as that is known.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -49,13 +65,14 @@ struct Collector<'a> {
     salvage: Salvage,
     state: Option<State>,
     document_names: BTreeSet<String>,
+    arrivals: Arrivals,
+    /// The writes of an earlier salvage. Some may be pending too.
+    earlier_versions: BTreeSet<Version>,
+    /// What the damaged rows of pending writes give as their authors.
+    unchecked_devices: BTreeMap<ActorId, DeviceId>,
 }
 
 impl Collector<'_> {
-    fn collect_page(&mut self, source: &dyn PageSource, page: &Page, condition: Condition) -> Result<()> {
-        cells::visit_rows(source, page, condition, |row| self.collect_row(row))
-    }
-
     fn collect_row(&mut self, Row { id, columns, is_checked }: Row<'_>) -> Result<()> {
         let build_version =
             |actor: i64, sequence: i64| Version { actor: ActorId(actor as u64), sequence: sequence as u64 };
@@ -77,24 +94,48 @@ impl Collector<'_> {
                 self.salvage.confirmed.insert(build_version(actor, sequence));
             }
             (Some(_), &[Blob(_), Blob(block)]) if is_checked => {
-                self.salvage.keys.extend(index::list_pending_keys(block));
+                for (key, row) in index::list_block_rows(block) {
+                    let pending = row.entries.iter().filter(|entry| entry.get_position().is_none());
+                    self.salvage.keys.extend(pending.map(|entry| (entry.version, key.clone())));
+                }
             }
             (None, &[Text(name), Integer(_)]) => {
                 self.document_names.insert(String::from_utf8_lossy(name).into_owned());
             }
-            (Some(id), _) => {
-                PendingRow::from_columns(id, columns).map_or(Ok(()), |row| row.insert_salvaged(self.target))?
+            // An entry of the index of `pending`.
+            (None, &[Integer(actor), Integer(sequence), Integer(id)]) => {
+                self.arrivals.row_ids.insert(build_version(actor, sequence), id);
             }
+            (Some(id), _) => match PendingRow::parse_columns(id, columns) {
+                Some((row, true)) => self.collect_write(row, columns[0] != Null)?,
+                Some((row, false)) => {
+                    self.unchecked_devices.extend(row.decode_header().map(|header| (row.version.actor, header.device)))
+                }
+                None => {}
+            },
             _ => {}
         }
         Ok(())
     }
 
-    fn finish(self, witness: Option<Witness>, spare: spare::Documents) -> Result<()> {
+    fn collect_write(&mut self, mut row: PendingRow<'_>, is_from_earlier_salvage: bool) -> Result<()> {
+        if is_from_earlier_salvage {
+            row.id += EARLIER_ROW_ID_OFFSET;
+            self.earlier_versions.insert(row.version);
+        } else if self.earlier_versions.contains(&row.version) {
+            return Ok(());
+        }
+        self.arrivals.devices.insert(row.version.actor, row.decode_header()?.device);
+        row.insert_salvaged(self.target)
+    }
+
+    fn finish(self, source: Option<&dyn PageSource>, witness: Option<Witness>, spare: spare::Documents) -> Result<()> {
         let counts = self.state.as_ref().zip(witness.as_ref());
         let is_behind = counts.is_none_or(|(state, witness)| state.commit_count < witness.commit_count);
         let witness = witness.unwrap_or_default();
-        let Self { target, mut salvage, state, document_names } = self;
+        let Self { target, mut salvage, state, mut document_names, mut arrivals, earlier_versions, unchecked_devices } =
+            self;
+        merge_revocations(target, &spare, !is_behind && source.is_some_and(PageSource::is_current))?;
         for (name, bytes) in spare {
             if documents::read_bytes(target, &name)?.is_none() {
                 documents::write_bytes(target, &name, &bytes)?;
@@ -108,15 +149,24 @@ impl Collector<'_> {
         // A lost commit may have held documents, and so may a lost page of their index.
         let has_all_names = spare::list_documents(target)?.keys().all(|name| document_names.contains(name));
         salvage.is_incomplete = is_behind || !has_all_names;
+        // The cloud has what it lists.
+        document_names.remove(revocations::DOCUMENT_NAME);
         for name in document_names {
             if documents::read_bytes(target, &name)?.is_none() {
                 salvage.lost_documents.insert(name);
             }
         }
         salvage.head = (witness.commit_count > 0).then_some(witness.head);
-        salvage.pending.extend(witness.pending.iter());
-        if let Some(state) = state {
+        salvage.pending.extend(witness.pending.iter().chain(arrivals.row_ids.keys().copied()));
+        if let Some(state) = &state {
             salvage.head = salvage.head.max(Some(state.head.position));
+            // The writes of the commits after this state arrived after all that it lists.
+            let listed_ids = arrivals.row_ids.iter().filter(|(version, _)| state.unpositioned.contains(**version));
+            let last_row_id = listed_ids.map(|(_, id)| *id).max().unwrap_or(1);
+            for Version { actor, .. } in witness.pending.iter() {
+                let sequence = state.unpositioned.get_sequence(actor) + 1;
+                arrivals.row_ids.entry(Version { actor, sequence }).or_insert(last_row_id);
+            }
             salvage.pending.extend(state.unpositioned.iter());
             // The previous version of a damaged page may have writes that are no longer pending.
             for version in state.actors.iter_recent_versions() {
@@ -125,6 +175,23 @@ impl Collector<'_> {
             }
             salvage.confirmed.extend(state.acknowledged.iter().chain(state.actors.iter_recent_versions()));
         }
+        let log = match (documents::read_document::<FormerLog>(target, former_log::DOCUMENT_NAME)?, source) {
+            // A store that was under repair has shown nothing of the log that it had downloaded.
+            (Some(mut log), _) => {
+                let lost_parts =
+                    salvage.lost_documents.extract_if(.., |name| name.starts_with(former_log::DOCUMENT_NAME));
+                if lost_parts.count() > 0 || salvage.is_incomplete {
+                    (log.has_all_records, log.has_all_blocks) = (false, false);
+                }
+                log
+            }
+            (None, Some(source)) => {
+                let state = state.as_ref().filter(|state| state.commit_count >= witness.commit_count);
+                FormerLog::salvage(source, state, salvage.head.unwrap_or(Position::MAX), target)?
+            }
+            (None, None) => FormerLog::default(),
+        };
+        documents::write_document(target, former_log::DOCUMENT_NAME, &log)?;
         if let Some(earlier) = documents::read_document::<Salvage>(target, DOCUMENT_NAME)? {
             salvage.head = earlier.head.and(salvage.head.max(earlier.head));
             salvage.pending.extend(earlier.pending.iter());
@@ -134,26 +201,48 @@ impl Collector<'_> {
             salvage.is_incomplete |= earlier.is_incomplete;
         }
         let mut statement = target.prepare("SELECT 1 FROM salvaged WHERE actor = ? AND sequence = ?")?;
-        salvage.keys.retain(|version, _| {
-            salvage.pending.contains(*version)
-                && statement.exists((version.actor.0 as i64, version.sequence)) != Ok(true)
-        });
+        let mut is_lost = |version: &Version| statement.exists((version.actor.0 as i64, version.sequence)) != Ok(true);
+        arrivals.row_ids.retain(|version, _| is_lost(version));
+        salvage.keys.retain(|version, _| salvage.pending.contains(*version) && is_lost(version));
+        if let Some(earlier) = documents::read_document::<Arrivals>(target, arrivals::DOCUMENT_NAME)? {
+            // The entries of the index of `salvaged` look like those of `pending`.
+            arrivals.row_ids.retain(|_, _| earlier_versions.is_empty());
+            arrivals.devices.extend(earlier.devices);
+        }
+        let relayed: BTreeMap<_, _> = documents::read_document(target, RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
+        arrivals.devices = [unchecked_devices, relayed, log.devices, arrivals.devices].into_iter().flatten().collect();
+        arrivals.known = salvage.pending.iter().chain(log.positioned.iter()).collect();
+        documents::write_document(target, arrivals::DOCUMENT_NAME, &arrivals)?;
         documents::write_document(target, DOCUMENT_NAME, &salvage)?;
         State { is_repairing: true, commit_count: 1, ..State::default() }.save(target)
     }
 }
 
+/// Leaves in `target` the revocations of both copies, or none if it has the only copy and that may be outdated.
+fn merge_revocations(target: &Connection, spare: &spare::Documents, is_current: bool) -> Result<()> {
+    let name = revocations::DOCUMENT_NAME;
+    if let Some(bytes) = spare.get(name) {
+        let stored: Revocations = documents::read_document(target, name)?.unwrap_or_default();
+        documents::write_document(target, name, &stored.merge(postcard::from_bytes(bytes)?))?;
+    } else if !is_current {
+        target.execute("DELETE FROM documents WHERE name = ?", [name])?;
+    }
+    Ok(())
+}
+
 fn create_target(
-    target: &Connection,
+    source: &dyn PageSource,
     witness: Option<Witness>,
     spare: spare::Documents,
-    collect: impl FnOnce(&mut Collector<'_>) -> Result<()>,
+    scope: Scope,
+    target: &Connection,
 ) -> Result<()> {
     database::create_schema(target, || {
+        let (salvage, state, document_names, arrivals, earlier_versions, unchecked_devices) = Default::default();
         let mut collector =
-            Collector { target, salvage: Salvage::default(), state: None, document_names: BTreeSet::new() };
-        collect(&mut collector)?;
-        collector.finish(witness, spare)
+            Collector { target, salvage, state, document_names, arrivals, earlier_versions, unchecked_devices };
+        cells::scan_rows(source, |row| collector.collect_row(row))?;
+        collector.finish((scope == Scope::Rebuild).then_some(source), witness, spare)
     })
 }
 
@@ -162,11 +251,10 @@ pub(super) fn salvage_image(
     image: &Image<'_>,
     directory: &Path,
     witness: Option<Witness>,
+    scope: Scope,
     target: &Connection,
 ) -> Result<()> {
-    create_target(target, witness, spare::read_spare(directory)?, |collector| {
-        image.visit_pages(|page, condition| collector.collect_page(image, page, condition))
-    })
+    create_target(image, witness, spare::read_spare(directory)?, scope, target)
 }
 
 /// Replaces the closed, damaged database in `directory` with what can be salvaged from it.
@@ -177,7 +265,7 @@ pub fn rebuild_files(directory: &Path, monitor: &Monitor) -> Result<()> {
         let target = super::vfs::open_unchecked(path)?;
         super::vfs::reserve_checksum_bytes(&target);
         database::configure_connection(&target, files::BULK_CACHE_KIB)?;
-        salvage_image(&image, directory, monitor.get_witness(), &target)?;
+        salvage_image(&image, directory, monitor.get_witness(), Scope::Rebuild, &target)?;
         Ok(target)
     })
 }
@@ -189,6 +277,17 @@ struct MemoryImage<'a> {
 }
 
 impl PageSource for MemoryImage<'_> {
+    fn is_current(&self) -> bool {
+        true
+    }
+
+    fn visit_pages(&self, visit: &mut dyn FnMut(&Page, Condition) -> Result<()>) -> Result<()> {
+        (1..=self.original.len() as u32).try_for_each(|page_number| {
+            let (page, condition) = self.read_page(page_number)?;
+            visit(&page, condition)
+        })
+    }
+
     fn get_usable_bytes(&self) -> usize {
         PAGE_BYTES - usize::from(self.original[0][RESERVED_BYTES_OFFSET])
     }
@@ -211,10 +310,5 @@ pub(super) fn salvage_copy(
     let mut damaged = original.to_vec();
     damage(&mut damaged);
     let image = MemoryImage { original: original.as_chunks().0, damaged: damaged.as_chunks().0 };
-    create_target(target, Some(witness), spare, |collector| {
-        (1..=image.original.len() as u32).try_for_each(|page_number| {
-            let (page, condition) = image.read_page(page_number)?;
-            collector.collect_page(&image, &page, condition)
-        })
-    })
+    create_target(&image, Some(witness), spare, Scope::Rebuild, target)
 }

@@ -1,13 +1,17 @@
 //! A second copy of the documents that say who the device is, so that it can sync after losing its database.
 //!
-//! It has the documents whose names contain no `/`. It is rewritten when their set or the enrollment
-//! changes, so the others may be as old as in a restored backup, which the rollback guard detects.
+//! It has the documents whose names contain no `/`. It is rewritten when their set, the enrollment or the
+//! revocations change, so the others may be as old as in a restored backup, which the rollback guard detects.
 
 use std::{collections::BTreeMap, fs, io, io::Write, path::Path};
 
 use rusqlite::Connection;
 
-use crate::{Result, network::Enrollment, store::files};
+use crate::{
+    Result,
+    network::Enrollment,
+    store::{files, revocations},
+};
 
 pub const SPARE_FILE: &str = "store.identity";
 const TEMPORARY_FILE: &str = "store.identity.tmp";
@@ -32,7 +36,8 @@ pub fn list_documents(connection: &Connection) -> Result<Documents> {
 
 pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: bool) -> Result<()> {
     let (documents, spare) = (list_documents(connection)?, read_spare(directory)?);
-    if spare.keys().eq(documents.keys()) && spare.get(Enrollment::DOCUMENT) == documents.get(Enrollment::DOCUMENT) {
+    let is_current = |name: &str| spare.get(name) == documents.get(name);
+    if spare.keys().eq(documents.keys()) && is_current(Enrollment::DOCUMENT) && is_current(revocations::DOCUMENT_NAME) {
         return Ok(());
     }
     let mut file = files::create_private_file(&directory.join(TEMPORARY_FILE))?;
@@ -40,5 +45,9 @@ pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: boo
     if sync_to_disk {
         file.sync_all()?;
     }
-    Ok(fs::rename(directory.join(TEMPORARY_FILE), directory.join(SPARE_FILE))?)
+    fs::rename(directory.join(TEMPORARY_FILE), directory.join(SPARE_FILE))?;
+    if sync_to_disk {
+        fs::File::open(directory)?.sync_all()?;
+    }
+    Ok(())
 }

@@ -163,3 +163,7 @@ pub(super) fn count_writes_after(connection: &Connection, version: Version) -> R
 pub(super) fn get_first_id(connection: &Connection) -> Result<i64> {
     Ok(connection.query_row("SELECT coalesce(min(id), 0) FROM pending", [], |row| row.get(0))?)
 }
+
+pub(super) fn get_last_id(connection: &Connection) -> Result<i64> {
+    Ok(connection.query_row("SELECT coalesce(max(id), 0) FROM pending", [], |row| row.get(0))?)
+}

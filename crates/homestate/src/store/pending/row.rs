@@ -46,8 +46,14 @@ impl<'a> PendingRow<'a> {
         self.insert(connection, "INSERT OR REPLACE INTO salvaged VALUES (?, ?, ?, ?, ?, ?, ?, ?)")
     }
 
-    /// Returns `None` unless `columns` are an intact row. A null first column stands for `row_id`.
-    pub fn from_columns(row_id: i64, columns: &[ValueRef<'a>]) -> Option<Self> {
+    pub fn delete_salvaged(&self, connection: &Connection) -> Result<()> {
+        let mut statement = connection.prepare_cached("DELETE FROM salvaged WHERE actor = ? AND sequence = ?")?;
+        statement.execute((self.version.actor.0 as i64, self.version.sequence))?;
+        Ok(())
+    }
+
+    /// Returns the row that `columns` form, and whether it is intact. A null first column stands for `row_id`.
+    pub fn parse_columns(row_id: i64, columns: &[ValueRef<'a>]) -> Option<(Self, bool)> {
         let &[
             id,
             Integer(actor),
@@ -69,7 +75,8 @@ impl<'a> PendingRow<'a> {
             header: header.into(),
             value: value.into(),
         };
-        (row.compute_checksum() == checksum).then_some(row)
+        let is_intact = row.compute_checksum() == checksum;
+        Some((row, is_intact))
     }
 
     pub fn decode_header(&self) -> Result<WriteHeader<'_>> {
@@ -89,10 +96,8 @@ pub(in crate::store) fn scan_salvaged(
     for row_id in row_ids {
         let row = statement.query_row([row_id], |row| {
             let columns = (0..8).map(|index| row.get_ref(index)).collect::<Result<Vec<_>, _>>()?;
-            Ok(PendingRow::from_columns(row_id, &columns).map(|row| PendingRow {
-                header: row.header.into_owned().into(),
-                value: row.value.into_owned().into(),
-                ..row
+            Ok(PendingRow::parse_columns(row_id, &columns).filter(|(_, is_intact)| *is_intact).map(|(row, _)| {
+                PendingRow { header: row.header.into_owned().into(), value: row.value.into_owned().into(), ..row }
             }))
         })?;
         visit(row.ok_or_else(|| Error::from_corruption("a salvaged write fails its checksum"))?)?;

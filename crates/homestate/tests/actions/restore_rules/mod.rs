@@ -2,6 +2,7 @@
 
 mod activation;
 mod archive;
+mod damaged_stores;
 mod effects;
 mod membership_changes;
 mod overrides;

@@ -1,0 +1,200 @@
+//! The intact parts of a damaged store's log and index. A rebuild keeps them as documents until the repair ends,
+//! because a restored cloud may lack their writes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use homestate_core::{
+    ActorId, Cursor, DeviceId, EpochId, Position, Version,
+    batch::{Batch, ValueColumn, WriteHeader},
+    knowledge::{Epoch, EpochHistory, VersionVector},
+    record::Record,
+    restore::RestoreId,
+};
+use rusqlite::{
+    Connection,
+    types::ValueRef::{Blob, Integer, Null, Text},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    cells::{self, Row},
+    image::PageSource,
+};
+use crate::{
+    Result,
+    store::{
+        database::get_blob,
+        documents,
+        index::{self, IndexEntry, IndexRow},
+        pending,
+        records::{RecordHeader, StoredRecord},
+        revocations::{self, Revocations},
+        rewind,
+        state::State,
+    },
+};
+
+/// It is also the prefix of the other documents.
+pub(super) const DOCUMENT_NAME: &str = "repair/log";
+const RECORD_PREFIX: &str = "repair/log/records/";
+const BLOCK_PREFIX: &str = "repair/log/blocks/";
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct FormerLog {
+    /// `None` if the state was lost.
+    pub cursor: Option<Cursor>,
+    pub was_reuploading: bool,
+    pub restore_id: RestoreId,
+    pub epochs: EpochHistory,
+    /// The highest sequences that had a position.
+    pub positioned: VersionVector,
+    pub devices: BTreeMap<ActorId, DeviceId>,
+    /// Those that a rewind had made pending included.
+    pub has_all_records: bool,
+    /// The blocks are those of the base and then of the recent level. Otherwise any may be missing or outdated.
+    pub has_all_blocks: bool,
+    /// The live writes that neither the store nor the restored cloud had, with their keys.
+    pub lost_writes: BTreeMap<Version, String>,
+}
+
+impl FormerLog {
+    /// Copies the log of `source`, which ends at `head`, to `target`. `state` is that of the last commit, if it is intact.
+    pub fn salvage(
+        source: &dyn PageSource,
+        state: Option<&State>,
+        head: Position,
+        target: &Connection,
+    ) -> Result<Self> {
+        let mut roots = BTreeMap::new();
+        let mut find_root =
+            target.prepare("SELECT 1 FROM sqlite_schema WHERE name = CAST(? AS TEXT) AND rootpage = ?")?;
+        cells::scan_rows(source, |row| {
+            // A row of a damaged page counts only if a new database agrees with it.
+            if let &[Text(b"table"), Text(name), _, Integer(root), _] = row.columns
+                && (row.is_checked || find_root.exists((name, root))?)
+            {
+                roots.insert(name.to_vec(), root as u32);
+            }
+            Ok(())
+        })?;
+        let walk_table = |name: &str, visit: &mut dyn FnMut(Row<'_>) -> Result<()>| {
+            let root = roots.get(name.as_bytes()).filter(|_| source.is_current());
+            root.map_or(Ok(false), |root| cells::walk_table(source, *root, visit))
+        };
+        let is_intact = |name| walk_table(name, &mut |_| Ok(()));
+        let revocations = documents::read_document::<Revocations>(target, revocations::DOCUMENT_NAME)?;
+        let mut log = Self {
+            restore_id: revocations.unwrap_or_default().restore_id,
+            cursor: state.map(|state| state.head),
+            has_all_blocks: is_intact("base_blocks")? && is_intact("recent_blocks")?,
+            ..Self::default()
+        };
+        let (mut block_count, mut record_count, mut epochs) = (0u32, 0u32, BTreeMap::new());
+        let mut copy_block = |row: Row<'_>| {
+            let &[Blob(_), Blob(block)] = row.columns else { return Ok(()) };
+            block_count += 1;
+            documents::write_document(target, &format!("{BLOCK_PREFIX}{block_count:08x}"), &block)
+        };
+        if log.has_all_blocks {
+            walk_table("base_blocks", &mut copy_block)?;
+            walk_table("recent_blocks", &mut copy_block)?;
+        }
+        cells::scan_rows(source, |row| {
+            match (row.id.filter(|_| row.is_checked), row.columns) {
+                (Some(position), &[Null, Integer(ends), Integer(value_bytes), Blob(header), Blob(values)])
+                    if position as Position <= head =>
+                {
+                    record_count += 1;
+                    let name = format!("{RECORD_PREFIX}{position:016x}/{record_count:08x}");
+                    documents::write_document(target, &name, &(ends != 0, value_bytes as u64, header, values))?;
+                }
+                (Some(position), &[Null, Integer(id)]) => drop(epochs.insert(position as Position, EpochId(id as u64))),
+                (Some(actor), &[Null, Integer(device), Integer(sequence), Integer(_)]) => {
+                    let version = Version { actor: ActorId(actor as u64), sequence: sequence as u64 };
+                    log.add_version(version, DeviceId(device as u64));
+                }
+                (Some(_), _) if !log.has_all_blocks => copy_block(row)?,
+                _ => {}
+            }
+            Ok(())
+        })?;
+        epochs.into_iter().for_each(|(first_position, id)| log.epochs.push(Epoch { id, first_position }));
+        for entry in state.iter().flat_map(|state| state.actors.get_recent_entries()) {
+            log.add_version(Version { actor: entry.actor, sequence: entry.sequence }, entry.device);
+        }
+        visit_records(target, |stored| {
+            stored.record.batch.versions.iter().for_each(|(version, device)| log.add_version(version, device));
+            Ok(())
+        })?;
+        let rewound = rewind::read_lost_positions(target)?;
+        log.was_reuploading = state.map_or(!log.positioned.contains_all(&rewound), |state| state.is_reuploading);
+        log.positioned.extend(rewound.iter());
+        log.has_all_records = is_intact("records")? && (!log.was_reuploading || is_intact("pending")?);
+        pending::scan_salvaged(target, |row| {
+            log.devices.insert(row.version.actor, row.decode_header()?.device);
+            Ok(())
+        })?;
+        Ok(log)
+    }
+
+    fn add_version(&mut self, version: Version, device: DeviceId) {
+        self.positioned.insert(version);
+        self.devices.insert(version.actor, device);
+    }
+
+    /// Returns the newest row of each key, without the entries that were staged after `head`.
+    pub fn read_index(&self, connection: &Connection, head: Position) -> Result<BTreeMap<String, IndexRow>> {
+        let mut rows = BTreeMap::<String, IndexRow>::new();
+        visit_documents(connection, BLOCK_PREFIX, |block: Vec<u8>| {
+            for (key, mut row) in index::list_block_rows(&block) {
+                row.entries.retain(|entry| entry.get_position() <= Some(head));
+                let known = rows.entry(key).or_default();
+                if self.has_all_blocks || find_last_position(&row) >= find_last_position(known) {
+                    *known = row;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+}
+
+/// The row reflects at least the log through this position.
+pub(super) fn find_last_position(row: &IndexRow) -> Option<Position> {
+    row.entries.iter().filter_map(IndexEntry::get_position).max()
+}
+
+/// Calls `visit` with the writes of the intact records. An outdated record repeats writes of another.
+pub(super) fn visit_writes(
+    connection: &Connection,
+    mut visit: impl FnMut(Position, &WriteHeader<'_>, &[u8]) -> Result<()>,
+) -> Result<()> {
+    visit_records(connection, |stored| stored.visit_writes(&mut visit))
+}
+
+fn visit_records(connection: &Connection, mut visit: impl FnMut(StoredRecord) -> Result<()>) -> Result<()> {
+    visit_documents(connection, RECORD_PREFIX, |(ends_transaction, value_bytes, header, values): (_, _, Bytes, _)| {
+        let RecordHeader { positions, versions, keys } = postcard::from_bytes(&header)?;
+        let batch = Batch { versions, keys, values: ValueColumn::from_parts(value_bytes, values) };
+        visit(StoredRecord { record: Record { positions, batch }, ends_transaction })
+    })
+}
+
+fn visit_documents<T: DeserializeOwned>(
+    connection: &Connection,
+    prefix: &str,
+    mut visit: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
+    let mut statement = connection.prepare("SELECT document FROM documents WHERE name GLOB ? ORDER BY name")?;
+    let mut rows = statement.query([format!("{prefix}*")])?;
+    while let Some(row) = rows.next()? {
+        visit(postcard::from_bytes(get_blob(row, 0)?)?)?;
+    }
+    Ok(())
+}
+
+pub(super) fn delete_documents(connection: &Connection) -> Result<()> {
+    connection.execute("DELETE FROM documents WHERE name GLOB ?", [format!("{DOCUMENT_NAME}*")])?;
+    Ok(())
+}

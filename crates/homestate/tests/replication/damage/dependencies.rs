@@ -1,0 +1,76 @@
+//! A repair shows and uploads no write without a damaged one that it depends on and that its author still has.
+
+use super::*;
+
+const WATCH: usize = 3;
+
+/// Zeroes the page that has the last `text`.
+fn erase_page(bytes: &mut [u8], text: &str) {
+    let offset = bytes.windows(text.len()).rposition(|window| window == text.as_bytes()).unwrap();
+    bytes[offset / 4096 * 4096..][..4096].fill(0);
+}
+
+/// The phone saves a document, and `referrer` reads it through the hub and saves a reference. The hub then loses the document.
+fn lose_relayed_document(referrer: usize, erases_page: bool) -> Network {
+    let mut network = Network::new(4);
+    network.sync_all();
+    // Each of these writes has a page of its own.
+    network.stores[HUB].put("earlier", "e".repeat(3000)).unwrap();
+    network.stores[PHONE].put("document", "max=1000".repeat(400)).unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| network.try_sync(index, Some(HUB)).unwrap());
+    network.stores[referrer].put("reference", "r".repeat(3000)).unwrap();
+    network.try_sync(LAPTOP, Some(HUB)).unwrap();
+    if erases_page {
+        let options = network.build_options();
+        let store = network.stores[HUB].salvage_to_memory(&options, |bytes| erase_page(bytes, "max=1000")).unwrap();
+        network.replace_store(HUB, store);
+    } else {
+        damage_text(&mut network, HUB, "max=1000");
+    }
+    assert_eq!(sync_and_list_keys(&mut network, [HUB, HUB]), ["earlier"]);
+    network
+}
+
+fn sync_and_list_keys(network: &mut Network, indexes: [usize; 2]) -> Vec<String> {
+    indexes.into_iter().chain([WATCH]).for_each(|index| network.sync_cloud(index));
+    read_items(&network.stores[WATCH]).unwrap().into_keys().collect()
+}
+
+#[test]
+fn a_relayed_write_waits_for_its_damaged_dependency_and_is_not_dropped() {
+    for erases_page in [false, true] {
+        let mut network = lose_relayed_document(LAPTOP, erases_page);
+        assert!(read_values(&network.stores[HUB], "reference").is_empty());
+        assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["document", "earlier", "reference"]);
+    }
+}
+
+#[test]
+fn an_own_write_waits_for_its_damaged_dependency_and_the_error_names_the_device() {
+    for erases_page in [false, true] {
+        let mut network = lose_relayed_document(HUB, erases_page);
+        let error = network.stores[HUB].get("reference").unwrap_err().to_string();
+        assert!(error.ends_with(&build_principal(PHONE).device.to_string()), "{error}");
+        assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["document", "earlier", "reference"]);
+        assert_eq!(network.stores[HUB].verify().unwrap(), Default::default());
+    }
+}
+
+#[test]
+fn waiting_writes_survive_a_second_rebuild() {
+    for referrer in [LAPTOP, HUB] {
+        let mut network = lose_relayed_document(referrer, false);
+        let options = network.build_options();
+        network.replace_store(HUB, network.stores[HUB].salvage_to_memory(&options, |_| {}).unwrap());
+        assert_eq!(sync_and_list_keys(&mut network, [HUB, HUB]), ["earlier"]);
+        assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["document", "earlier", "reference"]);
+    }
+}
+
+#[test]
+fn the_wait_ends_when_the_author_has_lost_the_dependency_too() {
+    let mut network = lose_relayed_document(HUB, false);
+    damage_text(&mut network, PHONE, "max=1000");
+    assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["earlier", "reference"]);
+    assert_eq!(network.stores[HUB].get_losses().unwrap().write_count, 1);
+}

@@ -1,0 +1,77 @@
+//! A repair gives a restored cloud the intact writes that it has lost.
+
+use super::*;
+
+fn read_versions(store: &Store) -> BTreeMap<String, BTreeSet<Version>> {
+    let items = store.list("").unwrap().items.into_iter();
+    items.map(|item| (item.key, item.versions.iter().map(|live| live.version).collect())).collect()
+}
+
+/// Returns a network in which only the laptop has seen the last overwrites, deletes and puts, and a backup without them.
+fn build_lost_writes(seed: u64) -> (Network, MemoryLog) {
+    let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(seed));
+    let mut backup = None;
+    for round in 0..6 {
+        for _ in 0..40 {
+            let (store, key) = (&network.stores[round % 2], format!("item/{}", random.random_range(0..100)));
+            let write = match random.random_bool(0.2) {
+                true => Write::delete(&key),
+                false => Write::put(&key, generate_value(&mut random, 300)),
+            };
+            store.save_write(write.with_replaces(store.get(&key).unwrap().token)).unwrap();
+        }
+        network.sync_all();
+        if round == 1 {
+            backup = Some(network.log.clone());
+        }
+    }
+    if seed % 2 == 1 {
+        network.stores[LAPTOP].compact().unwrap();
+    }
+    network.stores[LAPTOP].put("unsent", "saved").unwrap();
+    (network, backup.unwrap())
+}
+
+#[test]
+fn a_repair_keeps_what_a_restored_cloud_lacks_whichever_page_is_damaged() {
+    for seed in 0..4 {
+        let (mut network, backup) = build_lost_writes(seed);
+        if seed >= 2 {
+            network.restart_cloud(Some(backup.clone()));
+            let connection = network.connect(LAPTOP, None);
+            while network.coverage.rewind_count == 0 {
+                run_exchange(&mut network, connection);
+            }
+        }
+        let [laptop, phone] = [LAPTOP, PHONE].map(|index| network.copy_store(index));
+        let (expected, mut page_count, mut lossless_count) = (read_versions(&laptop), 0, 0);
+        laptop.salvage_to_memory(&network.build_options(), |bytes| page_count = bytes.len() / 4096).unwrap();
+        for page_index in 0..page_count {
+            println!("seed {seed}, page {page_index}");
+            network.restart_cloud(Some(backup.clone()));
+            // It destroys no row that has its own checksum.
+            let damage = |bytes: &mut Vec<u8>| bytes[page_index * 4096 + 4] ^= 0xff;
+            let store = laptop.salvage_to_memory(&network.build_options(), damage).unwrap();
+            network.replace_store(LAPTOP, store);
+            sync_with_retry(&mut network);
+            if !network.stores[LAPTOP].is_repairing() && network.stores[LAPTOP].get_losses().unwrap().is_empty() {
+                assert_eq!(read_versions(&network.stores[LAPTOP]), expected);
+                assert_eq!(network.stores[LAPTOP].get_status().unwrap().unsynced_writes, 0);
+                lossless_count += 1;
+            }
+            let store = phone.copy_to_memory(&network.build_options()).unwrap();
+            network.replace_store(PHONE, store);
+            network.sync_cloud(PHONE);
+            sync_with_retry(&mut network);
+            network.sync_all();
+            let (actual, lost) = (read_versions(&network.stores[PHONE]), network.stores[LAPTOP].get_losses().unwrap());
+            assert_eq!(read_versions(&network.stores[LAPTOP]), actual);
+            assert!(actual.contains_key("unsent"));
+            for (key, versions) in expected.iter().filter(|(key, _)| *key != "unsent") {
+                let is_reported = lost.writes.iter().any(|write| versions.contains(&write.version));
+                assert!(is_reported || actual.get(key).is_some_and(|actual| actual.is_superset(versions)), "{key}");
+            }
+        }
+        assert!(2 * lossless_count > page_count, "{lossless_count} of {page_count}");
+    }
+}

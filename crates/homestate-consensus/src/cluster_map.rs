@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId, map_records::LAYOUT_RECORD};
+use crate::{
+    CommandId, Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId, map_commands::COMMANDS_RECORD,
+    map_records::LAYOUT_RECORD,
+};
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 10;
@@ -101,6 +104,8 @@ pub enum ClusterChange {
         term: u64,
         membership_version: u32,
     },
+    /// An operator's change. It applies at most once, and never after a command that its sender did not know.
+    Command(CommandId, Box<ClusterChange>),
 }
 
 impl ClusterChange {
@@ -108,7 +113,10 @@ impl ClusterChange {
     /// an earlier one, so its request then times out.
     pub fn get_protocol_version(&self) -> u16 {
         match self {
-            Self::ReportMarkedDisk(_) | Self::RaiseGeneration(..) | Self::RaiseGroupCounters { .. } => 3,
+            Self::ReportMarkedDisk(_)
+            | Self::RaiseGeneration(..)
+            | Self::RaiseGroupCounters { .. }
+            | Self::Command(..) => 3,
             _ => 2,
         }
     }
@@ -222,6 +230,7 @@ impl ClusterMap {
             ClusterChange::RaiseGroupCounters { term, membership_version } => {
                 self.raise_group_counters(term, membership_version);
             }
+            ClusterChange::Command(command, ref change) => return self.apply_command(command, change),
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
             ClusterChange::InsertRecord { ref key, ref value } => {
@@ -235,8 +244,8 @@ impl ClusterMap {
                 self.shard_count = count;
             }
             ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
-                let others =
-                    self.records.iter().filter(|(other_key, _)| *other_key != key && *other_key != LAYOUT_RECORD);
+                let excluded_keys = [key.as_str(), LAYOUT_RECORD, COMMANDS_RECORD];
+                let others = self.records.iter().filter(|(other_key, _)| !excluded_keys.contains(&other_key.as_str()));
                 let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
                 if total_bytes > MAX_RECORD_BYTES {
                     return reject(format!("records would total {total_bytes} bytes; the limit is {MAX_RECORD_BYTES}"));

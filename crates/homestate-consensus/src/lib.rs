@@ -9,6 +9,7 @@ mod driver;
 mod error;
 mod ids;
 mod incarnation;
+mod map_commands;
 mod map_records;
 pub mod memory;
 pub mod node;
@@ -24,6 +25,7 @@ pub use driver::{Clock, Config, Consensus, FaultInjection, PendingReply, SystemC
 pub use error::{Error, Result};
 pub use ids::{Leader, METADATA_SHARD, NodeId, Priority, ReplicaId, ShardId};
 pub use incarnation::DiskIdentity;
+pub use map_commands::CommandId;
 pub use map_records::SettingsDigest;
 pub use options::Options;
 pub use state_machine::{

@@ -88,6 +88,31 @@ pub struct ClusterStatus {
     pub degraded_shards: Vec<ShardId>,
     /// Groups whose leader is restoring its state. They do not affect `healthy`.
     pub restoring_shards: Vec<ShardId>,
+    /// By data shard: no leader with a lower map version can commit, now or later.
+    pub min_map_versions: Box<[u64]>,
+}
+
+/// See [`ClusterStatus::min_map_versions`]. An unreachable node may be running, with any map.
+fn compute_min_map_versions(map: &ClusterMap, reports: &BTreeMap<NodeId, &NodeReport>) -> Box<[u64]> {
+    let get_version = |node: &NodeId| reports.get(node).map_or(0, |report| report.map_version);
+    let revoked_nodes = map.list_revoked_nodes();
+    let members_version = map.nodes.keys().filter(|node| !revoked_nodes.contains(node)).map(get_version).min();
+    // The replica with the highest term knows the only leader that can commit. A later one gets its quorum's map.
+    let mut newest = BTreeMap::<ShardId, &ReplicaStatus>::new();
+    let get_rank =
+        |replica: &&ReplicaStatus| (replica.term, replica.role == ReplicaRole::Leader, replica.applied_index);
+    for replica in reports.values().flat_map(|report| &report.replicas) {
+        let known = newest.entry(replica.shard).or_insert(replica);
+        *known = std::cmp::max_by_key(*known, replica, get_rank);
+    }
+    let get_group_version = |shard: ShardId| {
+        let replica = newest.get(&shard)?;
+        let mut versions: Vec<_> = replica.voters.iter().map(get_version).collect();
+        versions.sort_unstable();
+        let quorum_version = *versions.iter().rev().nth(versions.len() / 2)?;
+        Some(replica.leader.iter().map(get_version).fold(quorum_version, u64::min))
+    };
+    (0..map.shard_count).map(|shard| get_group_version(shard).max(members_version).unwrap_or(0)).collect()
 }
 
 impl ClusterStatus {
@@ -177,6 +202,7 @@ impl ClusterStatus {
             leaders_settled: leaders.values().all(|leader| !leader.is_moving_leadership),
             shard_count: map.shard_count,
             nodes,
+            min_map_versions: compute_min_map_versions(map, &reports),
             stalled_shards,
             degraded_shards,
             restoring_shards: leaders

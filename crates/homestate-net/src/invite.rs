@@ -1,4 +1,6 @@
 //! The invite: `homestate1_` and the base64url of a postcard payload and its CRC-32.
+//!
+//! The ids of the revoked nodes, if any, follow the invite in the payload, where earlier releases ignore them.
 
 use std::{fmt, str::FromStr};
 
@@ -52,6 +54,9 @@ pub struct Invite {
 impl fmt::Display for Invite {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        if !self.trust_root.revoked_nodes.is_empty() {
+            bytes = postcard::to_extend(&self.trust_root.revoked_nodes, bytes).map_err(|_| fmt::Error)?;
+        }
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         write!(formatter, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -68,7 +73,12 @@ impl FromStr for Invite {
         let decode = || {
             let bytes = URL_SAFE_NO_PAD.decode(encoded).ok()?;
             let (payload, checksum) = bytes.split_last_chunk()?;
-            (crc32fast::hash(payload).to_le_bytes() == *checksum).then(|| postcard::from_bytes::<Self>(payload).ok())?
+            (crc32fast::hash(payload).to_le_bytes() == *checksum).then_some(())?;
+            let (mut invite, revoked_nodes) = postcard::take_from_bytes::<Self>(payload).ok()?;
+            if !revoked_nodes.is_empty() {
+                invite.trust_root.revoked_nodes = postcard::from_bytes(revoked_nodes).ok()?;
+            }
+            Some(invite)
         };
         let invite = decode().ok_or(Error::InvalidInvite(CORRUPT))?;
         if invite.addresses.is_empty() {

@@ -39,7 +39,7 @@ pub(crate) struct Connection {
     pub framed: SessionFrames,
     /// Present if the device is connected to this node, which then routes its next session too.
     pub direct_identity: Option<DeviceIdentity>,
-    /// Of the device issuer that authenticated `direct_identity`.
+    /// Of the device issuer that authenticated the device.
     pub issuer_number: u32,
     _count: GaugeGuard,
 }

@@ -24,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Node, NodeError, NodeResult, admin,
+    authentication::{check_token, recheck_token},
     connection::Stream,
     credentials::Api,
     forward,
@@ -57,11 +58,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     }
 }
 
-/// The node that receives a request checks its token. The leader trusts that node, and does not check it again.
 fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     let budget = MemoryBudget::new(MEMORY_BUDGET_BYTES);
     let protect = |routes: Router<Arc<Node>>, api: Api| {
         routes
+            .route_layer(from_fn_with_state((node.clone(), api), recheck_token))
             .route_layer(from_fn_with_state(node.clone(), forward::forward_to_leader))
             .route_layer(from_fn_with_state(budget.clone(), limit_memory))
             .route_layer(from_fn_with_state((node.clone(), api), check_token))
@@ -100,6 +101,7 @@ pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream)
     let routes = node.forwarded_routes.get_or_init(|| {
         build_routes(node)
             .route(forward::SUBMIT_PATH, post(forward::handle_submit))
+            .route(forward::MAP_VERSION_PATH, get(forward::handle_map_version))
             .layer(Extension(FromNode))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .with_state(node.clone())
@@ -111,24 +113,6 @@ async fn serve_connection(routes: Router, stream: impl AsyncRead + AsyncWrite + 
     if let Err(error) = homestate_api::http::serve_connection(routes, stream).await {
         tracing::debug!(%error, "an HTTP connection failed");
     }
-}
-
-async fn check_token(
-    State((node, api)): State<(Arc<Node>, Api)>,
-    request: Request,
-    next: Next,
-) -> NodeResult<Response> {
-    if request.extensions().get::<FromNode>().is_some() {
-        return Ok(next.run(request).await);
-    }
-    let token = homestate_api::http::get_bearer_token(request.headers()).ok_or(NodeError::Unauthenticated)?;
-    node.check_membership()?;
-    if !node.list_token_hashes(api).iter().any(|hash| hash.matches(token)) {
-        // A node that was down may have missed a new token.
-        let unknown = || NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster");
-        return Err(if node.check_health().await.is_ok() { NodeError::Unauthenticated } else { unknown() });
-    }
-    Ok(next.run(request).await)
 }
 
 /// Logs each admin request that may change something, at the node that received it. Bodies may hold secrets.

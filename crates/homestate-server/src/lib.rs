@@ -12,6 +12,7 @@ pub mod admin;
 mod admission;
 mod announcements;
 mod archive;
+mod authentication;
 pub mod config;
 mod connection;
 pub mod credentials;

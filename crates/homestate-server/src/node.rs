@@ -73,7 +73,7 @@ impl Node {
         principal: Principal,
         request: Request,
     ) -> NodeResult<Response> {
-        self.check_shard(household)?;
+        self.confirm_shard(household).await?;
         forward::submit_request(self, (household, principal, request)).await
     }
 
@@ -171,7 +171,15 @@ impl Node {
         if is_directory(household) { Err(build_not_found(household)) } else { self.check_shard(household) }
     }
 
-    pub(crate) fn check_shard(&self, household: HouseholdId) -> NodeResult<()> {
+    /// As [`Self::check_shard`], but only the metadata group can tell that a shard does not exist.
+    pub(crate) async fn confirm_shard(&self, household: HouseholdId) -> NodeResult<()> {
+        if self.check_shard(household).is_err() {
+            self.read_cluster_map().await?;
+        }
+        self.check_shard(household)
+    }
+
+    fn check_shard(&self, household: HouseholdId) -> NodeResult<()> {
         let exists = household.shard < self.consensus.get_cluster_map().shard_count;
         exists.then_some(()).ok_or_else(|| build_not_found(household))
     }

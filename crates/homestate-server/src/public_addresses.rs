@@ -39,9 +39,13 @@ impl Node {
     }
 }
 
-/// Iterates over the zone, the id and the address of each node that is not draining.
+/// Iterates over the zone, the id and the address of each node that is neither draining nor revoked.
 fn iter_active_nodes(map: &ClusterMap) -> impl Iterator<Item = (&str, (NodeId, &str))> {
-    let nodes = map.nodes.values().filter(|record| record.state == NodeState::Active);
+    let revoked_nodes = map.list_revoked_nodes();
+    let nodes = map
+        .nodes
+        .values()
+        .filter(move |record| record.state == NodeState::Active && !revoked_nodes.contains(&record.info.id));
     nodes.map(|record| (record.info.zone.as_str(), (record.info.id, record.info.address.as_str())))
 }
 

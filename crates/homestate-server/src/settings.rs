@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use homestate_consensus::{Clock, ClusterChange, NodeStatus, SystemClock};
+use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, NodeStatus, SystemClock};
 use homestate_core::{escrow::Directive, system};
 
 use crate::{Node, NodeError, NodeResult, household::Command};
@@ -11,6 +11,8 @@ const DIRECTIVE_RECORD: &str = "directive";
 const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
 /// The records that a backup holds. The others describe the nodes, or are credentials.
 pub(crate) const BACKED_UP_RECORDS: [&str; 2] = [DIRECTIVE_RECORD, OUTBOX_PAUSED_RECORD];
+/// Below the timeout of a client's attempt, so that the client has time for a node that reaches the metadata group.
+const MAP_READ_TIMEOUT: Duration = Duration::from_secs(4);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A changed directive reaches one active household per two worker threads in this time. With its
@@ -22,11 +24,12 @@ impl Node {
         self.get_setting(DIRECTIVE_RECORD)
     }
 
-    pub(crate) async fn set_escrow_revoked(&self, is_escrow_revoked: bool) -> NodeResult<()> {
+    /// This node's map must be at least that of `command`.
+    pub(crate) async fn set_escrow_revoked(&self, command: CommandId, is_escrow_revoked: bool) -> NodeResult<()> {
         // The clock keeps generations growing in a cluster that was restored from a backup.
         let previous = self.get_directive().unwrap_or_default();
         let generation = SystemClock.get_wall_time_ms().max(previous.generation + 1);
-        self.set_setting(DIRECTIVE_RECORD, &Directive { generation, is_escrow_revoked }).await
+        self.enforce_setting(command, DIRECTIVE_RECORD, &Directive { generation, is_escrow_revoked }).await
     }
 
     /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.
@@ -38,8 +41,8 @@ impl Node {
         self.get_setting(OUTBOX_PAUSED_RECORD).unwrap_or(false)
     }
 
-    pub(crate) async fn set_outbox_paused(&self, is_paused: bool) -> NodeResult<()> {
-        self.set_setting(OUTBOX_PAUSED_RECORD, &is_paused).await
+    pub(crate) async fn set_outbox_paused(&self, command: CommandId, is_paused: bool) -> NodeResult<()> {
+        self.enforce_setting(command, OUTBOX_PAUSED_RECORD, &is_paused).await
     }
 
     pub(crate) fn get_setting<T: system::SystemValue>(&self, key: &str) -> Option<T> {
@@ -48,22 +51,52 @@ impl Node {
     }
 
     pub(crate) async fn set_setting(&self, key: &str, value: &impl system::SystemValue) -> NodeResult<()> {
-        let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(system::encode_value(value)?.into()) };
-        self.change_cluster(change).await
+        self.change_cluster(build_record_change(key, value)?).await
+    }
+
+    pub(crate) async fn enforce_setting(
+        &self,
+        command: CommandId,
+        key: &str,
+        value: &impl system::SystemValue,
+    ) -> NodeResult<()> {
+        self.commit_change(ClusterChange::Command(command, build_record_change(key, value)?.into()), true).await
+    }
+
+    /// Returns a map with every change that was committed before this call.
+    pub(crate) async fn read_cluster_map(&self) -> NodeResult<Arc<ClusterMap>> {
+        let result = tokio::time::timeout(MAP_READ_TIMEOUT, self.consensus.change_cluster(ClusterChange::Read)).await;
+        Ok(result.map_err(|_| NodeError::from_unavailable("timed out waiting for the metadata group"))??)
     }
 
     /// Returns when `change` is committed and every node that is up has it.
     pub(crate) async fn change_cluster(&self, change: ClusterChange) -> NodeResult<()> {
+        self.commit_change(change, false).await
+    }
+
+    /// With `needs_every_shard`, it also waits until no shard can have a leader without `change`.
+    pub(crate) async fn commit_change(&self, change: ClusterChange, needs_every_shard: bool) -> NodeResult<()> {
         let version = self.consensus.change_cluster(change).await?.version;
-        let propagation = async {
-            let is_behind = |node: &NodeStatus| node.up && node.map_version < version;
-            while self.consensus.get_cluster_status().await?.nodes.iter().any(is_behind) {
-                tokio::time::sleep(PROPAGATION_POLL_INTERVAL).await;
+        let deadline = tokio::time::Instant::now() + PROPAGATION_TIMEOUT;
+        loop {
+            let status = self.consensus.get_cluster_status().await?;
+            let is_behind = |node: &&NodeStatus| node.up && node.map_version < version;
+            let nodes: Vec<_> = status.nodes.iter().filter(is_behind).map(|node| node.id).collect();
+            let is_unconfirmed = |shard: &u32| needs_every_shard && status.min_map_versions[*shard as usize] < version;
+            let shards: Vec<_> = (0..status.shard_count).filter(is_unconfirmed).collect();
+            let cause = match (nodes.is_empty(), shards.is_empty()) {
+                (true, true) => return Ok(()),
+                (false, true) => format!("has not reached nodes {nodes:?}"),
+                (_, false) => format!(
+                    "applies on the reachable nodes, but shards {shards:?} have no reachable quorum and may run without \
+                     it; repeat the command when they are back or restored"
+                ),
+            };
+            if tokio::time::Instant::now() >= deadline {
+                return Err(NodeError::Unavailable(format!("the change is committed and {cause}")));
             }
-            Ok(())
-        };
-        let result = tokio::time::timeout(PROPAGATION_TIMEOUT, propagation).await;
-        result.map_err(|_| NodeError::from_unavailable("the change is committed, and has not reached every node"))?
+            tokio::time::sleep(PROPAGATION_POLL_INTERVAL).await;
+        }
     }
 
     /// Makes every active household check the directive and the clock, at a bounded rate.
@@ -82,6 +115,10 @@ impl Node {
             households.iter().for_each(|household| self.households.notify_active(*household, build_command()));
         }
     }
+}
+
+fn build_record_change(key: &str, value: &impl system::SystemValue) -> NodeResult<ClusterChange> {
+    Ok(ClusterChange::SetRecord { key: key.to_owned(), value: Some(system::encode_value(value)?.into()) })
 }
 
 /// Pushes each new directive to the active households. The others apply it when they next start.

@@ -5,10 +5,12 @@
 
 use std::sync::Arc;
 
-use homestate_consensus::Consensus;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use homestate_consensus::{CommandId, Consensus};
 use homestate_core::system::SystemValue;
 use homestate_net::{Acceptor, Credentials, DeviceIssuer, ExpiryClock};
 use parking_lot::Mutex;
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,6 +38,20 @@ pub(crate) struct DeviceTrust {
     pub issuer_number: u32,
     /// The map's record from which this was built.
     record: Option<Vec<u8>>,
+}
+
+impl DeviceTrust {
+    /// Identifies the issuer to other nodes.
+    pub fn compute_fingerprint(&self) -> String {
+        let trust_root = postcard::to_stdvec(self.issuer.trust_root()).expect("a trust root is serializable");
+        BASE64_STANDARD.encode(digest(&SHA256, &trust_root))
+    }
+
+    /// Whether a relaying node with the issuer `fingerprint` may authenticate a device. Until the first replacement,
+    /// that node's files decide.
+    pub fn accepts_fingerprint(&self, fingerprint: &[u8]) -> bool {
+        self.record.is_none() || self.compute_fingerprint().as_bytes() == fingerprint
+    }
 }
 
 pub(crate) struct Trust {
@@ -79,9 +95,9 @@ impl Node {
         current.clone()
     }
 
-    pub(crate) async fn set_device_issuer(&self, issuer: DeviceIssuer) -> NodeResult<()> {
+    pub(crate) async fn set_device_issuer(&self, command: CommandId, issuer: DeviceIssuer) -> NodeResult<()> {
         issuer.validate(&self.trust.secrets.credentials.trust_root).map_err(NodeError::from_invalid_input)?;
-        self.set_setting(DEVICE_ISSUER_RECORD, &IssuerRecord(issuer)).await
+        self.enforce_setting(command, DEVICE_ISSUER_RECORD, &IssuerRecord(issuer)).await
     }
 
     pub(crate) fn list_token_hashes(&self, api: Api) -> Vec<TokenHash> {
@@ -89,8 +105,17 @@ impl Node {
         record.map_or_else(|| self.trust.secrets.get_token_hashes(api).to_vec(), |record| record.0)
     }
 
-    pub(crate) async fn set_token_hashes(&self, api: Api, hashes: Vec<TokenHash>) -> NodeResult<()> {
-        self.set_setting(api.get_token_file(), &TokensRecord(hashes)).await
+    pub(crate) fn has_rotated_token(&self, api: Api) -> bool {
+        self.consensus.get_cluster_map().records.contains_key(api.get_token_file())
+    }
+
+    pub(crate) async fn set_token_hashes(
+        &self,
+        command: CommandId,
+        api: Api,
+        hashes: Vec<TokenHash>,
+    ) -> NodeResult<()> {
+        self.enforce_setting(command, api.get_token_file(), &TokensRecord(hashes)).await
     }
 
     /// Whether `node` is in this node's map, and is not revoked.
@@ -101,13 +126,10 @@ impl Node {
 
 /// Ends the sessions that a replaced issuer has authenticated. Their devices renew and reconnect.
 pub(crate) async fn end_outdated_sessions(node: Arc<Node>) {
-    /// The nodes that relay sessions check them, so those need the new map first.
-    const MAP_PROPAGATION_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
     let (mut maps, mut issuer_number) = (node.consensus.watch_cluster_map(), node.get_device_trust().issuer_number);
     while maps.changed().await.is_ok() {
         if std::mem::replace(&mut issuer_number, node.get_device_trust().issuer_number) != issuer_number {
             tracing::info!("the device issuer was replaced");
-            tokio::time::sleep(MAP_PROPAGATION_DELAY).await;
             node.households.retain_shards(&tokio::sync::watch::channel(Default::default()).1);
         }
     }

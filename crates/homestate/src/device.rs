@@ -49,10 +49,7 @@ impl Device {
         addresses: Vec<String>,
         options: Options,
     ) -> Result<Self> {
-        let enrollment = Enrollment { credentials, addresses };
-        let identity = enrollment.parse_identity()?;
-        let store =
-            Store::create_with_document(directory.as_ref(), identity, &options, Enrollment::DOCUMENT, &enrollment)?;
+        let store = Enrollment { credentials, addresses }.create_store(directory.as_ref(), &options)?;
         Self::from_store(store, options)
     }
 

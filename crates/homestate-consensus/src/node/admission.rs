@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::{LogEntry, LogPosition, Message, Node, Reply, RequestId, context::Context, replica::Replica};
-use crate::{Error, Leader, Priority, ReplicaId, Result, ShardId, options::MAX_ENTRY_BYTES};
+use crate::{Error, Leader, METADATA_SHARD, Priority, ReplicaId, Result, ShardId, options::MAX_ENTRY_BYTES};
 
 /// The proposals and barriers that one shard may have outstanding.
 const MAX_REQUEST_COUNT: usize = 1 << 16;
@@ -213,10 +213,22 @@ impl Replica {
         }
     }
 
+    /// Whether a quorum has acknowledged in this term with no later map than this leader's. So every leader that is
+    /// elected after a quorum has got a map acts on that map. The metadata leader has each map from its log.
+    fn has_quorum_map(&self, context: &Context) -> bool {
+        let has_no_later_map = |voter: ReplicaId| {
+            self.raft.get_progress(voter).is_some_and(|progress| progress.matched_index > 0)
+                && context.peers.get_header(voter.get_node()).map_version <= context.map.version
+        };
+        self.shard == METADATA_SHARD || self.membership.has_quorum(|voter| voter == self.id || has_no_later_map(voter))
+    }
+
     /// Announces a leader that has become ready, and answers the requests that are complete.
     pub fn complete_requests(&mut self, context: &mut Context) {
+        let is_unready = self.leadership.as_ref().is_some_and(|leadership| leadership.ready_since_ms.is_none());
+        let becomes_ready = is_unready && self.raft.has_applied_in_term() && self.has_quorum_map(context);
         let Some(leadership) = &mut self.leadership else { return };
-        if leadership.ready_since_ms.is_none() && self.raft.has_applied_in_term() {
+        if becomes_ready {
             leadership.ready_since_ms = Some(context.get_now_ms());
             context.has_leadership_change = true;
             context.follow_median_clock(true);

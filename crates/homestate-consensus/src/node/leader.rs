@@ -43,7 +43,7 @@ pub(super) struct Follower {
 
 pub(super) struct Leadership {
     pub term: u64,
-    /// Set once the first entry of the term is applied.
+    /// Set once the first entry of the term is applied, and the node has its quorum's map.
     pub ready_since_ms: Option<u64>,
     pub followers: BTreeMap<ReplicaId, Follower>,
     pub requests: Requests,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{Message, Node, Output, Reply, RequestId, WalOperation, durable::encode_payload};
-use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
+use crate::{ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
 const MAX_QUEUED_CHANGE_COUNT: usize = 4_096;
@@ -80,6 +80,9 @@ impl Node {
         if map.has_different_settings(context.node) {
             self.active_shards.extend(self.replicas.keys().copied());
         }
+        let unready =
+            self.replicas.values().filter(|replica| replica.leadership.is_some() && !replica.is_ready_leader());
+        self.dirty_shards.extend(unready.map(|replica| replica.shard));
         self.metadata.map_write_sequence = context.wal.push_operation(WalOperation::SetMap(map.clone()));
         self.metadata.queried_peers.clear();
         context.filter.set_map(&map);
@@ -117,7 +120,13 @@ impl Node {
                 needs_lookup |= leader.is_none() || pending.next_attempt_ms > 0;
                 if let Some(leader) = leader {
                     pending.next_attempt_ms = now_ms + 2 * context.options.peer_timeout_ms;
-                    context.send(leader.node, Message::ChangeRequest { change_id, change: pending.change.clone() });
+                    let header = context.peers.get_header(leader.node);
+                    let speaks_protocol_2 = header.boot_id != 0 && header.extension.disk == DiskIdentity::Unknown;
+                    let change = match &pending.change {
+                        ClusterChange::Command(_, change) if speaks_protocol_2 => change,
+                        change => change,
+                    };
+                    context.send(leader.node, Message::ChangeRequest { change_id, change: change.clone() });
                 }
             }
             true

@@ -113,8 +113,12 @@ impl Peers {
     }
 
     /// Returns the new reachability if it changed.
-    pub fn record_packet(&mut self, node: NodeId, header: Header, boot_id: u64, time: Time) -> Option<bool> {
+    pub fn record_packet(&mut self, node: NodeId, mut header: Header, boot_id: u64, time: Time) -> Option<bool> {
         let peer = self.table.entry(node).or_default();
+        if peer.header.boot_id == header.boot_id {
+            // A reordered packet must not hide a later map.
+            header.map_version = header.map_version.max(peer.header.map_version);
+        }
         let was_reachable = !peer.is_unreachable;
         if !was_reachable || peer.header.boot_id != header.boot_id {
             peer.reachable_since_ms = time.monotonic_ms;

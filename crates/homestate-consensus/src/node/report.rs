@@ -118,7 +118,10 @@ impl Node {
             let nodes: Vec<_> =
                 map.nodes.keys().copied().filter(|node| !collection.reports.contains_key(node)).collect();
             if now_ms >= collection.deadline_ms || !nodes.iter().any(|node| context.peers.is_reachable(*node)) {
-                let reports: Vec<_> = std::mem::take(&mut collection.reports).into_values().collect();
+                let mut reports: Vec<_> = std::mem::take(&mut collection.reports).into_values().collect();
+                // A peer with an older map still passes on the report of a revoked node.
+                let revoked_nodes = map.list_revoked_nodes();
+                reports.retain(|report| !revoked_nodes.contains(&report.node));
                 let status = ClusterStatus::from_reports(&map, &reports);
                 context.reply(collection.request_id, Ok(Reply::ClusterStatus(status)));
                 return false;

@@ -60,7 +60,13 @@ fn leader_with_an_older_map_does_not_move_its_shard_back_to_a_drained_node() {
     assert!(expected.contains(&stale) && !expected.contains(&drained), "{expected:?}");
     world.submit_request(world.get_leader(shard).node, Request::TransferLeadership { shard, node: stale });
     run_without_maps(&mut world, stale, 900);
-    assert_eq!((world.get_leader(shard).node, list_holders(&mut world, shard)), (stale, expected));
+    let term = world.get_replica(stale, shard).unwrap().term;
+    assert_eq!(list_holders(&mut world, shard), expected);
+    // The node was elected with its older map, and is announced once it has the current one.
+    world.network.delayed.clear();
+    world.wait_until("the shard has a leader", 5, |world| !world.list_leaders(shard).is_empty());
+    let leader = world.get_leader(shard);
+    assert_eq!((leader.node, leader.term, list_holders(&mut world, shard)), (stale, term, expected));
 }
 
 #[test]
@@ -83,4 +89,26 @@ fn growth_keeps_each_shard_in_three_zones_while_only_one_new_node_runs() {
             assert_eq!((holders.len(), holders.contains(&started)), (3, layout.get_targets(shard).contains(&started)));
         }
     }
+}
+
+#[test]
+fn new_leader_serves_only_with_the_map_of_its_quorum() {
+    let mut world = World::start(1, 4, 8, Options::default());
+    let node = (1..=4).find(|node| world.get_replica(*node, METADATA_SHARD).is_none()).unwrap();
+    let is_followed =
+        |shard: &ShardId| world.get_replica(node, *shard).is_some() && world.get_leader(*shard).node != node;
+    let shard = (0..8).find(is_followed).unwrap();
+    let previous = world.get_leader(shard);
+    run_without_maps(&mut world, node, 100);
+    let change = ClusterChange::SetRecord { key: "paused".to_owned(), value: Some(vec![1]) };
+    world.submit_request(previous.node, Request::ChangeCluster(change));
+    run_without_maps(&mut world, node, 1_000);
+    world.submit_request(previous.node, Request::TransferLeadership { shard, node });
+    for _ in 0..200 {
+        run_without_maps(&mut world, node, 5);
+        assert!(world.list_leaders(shard).iter().all(|leader| leader.node != node));
+    }
+    assert!(world.get_replica(node, shard).unwrap().term > previous.term);
+    world.network.delayed.clear();
+    world.wait_until("the node leads", 5, |world| world.list_leaders(shard).iter().any(|leader| leader.node == node));
 }

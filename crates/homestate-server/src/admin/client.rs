@@ -20,7 +20,7 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{ClusterConfiguration, types::*};
+use super::{COMMAND_HEADER, ClusterConfiguration, command::generate_command_header, types::*};
 use crate::{NodeId, test_controls::TestControls};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -65,6 +65,8 @@ pub struct AdminClient {
     /// The node that answered last. Requests for the whole cluster start there.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    /// The value of [`COMMAND_HEADER`].
+    command: Option<String>,
 }
 
 impl AdminClient {
@@ -84,12 +86,28 @@ impl AdminClient {
             nodes: nodes.into(),
             authorization: format!("Bearer {admin_token}").into(),
             retry_timeout: Duration::from_secs(20),
+            command: None,
         })
     }
 
     /// Sets how long a request for the whole cluster is retried while it is unavailable.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self }
+    }
+
+    pub(crate) fn with_token(&self, admin_token: &str) -> Self {
+        Self { authorization: format!("Bearer {admin_token}").into(), ..self.clone() }
+    }
+
+    /// Returns a client for one change of the cluster. No copy of its request takes effect after a command that has
+    /// changed the same setting since `configuration`.
+    pub fn with_command(&self, configuration: &ClusterConfiguration) -> Self {
+        Self { command: configuration.map_version.map(generate_command_header), ..self.clone() }
+    }
+
+    /// As [`Self::with_command`], with the current configuration.
+    pub async fn begin_command(&self) -> Result<Self> {
+        Ok(self.with_command(&self.get_configuration().await?))
     }
 
     /// Returns a client of `nodes`, which must not be empty, with the same credentials.
@@ -260,7 +278,10 @@ impl AdminClient {
     }
 
     async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
-        let request = Request::builder()
+        let request = self
+            .command
+            .iter()
+            .fold(Request::builder(), |builder, value| builder.header(COMMAND_HEADER, value))
             .method(method)
             .uri(format!("{}://{address}{path}", self.scheme))
             .header(header::AUTHORIZATION, &*self.authorization)

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
-use homestate_consensus::NodeState;
+use axum::{Extension, Json, extract::State};
+use homestate_consensus::{CommandId, NodeState};
 use homestate_core::Error;
 use tokio::task::block_in_place;
 
@@ -48,18 +48,20 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
 
 pub async fn set_escrow(
     State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
     JsonBody(body): JsonBody<EscrowSetting>,
 ) -> NodeResult<Json<Done>> {
-    node.set_escrow_revoked(body.revoked).await?;
+    node.set_escrow_revoked(command, body.revoked).await?;
     tracing::info!(revoked = body.revoked, "changed the fleet-wide escrow setting");
     Ok(Json(Done {}))
 }
 
 pub async fn set_outbox(
     State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
     JsonBody(body): JsonBody<OutboxSetting>,
 ) -> NodeResult<Json<Done>> {
-    node.set_outbox_paused(body.paused).await?;
+    node.set_outbox_paused(command, body.paused).await?;
     tracing::info!(paused = body.paused, "changed the outbox setting");
     Ok(Json(Done {}))
 }

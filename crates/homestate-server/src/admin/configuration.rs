@@ -4,10 +4,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, State},
 };
-use homestate_consensus::{ClusterChange, ClusterMap};
+use homestate_consensus::{ClusterChange, CommandId};
 use homestate_core::Error;
 use homestate_net::{DeviceIssuer, TrustRoot};
 use schemars::JsonSchema;
@@ -26,6 +26,11 @@ const MAX_TOKEN_COUNT: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterConfiguration {
+    /// A change under `/cluster/` may have the header `Homestate-Command: MAP_VERSION/ID`, with this version and a
+    /// random 64-bit id, both decimal and the same in each retry. It then applies at most once, and gets status 409 if
+    /// another command has changed the same setting since.
+    #[serde(default)]
+    pub map_version: Option<u64>,
     /// Without the revoked ones.
     pub nodes: Vec<NodeAddresses>,
     /// Their ids are never used again.
@@ -86,21 +91,18 @@ pub struct RevokeNode {
     pub force: bool,
 }
 
-async fn read_map(node: &Node) -> NodeResult<Arc<ClusterMap>> {
-    Ok(node.consensus.change_cluster(ClusterChange::Read).await?)
-}
-
-async fn change_nodes(node: &Node, change: ClusterChange) -> NodeResult<Json<Done>> {
-    node.change_cluster(change.clone()).await?;
+async fn change_nodes(node: &Node, command: CommandId, change: ClusterChange) -> NodeResult<Json<Done>> {
+    node.change_cluster(ClusterChange::Command(command, change.clone().into())).await?;
     tracing::info!(?change, "changed the cluster");
     Ok(Json(Done {}))
 }
 
 pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json<ClusterConfiguration>> {
-    let map = read_map(&node).await?;
+    let map = node.read_cluster_map().await?;
     let revoked_nodes = map.list_revoked_nodes();
     let members = map.nodes.values().filter(|record| !revoked_nodes.contains(&record.info.id));
     Ok(Json(ClusterConfiguration {
+        map_version: Some(map.version),
         nodes: members.map(|record| NodeAddresses::from_node_info(&record.info)).collect(),
         revoked_nodes: revoked_nodes.into_iter().collect(),
         node_generations: map.list_node_generations(),
@@ -112,7 +114,7 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
 }
 
 pub async fn get_webhook_targets(State(node): State<Arc<Node>>) -> NodeResult<Json<WebhookTargets>> {
-    read_map(&node).await?;
+    node.read_cluster_map().await?;
     if node.has_different_settings() {
         return Err(NodeError::Unavailable(format!("node {} does not have the cluster's webhooks", node.get_id())));
     }
@@ -121,15 +123,20 @@ pub async fn get_webhook_targets(State(node): State<Arc<Node>>) -> NodeResult<Js
 
 pub async fn add_node(
     State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
     JsonBody(added): JsonBody<NodeAddresses>,
 ) -> NodeResult<Json<Done>> {
     let members = get_configuration(State(node.clone())).await?.0.nodes;
     check_addresses(&added, &members).map_err(NodeError::from_invalid_input)?;
-    change_nodes(&node, ClusterChange::AddNode(added.to_node_info())).await
+    change_nodes(&node, command, ClusterChange::AddNode(added.to_node_info())).await
 }
 
-pub async fn drain_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
-    change_nodes(&node, ClusterChange::DrainNode(id)).await
+pub async fn drain_node(
+    State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
+    Path(id): Path<NodeId>,
+) -> NodeResult<Json<Done>> {
+    change_nodes(&node, command, ClusterChange::DrainNode(id)).await
 }
 
 /// Returns the status of node `id`, or `None` if it has left the map.
@@ -137,7 +144,7 @@ async fn find_node_to_revoke(node: &Node, id: NodeId) -> NodeResult<Option<homes
     if id == node.get_id() {
         return Err(NodeError::Unavailable(format!("node {id} does not revoke itself; ask another node")));
     }
-    let map = read_map(node).await?;
+    let map = node.read_cluster_map().await?;
     if id == 0 || map.nodes.keys().chain(&map.list_revoked_nodes()).all(|other| *other < id) {
         return Err(Error::NotFound(format!("node {id}")).into());
     }
@@ -145,14 +152,18 @@ async fn find_node_to_revoke(node: &Node, id: NodeId) -> NodeResult<Option<homes
 }
 
 /// Refuses while a group may still count on the node, because its address is forgotten too.
-pub async fn remove_node(State(node): State<Arc<Node>>, Path(id): Path<NodeId>) -> NodeResult<Json<Done>> {
+pub async fn remove_node(
+    State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
+    Path(id): Path<NodeId>,
+) -> NodeResult<Json<Done>> {
     let group_count = find_node_to_revoke(&node, id).await?.map_or(0, |status| status.dependent_group_count);
     if group_count > 0 {
         return Err(NodeError::Conflict(format!(
             "{group_count} shards have a replica on node {id} or have no leader; remove it once its replicas have moved"
         )));
     }
-    change_nodes(&node, ClusterChange::RemoveNode(id)).await
+    change_nodes(&node, command, ClusterChange::RemoveNode(id)).await
 }
 
 pub async fn revoke_node(
@@ -160,53 +171,66 @@ pub async fn revoke_node(
     Path(id): Path<NodeId>,
     JsonBody(RevokeNode { force }): JsonBody<RevokeNode>,
 ) -> NodeResult<Json<Done>> {
-    let is_safe = match find_node_to_revoke(&node, id).await {
-        Err(NodeError::Core(Error::NotFound(_))) if force && u32::try_from(id).is_ok() => true,
-        result => result?.is_none_or(|status| status.safe_to_stop),
-    };
-    if !is_safe && !force && node.is_member(id) {
-        return Err(NodeError::Conflict(format!(
-            "a shard would have no quorum without node {id}; `force` accepts that"
-        )));
+    // A revocation is final, so a late copy is harmless. One that another has overtaken is checked again.
+    loop {
+        let command = CommandId { id: rand::random(), map_version: node.consensus.get_cluster_map().version };
+        let is_safe = match find_node_to_revoke(&node, id).await {
+            Err(NodeError::Core(Error::NotFound(_))) if force && u32::try_from(id).is_ok() => true,
+            result => result?.is_none_or(|status| status.safe_to_stop),
+        };
+        if !is_safe && !force && node.is_member(id) {
+            return Err(NodeError::Conflict(format!(
+                "a shard would have no quorum without node {id}; `force` accepts that"
+            )));
+        }
+        match node.commit_change(ClusterChange::Command(command, ClusterChange::RevokeNode(id).into()), !force).await {
+            Err(NodeError::Conflict(_)) => {}
+            result => break result?,
+        }
     }
-    change_nodes(&node, ClusterChange::RevokeNode(id)).await
+    tracing::info!(node = id, force, "revoked a node");
+    Ok(Json(Done {}))
 }
 
 pub async fn set_shard_count(
     State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
     JsonBody(ShardCount { shard_count }): JsonBody<ShardCount>,
 ) -> NodeResult<Json<Done>> {
-    if shard_count > read_map(&node).await?.shard_count
+    if shard_count > node.read_cluster_map().await?.shard_count
         && let Some(down) = node.consensus.get_cluster_status().await?.find_node_blocking_new_shards()
     {
         return Err(NodeError::Conflict(format!(
             "node {down} is down, and new shards on it could not start; bring it back, or drain or replace it"
         )));
     }
-    change_nodes(&node, ClusterChange::SetShardCount(shard_count)).await
+    change_nodes(&node, command, ClusterChange::SetShardCount(shard_count)).await
 }
 
 pub async fn set_leader_zones(
     State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
     JsonBody(LeaderZones { zones }): JsonBody<LeaderZones>,
 ) -> NodeResult<Json<Done>> {
-    change_nodes(&node, ClusterChange::SetLeaderZones(zones)).await
+    change_nodes(&node, command, ClusterChange::SetLeaderZones(zones)).await
 }
 
 pub async fn set_tokens(
     State(node): State<Arc<Node>>,
     Path(api): Path<Api>,
+    Extension(command): Extension<CommandId>,
     JsonBody(AcceptedTokens { hashes }): JsonBody<AcceptedTokens>,
 ) -> NodeResult<Json<Done>> {
     if !(1..=MAX_TOKEN_COUNT).contains(&hashes.len()) {
         return Err(NodeError::from_invalid_input(format!("`hashes` must have 1 to {MAX_TOKEN_COUNT} elements")));
     }
-    node.set_token_hashes(api, hashes).await.map(|()| Json(Done {}))
+    node.set_token_hashes(command, api, hashes).await.map(|()| Json(Done {}))
 }
 
 pub async fn set_device_issuer(
     State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
     JsonBody(NewDeviceIssuer { issuer }): JsonBody<NewDeviceIssuer>,
 ) -> NodeResult<Json<Done>> {
-    node.set_device_issuer(issuer).await.map(|()| Json(Done {}))
+    node.set_device_issuer(command, issuer).await.map(|()| Json(Done {}))
 }

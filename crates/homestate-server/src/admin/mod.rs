@@ -5,6 +5,7 @@ mod backup_tasks;
 mod backup_types;
 mod client;
 mod cluster;
+mod command;
 mod configuration;
 mod external_ids;
 mod households;
@@ -23,11 +24,13 @@ pub use hyper::Method;
 use self::routes::{Binary, Routes};
 pub(crate) use self::{
     backup_tasks::BackupTasks,
+    command::parse_command,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
 };
 pub use self::{
     backup_types::*,
     client::{AdminClient, AdminError},
+    command::COMMAND_HEADER,
     configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
     quota::{QuotaUsage, SetQuota},
     types::*,

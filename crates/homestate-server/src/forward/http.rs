@@ -63,10 +63,11 @@ pub(crate) async fn forward_to_leader(
         None => return Ok(next.run(request).await),
         Some(("shard", shard)) => {
             let directory = get_directory_id(shard.parse().map_err(NodeError::from_invalid_input)?);
-            node.check_shard(directory).map(|()| directory)?
+            node.confirm_shard(directory).await.map(|()| directory)?
         }
         Some((_, household)) => {
             let household: HouseholdId = household.parse()?;
+            node.confirm_shard(household).await?;
             node.check_household_id(household).map(|()| household)?
         }
     };
@@ -142,7 +143,7 @@ pub(crate) async fn handle_submit(State(node): State<Arc<Node>>, body: Bytes) ->
 }
 
 /// Returns `None` if the request did not reach a handler, so that it can be sent elsewhere.
-async fn send_request(
+pub(super) async fn send_request(
     node: &Node,
     household: HouseholdId,
     leader: Leader,

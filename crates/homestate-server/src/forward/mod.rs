@@ -4,6 +4,7 @@
 //! devices, or pooled HTTP requests.
 
 mod http;
+mod map_version;
 mod multiplex;
 mod session;
 
@@ -18,6 +19,7 @@ use tokio::{
 
 pub(crate) use self::{
     http::{HttpForwarder, SUBMIT_PATH, forward_to_leader, handle_submit, submit_request},
+    map_version::{MAP_VERSION_PATH, confirm_map, handle_map_version},
     multiplex::{RelayStream, SessionForwarder},
     session::{restart_session, route_session},
 };

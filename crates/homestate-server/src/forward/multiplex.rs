@@ -32,6 +32,8 @@ use crate::{Node, NodeId, connection::Stream};
 
 /// Holds the device's identity, in `postcard` and Base64.
 const IDENTITY_HEADER: &str = "homestate-device";
+/// Holds the fingerprint of the issuer that authenticated the device. The previous release does not send it.
+const ISSUER_HEADER: &str = "homestate-issuer";
 /// Bounds the unread input of one session, as a socket buffer would.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The protocol's maximum, so that stalled sessions do not block the others.
@@ -66,14 +68,20 @@ impl SessionForwarder {
         Self { executor, connector, connections: Mutex::default() }
     }
 
-    /// Returns `None` if the node at `address` is unreachable or does not lead the device's shard.
-    pub(super) async fn open_stream(&self, address: &str, identity: &DeviceIdentity) -> Option<RelayStream> {
+    /// Returns `None` if the node at `address` is unreachable, does not lead the device's shard, or has another issuer.
+    pub(super) async fn open_stream(
+        &self,
+        address: &str,
+        identity: &DeviceIdentity,
+        issuer_fingerprint: &str,
+    ) -> Option<RelayStream> {
         let connect = || Arc::new(connect_sessions(&self.executor, self.connector.clone(), address.to_owned()));
         let connection = self.connections.lock().entry(address.to_owned()).or_insert_with(connect).clone();
         let exchange = async {
             let mut sender = SharedConnection::clone(&connection).await?.ready().await.ok()?;
             let identity = BASE64_STANDARD.encode(postcard::to_stdvec(identity).ok()?);
-            let request = Request::post("https://node/").header(IDENTITY_HEADER, identity).body(()).ok()?;
+            let request = Request::post("https://node/").header(IDENTITY_HEADER, identity);
+            let request = request.header(ISSUER_HEADER, issuer_fingerprint).body(()).ok()?;
             let (response, output) = sender.send_request(request, false).ok()?;
             Some((response.await.ok()?, output))
         };
@@ -118,14 +126,19 @@ fn accept_stream(
     request: Request<RecvStream>,
     mut sender: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
+    let trust = node.get_device_trust();
     let identity = parse_identity(&request)
+        .filter(|_| {
+            request.headers().get(ISSUER_HEADER).is_none_or(|value| trust.accepts_fingerprint(value.as_bytes()))
+        })
         .filter(|identity| node.get_led_term(identity.household.shard).is_some() && !node.is_peer_blocked(peer));
     let mut response = Response::new(());
     let Some(identity) = identity else {
         *response.status_mut() = StatusCode::MISDIRECTED_REQUEST;
         return sender.send_response(response, true).map(drop);
     };
-    accept_session(node, identity, RelayStream::new(request.into_body(), sender.send_response(response, false)?));
+    let stream = RelayStream::new(request.into_body(), sender.send_response(response, false)?);
+    accept_session(node, identity, trust.issuer_number, stream);
     Ok(())
 }
 

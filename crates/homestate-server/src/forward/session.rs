@@ -33,15 +33,17 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
     let _ = connection.framed.queue(&Message::Addresses(node.get_address_list(identity.household)));
     let mut search = LeaderSearch::new(&node, shard);
     while let Ok(leader) = search.find_next().await {
-        if connection.issuer_number != node.get_device_trust().issuer_number {
+        let trust = node.get_device_trust();
+        if connection.issuer_number != trust.issuer_number {
             break;
         }
         if leader.node == node.get_id() {
             let Some(returned) = open_session(&node, identity.clone(), connection) else { return };
             connection = returned;
         } else if let Some(address) = node.get_forward_address(leader.node) {
+            let fingerprint = trust.compute_fingerprint();
             let upstream = tokio::select! {
-                stream = node.session_forwarder.open_stream(&address, &identity) => stream,
+                stream = node.session_forwarder.open_stream(&address, &identity, &fingerprint) => stream,
                 () = wait_for_leader_change(&node, shard, leader) => None,
             };
             if let Some(upstream) = upstream {
@@ -59,8 +61,10 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
 }
 
 /// Serves a session that another node relays. It is never forwarded again.
-pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, stream: RelayStream) {
-    if let Some(connection) = open_session(node, identity, Connection::from_node(node, stream)) {
+pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, issuer_number: u32, stream: RelayStream) {
+    let mut connection = Connection::from_node(node, stream);
+    connection.issuer_number = issuer_number;
+    if let Some(connection) = open_session(node, identity, connection) {
         restart_session(node.clone(), connection);
     }
 }

@@ -143,6 +143,12 @@ impl Driver {
         // These calls poll no socket.
         let io = NodeIo { node: &self.node, household: self.household, waker: Waker::noop() };
         match command {
+            // The issuer was replaced after the session's check, and possibly before this driver's start.
+            Command::OpenSession { connection, .. }
+                if connection.issuer_number != self.node.get_device_trust().issuer_number =>
+            {
+                crate::forward::restart_session(self.node.clone(), connection);
+            }
             Command::OpenSession { principal, connection } => {
                 self.host.open_session(&io, now_ms, principal, connection);
                 self.node.metrics.sessions.inc();

@@ -17,6 +17,7 @@ mod local;
 mod nodes;
 mod pending;
 mod rotation;
+mod shard_restore;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

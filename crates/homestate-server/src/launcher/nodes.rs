@@ -46,7 +46,7 @@ impl ClusterDirectory {
         check_addresses(&node, &configuration.nodes)?;
         let config = self.build_member_config(&client, &configuration, &node).await?;
         // No certificate exists for an id until the cluster has given the id to these addresses.
-        client.call::<Done>(Method::POST, "/v1/admin/cluster/nodes", &node).await?;
+        client.with_command(&configuration).call::<Done>(Method::POST, "/v1/admin/cluster/nodes", &node).await?;
         if !self.get_config_path(node.id).exists() {
             self.write_member(&secrets, &configuration, &config)?;
         }

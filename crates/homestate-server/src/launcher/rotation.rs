@@ -6,53 +6,81 @@ use homestate_net::CertificateAuthority;
 
 use super::ClusterDirectory;
 use crate::{
-    admin::{AcceptedTokens, AdminClient, ClusterConfiguration, Done, Method, NewDeviceIssuer, RevokeNode},
+    admin::{AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, Done, Method, NewDeviceIssuer, RevokeNode},
     credentials::{self, AUTHORITY_FILE, Api, DEVICE_ISSUER_FILE, NodeSecrets, TokenHash},
     files,
 };
+
+/// An error if a committed change has not reached every shard.
+type Confirmation = Result<()>;
 
 impl ClusterDirectory {
     /// Makes the cluster accept a new token beside the current one, and writes it to the token's file. Until
     /// [`Self::finish_token_rotation`], another call changes nothing.
     pub async fn start_token_rotation(&self, api: Api) -> Result<()> {
-        let (client, mut operation) = (self.build_admin_client()?, self.begin_operation(api.get_token_file())?);
-        let (accepted, current_hash) = self.read_accepted_tokens(&client, api).await?;
-        if accepted.len() == 1 || accepted[0] == current_hash {
-            let token: String = operation.get_or_choose(async || Ok(credentials::generate_token())).await?;
-            let hashes = [current_hash, TokenHash::compute(token.as_bytes())];
-            ensure!(
-                accepted.len() == 1 || accepted == hashes,
-                "another copy of the cluster directory has started a rotation; use its {}",
-                api.get_token_file()
-            );
-            self.set_accepted_tokens(&client, api, &hashes).await?;
-            files::write_private_file(&self.get_path().join(api.get_token_file()), token)?;
+        let mut operation = self.begin_operation(api.get_token_file())?;
+        let (client, accepted, current) = self.begin_token_command(api).await?;
+        let current_hash = TokenHash::compute(current.as_bytes());
+        if accepted[0] != current_hash {
+            return self.set_accepted_tokens(&client, api, &accepted).await?.and(operation.finish());
         }
-        operation.finish()
+        let token = operation.get_or_generate_successor(&current, || Ok(credentials::generate_token()))?;
+        let hashes = [current_hash, TokenHash::compute(token.as_bytes())];
+        ensure!(
+            accepted.len() == 1 || accepted == hashes,
+            "another copy of the cluster directory has started a rotation; use its {}",
+            api.get_token_file()
+        );
+        let confirmation = self.set_accepted_tokens(&client, api, &hashes).await?;
+        if api == Api::Admin {
+            self.save_replaced_admin_token(current)?;
+        }
+        files::write_private_file(&self.get_path().join(api.get_token_file()), token)?;
+        confirmation.and(operation.finish())
     }
 
     /// Makes the cluster accept only the token in this directory.
     pub async fn finish_token_rotation(&self, api: Api) -> Result<()> {
-        let client = self.build_admin_client()?;
-        let (accepted, current_hash) = self.read_accepted_tokens(&client, api).await?;
-        let file = api.get_token_file();
+        let (file, operation) = (api.get_token_file(), self.begin_operation(api.get_token_file())?);
+        let (client, accepted, current) = self.begin_token_command(api).await?;
+        let current_hash = TokenHash::compute(current.as_bytes());
         ensure!(accepted.last() == Some(&current_hash), "{file} still holds the old token; start the rotation again");
-        self.set_accepted_tokens(&client, api, &[current_hash]).await
+        self.set_accepted_tokens(&client, api, &[current_hash]).await?.and(operation.finish())
     }
 
-    /// Also returns the hash of this directory's token, which is one of them.
-    async fn read_accepted_tokens(&self, client: &AdminClient, api: Api) -> Result<(Vec<TokenHash>, TokenHash)> {
-        let path = self.get_path().join(api.get_token_file());
-        let hash = TokenHash::compute(credentials::read_token(&path)?.as_bytes());
-        let accepted = client.get_configuration().await?.get_token_hashes(api).to_vec();
+    /// Returns a client for one command, the accepted hashes, and this directory's token, which has one of them.
+    async fn begin_token_command(&self, api: Api) -> Result<(AdminClient, Vec<TokenHash>, String)> {
+        let (client, path) = (self.build_admin_client()?, self.get_path().join(api.get_token_file()));
+        let (token, configuration) = (credentials::read_token(&path)?, client.get_configuration().await?);
+        let (accepted, hash) = (configuration.get_token_hashes(api).to_vec(), TokenHash::compute(token.as_bytes()));
         ensure!(accepted.contains(&hash), "the cluster does not accept {}; use a current copy", path.display());
-        Ok((accepted, hash))
+        Ok((client.with_command(&configuration), accepted, token))
     }
 
-    async fn set_accepted_tokens(&self, client: &AdminClient, api: Api, hashes: &[TokenHash]) -> Result<()> {
+    /// `client` is that of one command.
+    pub(super) async fn set_accepted_tokens(
+        &self,
+        client: &AdminClient,
+        api: Api,
+        hashes: &[TokenHash],
+    ) -> Result<Confirmation> {
         let path = format!("/v1/admin/cluster/tokens/{}", api.get_name());
-        client.call::<Done>(Method::PUT, &path, &AcceptedTokens { hashes: hashes.to_vec() }).await?;
-        self.list_credentials_directories().try_for_each(|node| credentials::save_token_hashes(&node, api, hashes))
+        let result = client.call(Method::PUT, &path, &AcceptedTokens { hashes: hashes.to_vec() }).await;
+        let confirmation =
+            self.check_committed(result, |configuration| configuration.get_token_hashes(api) == hashes).await?;
+        self.list_credentials_directories().try_for_each(|node| credentials::save_token_hashes(&node, api, hashes))?;
+        Ok(confirmation)
+    }
+
+    /// Fails unless the request with `result` is known to have changed the cluster.
+    async fn check_committed(
+        &self,
+        result: Result<Done, AdminError>,
+        is_committed: impl FnOnce(ClusterConfiguration) -> bool,
+    ) -> Result<Confirmation> {
+        let Err(error) = result else { return Ok(Ok(())) };
+        let configuration = self.build_admin_client()?.get_configuration().await;
+        if configuration.is_ok_and(is_committed) { Ok(Err(error.into())) } else { Err(error.into()) }
     }
 
     /// Gives the cluster a new key for device certificates. The previous key's certificates can only be renewed,
@@ -60,26 +88,28 @@ impl ClusterDirectory {
     pub async fn replace_device_issuer(&self) -> Result<()> {
         let (path, mut operation) =
             (self.get_path().join(AUTHORITY_FILE), self.begin_operation("replace-device-issuer")?);
-        let generate = async || Ok(credentials::read_json::<CertificateAuthority>(&path)?.replace_device_issuer()?);
-        let authority = operation.get_or_choose(generate).await?;
-        self.send_device_issuer(&authority).await?;
-        files::write_private_file(&path, serde_json::to_vec(&authority)?)?;
+        let current: CertificateAuthority = credentials::read_json(&path)?;
+        let authority =
+            operation.get_or_generate_successor(&current, || Ok(current.clone().replace_device_issuer()?))?;
+        let confirmation = self.send_device_issuer(&authority).await?;
         for node in self.list_credentials_directories() {
             files::write_private_file(&node.join(DEVICE_ISSUER_FILE), serde_json::to_vec(authority.device_issuer())?)?;
         }
-        operation.finish()
+        files::write_private_file(&path, serde_json::to_vec(&authority)?)?;
+        confirmation.and(operation.finish())
     }
 
-    async fn send_device_issuer(&self, authority: &CertificateAuthority) -> Result<Done> {
+    pub(super) async fn send_device_issuer(&self, authority: &CertificateAuthority) -> Result<Confirmation> {
         let body = NewDeviceIssuer { issuer: authority.device_issuer().clone() };
-        Ok(self.build_admin_client()?.call(Method::PUT, "/v1/admin/cluster/device-issuer", &body).await?)
+        let client = self.build_admin_client()?.begin_command().await?;
+        let result = client.call(Method::PUT, "/v1/admin/cluster/device-issuer", &body).await;
+        self.check_committed(result, |configuration| configuration.trust_root == *authority.trust_root()).await
     }
 
     /// Makes every node refuse `node` at once. The request never goes to that node.
     pub async fn revoke_node(&mut self, node: crate::NodeId, force: bool) -> Result<()> {
-        let (client, path) =
-            (self.build_admin_client()?.exclude_node(node), format!("/v1/admin/cluster/nodes/{node}/revoke"));
-        client.call::<Done>(Method::POST, &path, &RevokeNode { force }).await?;
+        let client = self.build_admin_client()?.exclude_node(node);
+        send_revocation(&client, node, force).await?;
         self.refresh_nodes(&client).await.map(drop)
     }
 
@@ -104,23 +134,27 @@ impl ClusterDirectory {
         // The cluster map overrides the files of the nodes that could not be checked.
         if is_whole_cluster && configuration.nodes.len() > members.iter().filter(|node| node.up).count() {
             for api in [Api::Admin, Api::Service] {
-                self.set_accepted_tokens(&client, api, configuration.get_token_hashes(api)).await?;
+                self.set_accepted_tokens(
+                    &client.with_command(&configuration),
+                    api,
+                    configuration.get_token_hashes(api),
+                )
+                .await??;
             }
             if let Some(authority) = self.read_authority()? {
-                self.send_device_issuer(&authority).await?;
+                self.send_device_issuer(&authority).await??;
             }
         }
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             let is_member = configuration.nodes.iter().any(|member| member.id == *node);
             ensure!(!is_member, "node {node} was removed and is a member again; use `cluster init --from`");
-            let path = format!("/v1/admin/cluster/nodes/{node}/revoke");
-            client.call::<Done>(Method::POST, &path, &RevokeNode { force: true }).await?;
+            send_revocation(&client, *node, true).await?;
         }
         Ok(())
     }
 
     /// Fails if `configuration` lacks a credential of this directory, or has one that this directory has replaced.
-    fn check_credentials(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool) -> Result<()> {
+    pub(super) fn check_credentials(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool) -> Result<()> {
         if let Some(authority) = self.read_authority()? {
             ensure!(
                 *authority.trust_root() == configuration.trust_root,
@@ -148,7 +182,7 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn read_authority(&self) -> Result<Option<CertificateAuthority>> {
+    pub(super) fn read_authority(&self) -> Result<Option<CertificateAuthority>> {
         let path = self.get_path().join(AUTHORITY_FILE);
         path.exists().then(|| credentials::read_json(&path)).transpose()
     }
@@ -156,4 +190,9 @@ impl ClusterDirectory {
     fn list_credentials_directories(&self) -> impl Iterator<Item = std::path::PathBuf> {
         self.get_nodes().iter().map(|node| self.get_credentials_directory(node.id)).filter(|path| path.exists())
     }
+}
+
+pub(super) async fn send_revocation(client: &AdminClient, node: crate::NodeId, force: bool) -> Result<Done> {
+    let path = format!("/v1/admin/cluster/nodes/{node}/revoke");
+    Ok(client.exclude_node(node).call(Method::POST, &path, &RevokeNode { force }).await?)
 }

@@ -53,6 +53,9 @@ impl OutboxAuthority for NodeAuthority {
                 ensure!(matches!(state, Pending { .. }), "a restore may have replaced this cluster");
                 *state = AwaitingArchive { retry_after_ms: LEASE_RETRY_DELAY_MS };
             }
+            // The pause may have been confirmed while the start record was committing.
+            let is_start = !is_outcome && matches!(response, contract::Response::Effect(Started(_)));
+            ensure!(!is_start || !self.0.is_outbox_paused(), "the outbox is paused");
             Ok(response)
         })
     }

@@ -81,7 +81,8 @@ impl HouseholdBackend {
     }
 
     async fn submit_contract_request(&self, request: contract::Request) -> Result<ActionStatus> {
-        match self.node.submit_request(self.household, get_principal(), request::Request::Contract(request)).await? {
+        // It is not forwarded, because only this node's map has accepted the token.
+        match self.node.submit_at_leader(self.household, get_principal(), request::Request::Contract(request)).await? {
             request::Response::Contract(contract::Response::Status(status)) => Ok(*status),
             other => Err(NodeError::from_unexpected(other).into()),
         }

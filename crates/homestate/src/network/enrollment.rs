@@ -1,6 +1,6 @@
 //! Obtaining and renewing the device's certificate.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use homestate_core::{self as core, membership};
@@ -42,6 +42,16 @@ impl Enrollment {
         Ok(enrollment)
     }
 
+    /// Creates a store with this enrollment.
+    pub fn create_store(&self, directory: &Path, options: &Options) -> Result<Store> {
+        let store = Store::create_with_document(directory, self.parse_identity()?, options, Self::DOCUMENT, self)?;
+        let revoked_nodes = &self.credentials.trust_root.revoked_nodes;
+        if !revoked_nodes.is_empty() {
+            store.write(|transaction| transaction.write_document(REVOKED_NODES_DOCUMENT, revoked_nodes))?;
+        }
+        Ok(store)
+    }
+
     /// Makes this the enrollment of the device.
     pub fn save(self, context: &Context) -> Result<()> {
         *context.enrollment.lock() = self.clone();
@@ -60,8 +70,10 @@ impl Enrollment {
 
     fn accept_issued(&mut self, issued: Issued) {
         self.credentials.certificate = issued.certificate;
+        // A revocation is final, and the node that answers may have missed one.
+        let revoked_nodes = &self.credentials.trust_root.revoked_nodes | &issued.revoked_nodes;
         self.credentials.trust_root = issued.trust_root;
-        self.credentials.trust_root.revoked_nodes = issued.revoked_nodes;
+        self.credentials.trust_root.revoked_nodes = revoked_nodes;
         if !issued.addresses.is_empty() {
             self.addresses = issued.addresses;
         }

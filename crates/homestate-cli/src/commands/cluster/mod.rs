@@ -108,7 +108,8 @@ impl ClusterArgs {
     }
 
     async fn put_setting(&self, name: &str, body: &impl serde::Serialize, text: &str) -> Result<Output> {
-        self.build_client()?.call::<Done>(Method::PUT, &format!("/v1/admin/cluster/{name}"), body).await?;
+        let client = self.build_client()?.begin_command().await?;
+        client.call::<Done>(Method::PUT, &format!("/v1/admin/cluster/{name}"), body).await?;
         Ok(Output::new(body, text))
     }
 }

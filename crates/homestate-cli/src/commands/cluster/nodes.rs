@@ -230,7 +230,7 @@ pub async fn revoke_node(RevokeArgs { target: NodeArgs { cluster, node }, force 
 }
 
 async fn start_drain(client: &AdminClient, node: NodeId) -> Result<Done> {
-    Ok(client.call(Method::POST, &format!("{NODES_PATH}/{node}/drain"), &()).await?)
+    Ok(client.begin_command().await?.call(Method::POST, &format!("{NODES_PATH}/{node}/drain"), &()).await?)
 }
 
 fn parse_node(id: NodeId, text: &str) -> Result<NodeAddresses> {

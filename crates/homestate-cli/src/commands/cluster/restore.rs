@@ -52,20 +52,26 @@ pub struct RestoreArgs {
     /// Restore even if the cluster that archives to the location is running. That cluster then sends no webhook
     #[arg(long, conflicts_with_all = ["household", "stalled_shards", "shard"])]
     take_over: bool,
+    /// With --stalled-shards or --shard: make the cluster accept only this directory's tokens and device issuer
+    #[arg(long)]
+    reset_credentials: bool,
     /// The shards in progress at once
     #[arg(long, default_value = "16")]
     concurrency: NonZeroUsize,
 }
 
 pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
-    let client = args.cluster.build_client()?;
+    let (directory, is_shard_restore) = (args.cluster.open_directory()?, args.stalled_shards || !args.shard.is_empty());
+    ensure!(is_shard_restore || !args.reset_credentials, "--reset-credentials needs --stalled-shards or --shard");
+    let client =
+        if is_shard_restore { directory.build_survivor_client().await? } else { directory.build_admin_client()? };
     let archive: ArchiveStatus = client.call(Method::GET, "/v1/admin/archive", &()).await?;
     let location = args.location.clone().or(archive.location);
-    if args.stalled_shards || !args.shard.is_empty() {
+    if is_shard_restore {
         return restore_stalled_shards(&client, &args, location.is_some()).await;
     }
     let location = location.context("the cluster has no archive; name the backups with --location")?;
-    args.cluster.open_directory()?.prepare_restore(args.household.is_none()).await?;
+    directory.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
     let request = StartRestore { location, backup, household, allow_gaps, take_over };
     let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;
@@ -85,7 +91,9 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
 }
 
 async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_location: bool) -> Result<Output> {
-    let (mut stalled_shards, status) = find_stalled_shards(client, &args.shard).await?;
+    let directory = args.cluster.open_directory()?;
+    let (mut stalled_shards, mut status) = find_stalled_shards(client, &args.shard).await?;
+    status.nodes.iter_mut().for_each(|node| node.revoked |= directory.is_node_revoked(node.id));
     let (client, shard_count) = (&client.with_members(&status), status.shard_count);
     if let Some(shard) = args.shard.iter().find(|shard| **shard >= shard_count && **shard != METADATA_SHARD) {
         bail!("the cluster has no shard {shard}");
@@ -122,6 +130,13 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
         let best = survivors.max_by_key(|(_, replica)| (replica.applied_index, replica.last_index));
         recreate_group(client, shard, best.map_or(up_nodes.clone(), |(node, _)| vec![*node])).await?;
     }
+    let client = &if args.reset_credentials {
+        directory.reset_credentials(client).await?;
+        directory.build_admin_client()?.with_members(&status)
+    } else {
+        client.clone()
+    };
+    directory.prepare_shard_restore(client, stalled_shards.contains(&METADATA_SHARD)).await?;
     // A shard whose restore was interrupted has a leader again, and its step continues the restore.
     let shards = (0..shard_count).filter(|shard| args.shard.is_empty() || args.shard.contains(shard));
     let request = RecoverShard {

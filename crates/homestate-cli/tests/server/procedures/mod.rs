@@ -3,6 +3,7 @@
 mod addresses;
 mod backups;
 mod clocks;
+mod commands;
 mod dead_nodes;
 mod external_ids;
 mod incidents;
@@ -10,6 +11,7 @@ mod load;
 mod lost_quorums;
 mod nodes;
 mod restores;
+mod revoked_credentials;
 mod secrets;
 mod webhooks;
 

@@ -1,0 +1,213 @@
+//! What a command confirms holds on every shard, and no late or concurrent request undoes it.
+
+use homestate_server::{
+    admin::{COMMAND_HEADER, METADATA_SHARD, Method},
+    test_controls::TestControls,
+};
+use serde_json::json;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
+
+use super::*;
+
+pub async fn start_nodes(node_count: usize, shard_count: u32) -> Cluster {
+    let nodes = ClusterOptions::for_loopback(node_count, None).unwrap().nodes;
+    Cluster::start_with(|options| (options.nodes, options.shard_count) = (nodes, Some(shard_count))).await
+}
+
+/// Disconnects `nodes` from all others.
+pub async fn partition_nodes(cluster: &Cluster, nodes: &[NodeId]) {
+    let members = cluster.processes.get_directory().get_nodes().iter().map(|node| node.id);
+    let controls =
+        TestControls { blocked_peers: members.filter(|id| !nodes.contains(id)).collect(), ..Default::default() };
+    for node in nodes {
+        cluster.admin.set_test_controls(*node, &controls).await.unwrap();
+    }
+}
+
+pub fn read_token(directory: &Path, api: &str) -> String {
+    std::fs::read_to_string(directory.join(format!("{api}.token"))).unwrap()
+}
+
+/// `target` is the method and the path.
+pub fn format_request(target: &str, token: &str, body: &str) -> String {
+    let length = body.len();
+    format!(
+        "{target} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n{body}"
+    )
+}
+
+/// Returns the status code, and the rest of the response.
+pub async fn send_request<S: AsyncRead + AsyncWrite + Unpin>(stream: S, request: &str) -> (u16, BufReader<S>) {
+    let (mut stream, mut status_line) = (BufReader::new(stream), String::new());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
+    stream.read_line(&mut status_line).await.unwrap();
+    (status_line[9..12].parse().unwrap(), stream)
+}
+
+pub async fn connect_http(cluster: &Cluster, node: NodeId) -> TcpStream {
+    TcpStream::connect(&cluster.get_node(node).http_address).await.unwrap()
+}
+
+/// Repeats `request` on new connections until its status is not 503.
+pub async fn send_until_available<S: AsyncRead + AsyncWrite + Unpin>(
+    connect: impl AsyncFn() -> S,
+    request: &str,
+) -> (u16, BufReader<S>) {
+    let mut response = None;
+    wait_until("the status is not 503", async || {
+        response.insert(send_request(connect().await, request).await).0 != 503
+    })
+    .await;
+    response.unwrap()
+}
+
+/// Runs a command through proxies, and returns the last request that it sent.
+async fn record_last_request(cluster: &Cluster, arguments: &str) -> String {
+    let (directory, (sender, mut chunks)) = (copy_operator_files(cluster), mpsc::unbounded_channel());
+    let manifest_path = directory.path().join("cluster.toml");
+    let mut manifest = std::fs::read_to_string(&manifest_path).unwrap();
+    for node in cluster.processes.get_directory().get_nodes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, sender) = (node.http_address.clone(), sender.clone());
+        manifest = manifest.replace(&format!("\"{address}\""), &format!("\"{}\"", listener.local_addr().unwrap()));
+        tokio::spawn(async move {
+            loop {
+                let (mut client_input, mut client_output) = listener.accept().await.unwrap().0.into_split();
+                let (mut node_input, mut node_output) = TcpStream::connect(&address).await.unwrap().into_split();
+                tokio::spawn(async move { tokio::io::copy(&mut node_input, &mut client_output).await });
+                let (sender, mut buffer) = (sender.clone(), [0; 4096]);
+                tokio::spawn(async move {
+                    while let Ok(length @ 1..) = client_input.read(&mut buffer).await {
+                        sender.send(String::from_utf8_lossy(&buffer[..length]).into_owned()).unwrap();
+                        node_output.write_all(&buffer[..length]).await.unwrap();
+                    }
+                });
+            }
+        });
+    }
+    std::fs::write(manifest_path, manifest).unwrap();
+    expect_success(arguments, directory.path()).await;
+    let mut text: String = std::iter::from_fn(|| chunks.try_recv().ok()).collect();
+    text.split_off(text.rfind("PUT /").max(text.rfind("POST /")).unwrap())
+}
+
+#[tokio::test]
+async fn late_copy_of_a_command_undoes_no_later_command() {
+    let cluster = Cluster::start().await;
+    let zone = &cluster.get_node(1).zone;
+    for (first, second, field, expected) in [
+        ("resume-outbox", "pause-outbox", "outbox_paused", json!(true)),
+        ("resume-escrow", "revoke-escrow", "escrow_revoked", json!(true)),
+        ("prefer-leaders", &format!("prefer-leaders --zone {zone}"), "leader_zones", json!([zone])),
+    ] {
+        let request = record_last_request(&cluster, &format!("cluster {first}")).await;
+        let send_copy = async || send_until_available(async || connect_http(&cluster, 1).await, &request).await.0;
+        assert_eq!(send_copy().await, 200);
+        expect_success(&format!("cluster {second}"), cluster.get_path()).await;
+        assert_eq!(send_copy().await, 409);
+        assert_eq!(cluster.run_command("cluster status").await.1[field], expected);
+    }
+}
+
+#[tokio::test]
+async fn command_that_changes_no_value_still_voids_earlier_commands() {
+    let cluster = Cluster::start().await;
+    expect_success("cluster pause-outbox", cluster.get_path()).await;
+    let version = cluster.admin.get_configuration().await.unwrap().map_version.unwrap_or(0);
+    expect_success("cluster pause-outbox", cluster.get_path()).await;
+    let token = read_token(cluster.get_path(), "admin");
+    let request = format_request("PUT /v1/admin/cluster/outbox", &token, r#"{"paused": false}"#);
+    for (value, expected) in [(format!("{version}/1"), 409), (format!("{}/1", u64::MAX), 400), ("1".to_owned(), 400)] {
+        let request = request.replace("Host:", &format!("{COMMAND_HEADER}: {value}\r\nHost:"));
+        assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, expected);
+    }
+    assert_eq!(cluster.run_command("cluster status").await.1["outbox_paused"], true);
+}
+
+/// Returns two nodes that are a quorum of a shard, and not of the metadata group.
+async fn find_shard_quorum(cluster: &Cluster) -> [NodeId; 2] {
+    let mut replicas = Vec::new();
+    for node in 1..=6 {
+        replicas.extend(cluster.admin.get_node_status(node).await.unwrap().replicas);
+    }
+    let metadata_voters = &replicas.iter().find(|replica| replica.shard == METADATA_SHARD).unwrap().voters;
+    let mut pairs = replicas.iter().map(|replica| [replica.voters[0], replica.voters[1]]);
+    pairs.find(|pair| !pair.iter().all(|node| metadata_voters.contains(node))).unwrap()
+}
+
+#[tokio::test]
+async fn commands_take_effect_and_fail_while_a_shard_is_partitioned() {
+    let cluster = start_nodes(6, 12).await;
+    let (nodes, old_token) = (find_shard_quorum(&cluster).await, read_token(cluster.get_path(), "service"));
+    partition_nodes(&cluster, &nodes).await;
+    let client = cluster.admin.exclude_node(nodes[0]).exclude_node(nodes[1]);
+    let commands = ["cluster pause-outbox", "cluster revoke-escrow", "cluster rotate-token service"];
+    wait_until("the commands have taken effect", async || {
+        for (exit_code, document) in
+            futures::future::join_all(commands.map(|command| cluster.run_command(command))).await
+        {
+            assert_eq!(exit_code, 1, "{document}");
+        }
+        let status = client.get_cluster_status().await.unwrap();
+        status.outbox_paused && status.escrow_revoked && read_token(cluster.get_path(), "service") != old_token
+    })
+    .await;
+    for node in nodes {
+        cluster.admin.set_test_controls(node, &TestControls::default()).await.unwrap();
+    }
+    wait_for_leaders(&cluster).await;
+    for command in commands {
+        expect_success(command, cluster.get_path()).await;
+    }
+}
+
+#[tokio::test]
+async fn concurrent_revocations_leave_every_shard_its_quorum() {
+    let cluster = start_nodes(6, 12).await;
+    let nodes = find_shard_quorum(&cluster).await;
+    let client = cluster.admin.exclude_node(nodes[0]).exclude_node(nodes[1]);
+    let revoke_node = async |node: NodeId| {
+        client.call::<Value>(Method::POST, &format!("/v1/admin/cluster/nodes/{node}/revoke"), &json!({})).await.is_ok()
+    };
+    wait_until("a node is revoked", async || futures::future::join_all(nodes.map(&revoke_node)).await.contains(&true))
+        .await;
+    assert_eq!(client.get_configuration().await.unwrap().revoked_nodes.len(), 1);
+}
+
+#[tokio::test]
+async fn one_of_two_concurrent_rotations_is_refused() {
+    let cluster = Cluster::start().await;
+    // A slow commit makes both commands read the tokens before either has changed them.
+    for node in 1..=3 {
+        cluster
+            .admin
+            .set_test_controls(node, &TestControls { sync_delay_ms: 200, ..Default::default() })
+            .await
+            .unwrap();
+    }
+    let directories = [copy_operator_files(&cluster), copy_operator_files(&cluster)];
+    let commands = directories.iter().map(|directory| run_command("cluster rotate-token service", directory.path()));
+    let results = futures::future::join_all(commands).await;
+    assert_eq!(results.iter().filter(|(exit_code, _)| *exit_code == 0).count(), 1, "{results:?}");
+}
+
+#[tokio::test]
+async fn node_that_missed_added_shards_does_not_deny_their_households() {
+    let mut cluster = start_nodes(4, 3).await;
+    expect_success("cluster drain-node --node 4", cluster.get_path()).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    partition_nodes(&cluster, &[4]).await;
+    let client = cluster.admin.exclude_node(4);
+    client.call::<Value>(Method::PUT, "/v1/admin/cluster/shards", &json!({ "shard_count": 4 })).await.unwrap();
+    let path = "/v1/admin/households/3-00000000000000aa";
+    client.call::<Value>(Method::PUT, path, &json!({ "name": "test" })).await.unwrap();
+    let token = read_token(cluster.get_path(), "admin");
+    assert_eq!(cluster.send_http_get(4, path, Some(&token)).await.0, 503);
+    let request = format_request("GET /v1/admin/households/4-00000000000000aa", &token, "");
+    assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, 404);
+}

@@ -1,0 +1,191 @@
+//! A revoked token, issuer or node gets no access through an old map, an open stream or an interrupted command.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use homestate::{Device, DeviceId, Options, Role, action::MemoryGuard};
+use homestate_net::{Connector, Identity, Invite, Protocol, TlsStream, connect_tcp};
+use homestate_server::credentials::{ClusterSecrets, TokenHash};
+use serde_json::json;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use super::{commands::*, load::TIME_LIMIT, *};
+
+const SESSIONS_PREAMBLE: u8 = 0;
+const HTTP_PREAMBLE: u8 = 1;
+
+async fn rotate_token(directory: &Path, api: &str) {
+    expect_success(&format!("cluster rotate-token {api}"), directory).await;
+    expect_success(&format!("cluster rotate-token {api} --finish"), directory).await;
+}
+
+/// Connects to `node` as another member does to forward.
+async fn connect_as_node(cluster: &Cluster, node: NodeId, preamble: u8) -> TlsStream<TcpStream> {
+    let authority = ClusterSecrets::load(cluster.get_path()).unwrap().authority;
+    let credentials = authority.issue_node_credentials(node % 3 + 1, &[]).unwrap();
+    let socket = connect_tcp(&cluster.get_node(node).device_address).await.unwrap();
+    let mut stream = Connector::for_node(&credentials, Protocol::Proxy).unwrap().connect(socket).await.unwrap().stream;
+    stream.write_u8(preamble).await.unwrap();
+    stream.flush().await.unwrap();
+    stream.read_u8().await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn leader_refuses_a_revoked_token_that_another_node_has_accepted() {
+    let cluster = Cluster::start().await;
+    let (household, old_token) = (cluster.create_household().await, read_token(cluster.get_path(), "service"));
+    rotate_token(cluster.get_path(), "service").await;
+    let connect =
+        async || connect_as_node(&cluster, cluster.inspect_household(household).await.leader, HTTP_PREAMBLE).await;
+    for (token, expected) in [(old_token, 401), (read_token(cluster.get_path(), "service"), 200)] {
+        let request =
+            format_request(&format!("POST /v1/households/{household}/put"), &token, r#"{"key":"a","value":"1"}"#);
+        let mut status = 0;
+        wait_until("the leader answers", async || {
+            status = send_until_available(&connect, &request).await.0;
+            status != 421
+        })
+        .await;
+        assert_eq!(status, expected);
+    }
+}
+
+#[tokio::test]
+async fn request_whose_body_follows_the_rotation_does_not_reinstate_its_token() {
+    let cluster = Cluster::start().await;
+    let old_token = read_token(cluster.get_path(), "admin");
+    let body = json!({ "hashes": [TokenHash::compute(old_token.as_bytes())] }).to_string();
+    let request = format_request("PUT /v1/admin/cluster/tokens/admin", &old_token, &body);
+    expect_success("cluster rotate-token admin", cluster.get_path()).await;
+    let mut stream = connect_http(&cluster, 1).await;
+    stream.write_all(request.strip_suffix(&body).unwrap().as_bytes()).await.unwrap();
+    expect_success("cluster rotate-token admin --finish", cluster.get_path()).await;
+    assert_ne!(send_request(stream, &body).await.0, 200);
+    assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, 401);
+}
+
+#[tokio::test]
+async fn change_streams_end_when_their_token_is_revoked() {
+    let cluster = Cluster::start().await;
+    let (household, old_token) = (cluster.create_household().await, read_token(cluster.get_path(), "service"));
+    let request = format_request(&format!("GET /v1/households/{household}/changes/stream"), &old_token, "");
+    let mut streams = Vec::new();
+    for node in 1..=3 {
+        let (status, stream) = send_until_available(async || connect_http(&cluster, node).await, &request).await;
+        assert_eq!(status, 200);
+        streams.push(stream.lines());
+    }
+    rotate_token(cluster.get_path(), "service").await;
+    wait_until("the put commits", async || cluster.connect(1, household, 1).await.put("door-code", "1").await.is_ok())
+        .await;
+    for mut lines in streams {
+        // "0" is the length of the last chunk.
+        while let Some(line) = tokio::time::timeout(TIME_LIMIT, lines.next_line()).await.unwrap().unwrap()
+            && line != "0"
+        {
+            assert!(!line.contains("door-code"), "{line}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn leader_refuses_a_session_from_a_node_with_another_issuer() {
+    let cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    expect_success("cluster replace-device-issuer", cluster.get_path()).await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let identity = cluster.issue_credentials(household, DeviceId(1), 0).parse_identity().unwrap();
+    let Identity::Device(identity) = identity else { panic!("{identity} is no device") };
+    let stream = connect_as_node(&cluster, leader, SESSIONS_PREAMBLE).await;
+    let (sender, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    let request = axum::http::Request::post("https://node/")
+        .header("homestate-device", BASE64_STANDARD.encode(postcard::to_stdvec(&identity).unwrap()))
+        .header("homestate-issuer", BASE64_STANDARD.encode([0; 32]));
+    let (response, _output) = sender.ready().await.unwrap().send_request(request.body(()).unwrap(), false).unwrap();
+    assert_eq!(response.await.unwrap().status(), 421);
+    wait_until("a session is relayed", async || {
+        cluster.connect(follower, household, 1).await.put("a", "1").await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_invite_and_its_device_refuse_a_revoked_node() {
+    let (cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let household = cluster.create_household().await;
+    expect_success("cluster revoke-node --node 3 --force", cluster.get_path()).await;
+    let text = cluster.admin.exclude_node(3).create_invite(household, "gisela", Role::Owner).await.unwrap();
+    let invite: Invite = text.parse().unwrap();
+    assert!(!invite.addresses.contains(&cluster.get_node(3).device_address));
+    assert_eq!(invite.trust_root.revoked_nodes, [3].into());
+
+    // Node 1 stands for a revoked node that still answers.
+    let mut credentials = cluster.issue_credentials(household, DeviceId(1), 0);
+    credentials.trust_root.revoked_nodes.insert(1);
+    let options = Options { guard: std::sync::Arc::new(MemoryGuard::default()), ..Options::default() };
+    let addresses = vec![cluster.get_node(1).device_address.clone()];
+    let device = Device::create(root.path(), credentials, addresses, options).unwrap();
+    wait_until("the device refuses the node", async || {
+        let result = device.sync_with_timeout(Duration::from_secs(2)).await;
+        result.unwrap_err().to_string().contains("was removed from the cluster")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn secret_of_an_interrupted_rotation_is_not_used_twice() {
+    let cluster = Cluster::start().await;
+    let directory = cluster.get_path();
+    for (command, pending_file, secret_file) in [
+        ("cluster rotate-token service", "service.token.pending", "service.token"),
+        ("cluster replace-device-issuer", "replace-device-issuer.pending", "authority.json"),
+    ] {
+        // The link keeps the file as a command leaves it if it dies before its last step.
+        let (pending_path, link_path) = (directory.join(pending_file), directory.join(format!("{pending_file}.link")));
+        std::fs::write(&pending_path, "").unwrap();
+        std::fs::hard_link(&pending_path, &link_path).unwrap();
+        let mut secrets = std::collections::BTreeSet::new();
+        for _ in 0..3 {
+            expect_success(command, directory).await;
+            expect_success("cluster rotate-token service --finish", directory).await;
+            assert!(secrets.insert(std::fs::read(directory.join(secret_file)).unwrap()), "{command} reused a secret");
+            std::fs::copy(&link_path, &pending_path).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn shard_restore_from_a_node_that_missed_rotations_keeps_no_revoked_credential() {
+    let mut cluster = Cluster::start().await;
+    let (directory, household) = (cluster.get_path().to_owned(), cluster.create_household().await);
+    let replace_credentials = async || {
+        rotate_token(&directory, "service").await;
+        rotate_token(&directory, "admin").await;
+        expect_success("cluster replace-device-issuer", &directory).await;
+    };
+    replace_credentials().await;
+    reload_directory(&mut cluster);
+    cluster.admin.exclude_node(1).exclude_node(2).get_configuration().await.unwrap();
+    wait_until("node 3 has the household", async || cluster.list_keys(3, household).await.is_some()).await;
+    let old_token = read_token(&directory, "service");
+    partition_nodes(&cluster, &[3]).await;
+    replace_credentials().await;
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+
+    let path = format!("/v1/households/{household}/get?key=a");
+    expect_refusal("cluster restore --stalled-shards", &directory, "--reset-credentials").await;
+    assert_eq!(cluster.send_http_get(3, &path, Some(&old_token)).await.0, 503);
+    expect_success("cluster restore --stalled-shards --reset-credentials", &directory).await;
+    reload_directory(&mut cluster);
+    let (configuration, secrets) =
+        (cluster.admin.get_configuration().await.unwrap(), ClusterSecrets::load(&directory).unwrap());
+    assert_eq!(configuration.admin_tokens, [TokenHash::compute(secrets.admin_token.as_bytes())]);
+    assert_eq!(configuration.trust_root, *secrets.authority.trust_root());
+    for (token, expected) in [(old_token, 401), (secrets.service_token, 200)] {
+        let request = format_request(&format!("GET {path}"), &token, "");
+        assert_eq!(send_until_available(async || connect_http(&cluster, 3).await, &request).await.0, expected);
+    }
+}

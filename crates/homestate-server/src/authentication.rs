@@ -1,0 +1,107 @@
+//! Checks the bearer token of an HTTP request: where it arrives, where it takes effect, and while its stream is open.
+//!
+//! A confirmed rotation is in the map of every leader that can commit. A service request has an effect or a result only
+//! through its leader's quorum, so that leader's map decides. An admin request first confirms the node's map.
+
+use std::sync::Arc;
+
+use axum::{
+    body::Body,
+    extract::{Request, State},
+    http::{Method, header},
+    middleware::Next,
+    response::Response,
+};
+use futures::StreamExt;
+
+use crate::{Node, NodeError, NodeResult, admin::parse_command, credentials::Api, forward, http::FromNode};
+
+struct Credential {
+    node: Arc<Node>,
+    api: Api,
+    token: Vec<u8>,
+    is_forwarded: bool,
+}
+
+impl Credential {
+    fn from_request(node: Arc<Node>, api: Api, request: &Request) -> NodeResult<Self> {
+        let token = homestate_api::http::get_bearer_token(request.headers()).ok_or(NodeError::Unauthenticated)?;
+        Ok(Self { node, api, token: token.to_vec(), is_forwarded: request.extensions().get::<FromNode>().is_some() })
+    }
+
+    /// Until the first rotation, the files of the node that received the request decide.
+    fn is_accepted(&self) -> bool {
+        self.is_forwarded && !self.node.has_rotated_token(self.api)
+            || self.node.list_token_hashes(self.api).iter().any(|hash| hash.matches(&self.token))
+    }
+
+    fn check_locally(&self) -> NodeResult<()> {
+        self.is_accepted().then_some(()).ok_or(NodeError::Unauthenticated)
+    }
+
+    /// Refuses only with a confirmed map, because this node may have missed a new token.
+    async fn check_with_refresh(&self) -> NodeResult<()> {
+        if self.is_accepted() {
+            return Ok(());
+        }
+        if self.node.check_health().await.is_err() || forward::confirm_map(&self.node).await.is_err() {
+            return Err(NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster"));
+        }
+        self.check_locally()
+    }
+
+    async fn wait_until_revoked(self) {
+        let mut maps = self.node.consensus.watch_cluster_map();
+        while self.is_accepted() && maps.changed().await.is_ok() {}
+    }
+}
+
+/// Middleware before the body is read. It also ends a change stream when the token is revoked.
+pub(crate) async fn check_token(
+    State((node, api)): State<(Arc<Node>, Api)>,
+    request: Request,
+    next: Next,
+) -> NodeResult<Response> {
+    let credential = Credential::from_request(node, api, &request)?;
+    if !credential.is_forwarded {
+        credential.node.check_membership()?;
+        credential.check_with_refresh().await?;
+    }
+    let response = next.run(request).await;
+    if response.headers().get(header::CONTENT_TYPE).is_none_or(|value| value != "text/event-stream") {
+        return Ok(response);
+    }
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(credential.wait_until_revoked()))))
+}
+
+/// Middleware directly before the handler. It gives a change of the cluster its [`homestate_consensus::CommandId`].
+pub(crate) async fn recheck_token(
+    State((node, api)): State<(Arc<Node>, Api)>,
+    mut request: Request,
+    next: Next,
+) -> NodeResult<Response> {
+    let credential = Credential::from_request(node.clone(), api, &request)?;
+    let path = request.uri().path();
+    if api == Api::Service || is_served_without_quorum(request.method(), path) {
+        credential.check_with_refresh().await?;
+        return Ok(next.run(request).await);
+    }
+    if request.method() != Method::GET && path.starts_with("/v1/admin/cluster/") {
+        let map_version = node.read_cluster_map().await?.version;
+        let command = parse_command(request.headers(), map_version)?;
+        request.extensions_mut().insert(command);
+    } else {
+        forward::confirm_map(&node).await?;
+    }
+    credential.check_locally()?;
+    Ok(next.run(request).await)
+}
+
+/// The admin requests that diagnose and repair a cluster in which no group has a leader.
+fn is_served_without_quorum(method: &Method, path: &str) -> bool {
+    match path.strip_prefix("/v1/admin").unwrap_or(path) {
+        "/cluster" | "/archive" => method == Method::GET,
+        "/node" | "/backups/list" | "/backups/verify" => true,
+        path => path.starts_with("/node/"),
+    }
+}

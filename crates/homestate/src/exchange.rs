@@ -428,7 +428,12 @@ impl Exchange {
                 step.events.push(Event::Response { id, result });
             }
             sync::Event::Response { .. } => {}
-            sync::Event::Closed(reason) => return Err(reason.into()),
+            sync::Event::Closed(reason) => {
+                if reason == CloseReason::DeviceRemoved && !self.is_cloud() {
+                    store.record_peer_refusal();
+                }
+                return Err(reason.into());
+            }
         }
         Ok(())
     }

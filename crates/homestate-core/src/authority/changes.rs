@@ -24,7 +24,22 @@ struct RecentChanges(Vec<u64>);
 
 impl system::SystemValue for RecentChanges {}
 
+impl ChangeId {
+    /// Returns the id of the last change that `view` shows.
+    pub fn read_last_id(view: &mut dyn ItemView) -> Result<u64> {
+        Ok(RecentChanges::load(view)?.get_last_id())
+    }
+}
+
 impl RecentChanges {
+    fn load(view: &mut dyn ItemView) -> Result<Self> {
+        Ok(system::read_value(view, CHANGES_KEY, Self::merge)?.unwrap_or_default())
+    }
+
+    fn get_last_id(&self) -> u64 {
+        self.0.last().copied().unwrap_or(0)
+    }
+
     fn merge(mut self, mut other: Self) -> Self {
         other.0.retain(|id| !self.0.contains(id));
         self.0.append(&mut other.0);
@@ -36,7 +51,7 @@ impl RecentChanges {
         if self.0.contains(&id) {
             return Some(Response::Done);
         }
-        let last_id = self.0.last().copied().unwrap_or(0);
+        let last_id = self.get_last_id();
         let is_forgotten = |id| self.0.len() >= MAX_RECENT_CHANGES && !self.0.contains(&id);
         let may_have_applied = previous_id.is_some_and(is_forgotten);
         (previous_id != Some(last_id)).then_some(Response::Outdated { last_id, may_have_applied })
@@ -52,7 +67,7 @@ impl Evaluator<'_> {
         change: Option<ChangeId>,
         request: contract::Request,
     ) -> Result<Option<Response>> {
-        let mut recent = system::read_value(&mut self.overlay, CHANGES_KEY, RecentChanges::merge)?.unwrap_or_default();
+        let mut recent = RecentChanges::load(&mut self.overlay)?;
         let id = match change {
             Some(change) => {
                 if let Some(answer) = recent.find_answer(change) {

@@ -3,19 +3,23 @@
 //! A saved write is never rejected. One that must not take effect silently gets a marker: a
 //! concurrent write by the authority, placed just before it, so that the item is in conflict.
 
-use std::{cell::OnceCell, collections::hash_map::Entry};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, hash_map::Entry},
+};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
+    is_reupload_running,
     markers::{Candidate, CopiedVersions, append_with_markers},
     overlay::Overlay,
 };
 use crate::{
     DeviceId, Error, Position, Principal, Result,
     batch::{Batch, Operation, WriteHeader},
-    contract::{self, Policy},
+    contract::{self, ActionId, Policy},
     membership,
     sync::get_seen,
     system::is_system_key,
@@ -77,13 +81,20 @@ pub(super) fn ingest_batch(
     };
     let mut writers = WriterCheck { policy, principals: FxHashMap::default() };
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
-    let mut next_transaction_index = 0;
+    let (mut next_transaction_index, mut previous_records) = (0, BTreeMap::new());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
             next_transaction_index = entry.index + 1;
         }
         if is_system_key(header.key) {
+            // A reupload also brings back the reports that preceded the removal.
+            if rules.removed_devices.contains(&header.device)
+                && let Some(id) = ActionId::parse_key(header.key)
+                && !is_reupload_running(overlay)?
+            {
+                previous_records.extend(contract::get_record(overlay, &id)?.map(|record| (id, record)));
+            }
             system_keys.push(header.key.to_owned());
             system_values.push((header.version, Bytes::copy_from_slice(value)));
             return Ok(());
@@ -101,6 +112,10 @@ pub(super) fn ingest_batch(
         return Ok(None);
     }
     overlay.system_values.extend(system_values);
+    for (id, record) in previous_records {
+        overlay
+            .run_transaction(DeviceId::CLOUD, |overlay| record.revert_reports(overlay, &id, &rules.removed_devices))?;
+    }
     system_keys.sort_unstable();
     system_keys.dedup();
     Ok(Some(system_keys))

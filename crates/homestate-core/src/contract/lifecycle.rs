@@ -59,7 +59,7 @@ pub struct Commit {
     pub charge: Option<Charge>,
     pub outcome: Option<Outcome>,
     /// Why no further attempt of the effect may start: a failed recheck, a cancellation or a full refund.
-    /// [`Reason::Conflict`] marks an outcome that a concurrent version contradicted.
+    /// [`Reason::Conflict`] marks a report or an outcome that was discarded.
     pub stop_cause: Option<Cause>,
     pub result: Option<JsonText>,
     /// Of the last report.
@@ -231,7 +231,7 @@ impl Commit {
     /// Returns why the effect was not run or waits, or that a cancellation has not undone the commit.
     pub(super) fn get_visible_cause(&self) -> Option<Cause> {
         let (reason, detail) = match self.outcome {
-            Some(outcome) if outcome == Outcome::NotRun || self.is_contradicted() => return self.stop_cause.clone(),
+            outcome if outcome == Some(Outcome::NotRun) || self.is_contradicted() => return self.stop_cause.clone(),
             None if self.is_cancel_requested && self.is_pending() => {
                 (Reason::NotCancelled, "the action had already committed; its effect is stopped unless it has started")
             }

@@ -8,7 +8,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Transition, WriteId,
+    ACTION_PREFIX, ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Reason,
+    Transition, WriteId,
     action::validate_name,
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
@@ -16,11 +17,13 @@ use super::{
     summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
     version_1::hash_report,
     write_basis::prepare_writes,
+    write_record,
 };
 use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,
     item::PreparedWrite,
     request::Context,
+    system,
     view::{ItemView, Transaction},
 };
 
@@ -150,6 +153,43 @@ impl PreparedReport {
             false => save(transaction)?,
         };
         Ok(record)
+    }
+}
+
+impl ActionRecord {
+    /// Undoes what the reports of `removed_devices` have changed in an upload that followed this state of the record.
+    /// The authority cannot tell whether such a report preceded the removal.
+    pub(crate) fn revert_reports(
+        self,
+        transaction: &mut dyn Transaction,
+        id: &ActionId,
+        removed_devices: &[DeviceId],
+    ) -> Result<()> {
+        let known_hash = self.get_commit().and_then(|commit| commit.report_hash);
+        let (mut reverted, mut report_hashes) = (self, Vec::new());
+        for live in transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions {
+            let Some(record) = live.value.as_deref().map(system::decode_value::<Self>).transpose()? else { continue };
+            match record.get_commit().and_then(|commit| commit.report_hash) {
+                Some(hash) if Some(hash) != known_hash && removed_devices.contains(&live.device) => {
+                    report_hashes.push(hash)
+                }
+                _ => reverted = reverted.merge_later(record),
+            }
+        }
+        let get_result = |commit: &Commit| (commit.outcome, commit.get_net_charge(), commit.result.clone());
+        let uploaded_result = get_record(transaction, id)?.and_then(|record| record.get_commit().map(get_result));
+        let Some(commit) = reverted.get_commit_mut() else { return Ok(()) };
+        if report_hashes.is_empty() || uploaded_result == Some(get_result(commit)) {
+            return Ok(());
+        }
+        // The cause would stop a pending effect.
+        if !commit.is_pending() {
+            commit.stop_cause = Some(Cause::new(Reason::Conflict, "the report of a removed device was not applied"));
+        }
+        for hash in report_hashes {
+            WriteId::for_report(id, hash).delete_receipt(transaction, id.device)?;
+        }
+        write_record(transaction, id, &reverted)
     }
 }
 

@@ -156,6 +156,12 @@ impl ActionRecord {
         self
     }
 
+    /// As [`Self::merge`], with a version that follows this one in the log.
+    pub(super) fn merge_later(self, later: Self) -> Self {
+        let later = later.discard_contradicting_report(&self);
+        self.merge(later)
+    }
+
     /// Prepares this version for its merge with `earlier`, which precedes it in the log.
     pub(super) fn discard_contradicting_report(mut self, earlier: &Self) -> Self {
         if (self.position, self.decided_at_ms) == (earlier.position, earlier.decided_at_ms)
@@ -213,8 +219,7 @@ fn decode_record(item: &Item) -> Result<Option<ActionRecord>> {
     versions.into_iter().filter_map(|live| live.value.as_ref()).try_fold(None, |merged, value| {
         let record: ActionRecord = system::decode_value(value)?;
         let Some(earlier) = merged else { return Ok(Some(record)) };
-        let record = record.discard_contradicting_report(&earlier);
-        Ok(Some(earlier.merge(record)))
+        Ok(Some(ActionRecord::merge_later(earlier, record)))
     })
 }
 

@@ -61,16 +61,21 @@ pub(super) struct SyncWaits {
     open: Vec<SyncWait>,
     /// The devices that were missing when a restore hold of format version 1 was overridden.
     overridden_devices: BTreeSet<DeviceId>,
+    /// Loaded only if a wait has devices.
+    #[serde(skip)]
+    removed_devices: Vec<DeviceId>,
 }
 
 impl system::SystemValue for SyncWaits {}
 
 impl SyncWaits {
-    /// Omits removed devices. After a restore a store may upload a wait that is older than a removal.
+    /// Omits removed devices, as [`Self::remove_device`] does.
+    /// After a restore a store may upload a wait that is older than a removal.
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
         let mut waits: Self = system::read_value(view, SYNC_WAITS_KEY, Self::merge)?.unwrap_or_default();
         if waits.open.iter().any(|wait| !wait.devices.is_empty()) {
-            list_removed_devices(view)?.into_iter().for_each(|device| waits.remove_device(device, |_, _| true));
+            waits.removed_devices = list_removed_devices(view)?;
+            waits.removed_devices.clone().into_iter().for_each(|device| waits.remove_device(device, |_, _| true));
         }
         Ok(waits)
     }
@@ -100,7 +105,8 @@ impl SyncWaits {
     }
 
     /// Returns `None` once the named devices and members have synchronized since the first call
-    /// for `action`. A device or member that the household does not have is a policy violation.
+    /// for `action`. A device or member that the household does not have is a policy violation, and so is
+    /// the removal of an awaited device.
     pub fn wait_for_devices(
         &mut self,
         context: &mut Context<'_>,
@@ -111,10 +117,15 @@ impl SyncWaits {
         for wait in &self.open {
             if let Some(known) = wait.get_action().filter(|known| known.id == action.id) {
                 action.id.check_content(&known.content_hash, &action.content_hash)?;
+                if let Some(device) = self.find_removed_device(wait) {
+                    let detail = format!("fresh_from device {device} was removed before it synchronized");
+                    return Ok(Some(Cause::new(Reason::Policy, detail)));
+                }
                 return Ok((!wait.devices.is_empty()).then(|| describe_wait(Reason::FreshFrom, &wait.devices)));
             }
         }
-        let enrolled = list_devices(context.transaction)?;
+        let mut enrolled = list_devices(context.transaction)?;
+        enrolled.retain(|record| !record.is_removed());
         if let Some(unknown) = devices.iter().find(|device| !enrolled.iter().any(|record| record.device == **device)) {
             return Ok(Some(Cause::new(
                 Reason::Policy,
@@ -143,10 +154,18 @@ impl SyncWaits {
         self.open.iter().filter_map(SyncWait::get_action).find(|action| action.id == *id).cloned()
     }
 
-    /// Returns for how many devices the action `id` still waits.
+    fn find_removed_device(&self, wait: &SyncWait) -> Option<DeviceId> {
+        self.removed_devices.iter().copied().find(|device| wait.devices.contains(device))
+    }
+
+    /// Returns for how many devices the action `id` still waits, or 0 if a removal has ended its wait.
     pub fn count_awaited_devices(&self, id: &ActionId) -> usize {
         let is_match = |wait: &&SyncWait| wait.get_action().is_some_and(|action| action.id == *id);
-        self.open.iter().find(is_match).map_or(0, |wait| wait.devices.len())
+        self.open
+            .iter()
+            .find(is_match)
+            .filter(|wait| self.find_removed_device(wait).is_none())
+            .map_or(0, |wait| wait.devices.len())
     }
 
     /// Removes the wait of a decided action, if it has one.
@@ -157,10 +176,13 @@ impl SyncWaits {
         Ok(wait.get_action().cloned())
     }
 
-    /// Stops waiting for `device` in the waits that `filter` selects by id and subject.
+    /// Stops waiting for `device` in the waits that `filter` selects by id and subject. A removed device stays in the
+    /// wait of an action, which the gate then refuses.
     pub fn remove_device(&mut self, device: DeviceId, filter: impl Fn(i64, &Subject) -> bool) {
         for wait in self.open.iter_mut().filter(|wait| filter(wait.wait_id, &wait.subject)) {
-            wait.devices.remove(&device);
+            if wait.get_action().is_none() || !self.removed_devices.contains(&device) {
+                wait.devices.remove(&device);
+            }
         }
     }
 

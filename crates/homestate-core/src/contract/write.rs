@@ -61,6 +61,12 @@ impl WriteId {
         }
     }
 
+    /// Makes [`Self::save_once`] save this transaction again.
+    pub(super) fn delete_receipt(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+        let key = build_receipt_key(&ActionId::new(&self.request_id, device))?;
+        if transaction.get_item(&key)?.is_absent() { Ok(()) } else { system::delete_value(transaction, &key) }
+    }
+
     /// Calls `save` unless `device` has saved this transaction before, and returns its versions.
     pub fn save_once<T: Transaction + ?Sized, E: From<Error>>(
         &self,
@@ -69,7 +75,7 @@ impl WriteId {
         save: impl FnOnce(&mut T) -> Result<Vec<Version>, E>,
     ) -> Result<Vec<Version>, E> {
         let id = ActionId::new(&self.request_id, device);
-        let key = format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(compute_hash(&id)?));
+        let key = build_receipt_key(&id)?;
         let known = match system::read_value(transaction, &key, |left: Receipt, _| left)? {
             None => find_summarized_receipt(transaction, &key)?,
             stored => stored,
@@ -82,6 +88,10 @@ impl WriteId {
         system::write_value(transaction, &key, &receipt)?;
         Ok(receipt.versions)
     }
+}
+
+fn build_receipt_key(id: &ActionId) -> Result<String> {
+    Ok(format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(compute_hash(id)?)))
 }
 
 /// Applies the transaction of a principal that has no replica.

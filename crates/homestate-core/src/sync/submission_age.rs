@@ -34,6 +34,8 @@ enum QueueTime {
 pub(super) struct SubmissionAges {
     /// By the id of each unanswered submission.
     queue_times: BTreeMap<u64, QueueTime>,
+    /// Upper bounds of the times of submission by the authority's clock, where the age may be too low.
+    latest_times_ms: BTreeMap<u64, i64>,
     /// The last request that `Hello` announced.
     last_announced_id: u64,
     hello_uptime_ms: u64,
@@ -43,7 +45,14 @@ pub(super) struct SubmissionAges {
 }
 
 impl SubmissionAges {
-    pub fn add_submission(&mut self, id: u64, uptime_ms: u64, clock_reader: Option<HolderId>) {
+    pub fn add_submission(
+        &mut self,
+        id: u64,
+        uptime_ms: u64,
+        clock_reader: Option<HolderId>,
+        not_after_ms: Option<i64>,
+    ) {
+        self.latest_times_ms.extend(not_after_ms.map(|time_ms| (id, time_ms)));
         self.queue_times.insert(id, QueueTime::Local { uptime_ms, clock_reader });
     }
 
@@ -69,6 +78,7 @@ impl SubmissionAges {
 
     pub fn record_response(&mut self, id: u64, result: &Result<Response>, now_ms: u64) {
         self.queue_times.remove(&id);
+        self.latest_times_ms.remove(&id);
         let Some((_, sent_at_ms)) = self.clock_request.take_if(|(request_id, _)| *request_id == id) else { return };
         let round_trip_ms = now_ms.saturating_sub(sent_at_ms);
         let previous_ms = std::mem::replace(&mut self.previous_round_trip_ms, round_trip_ms);
@@ -98,7 +108,9 @@ impl SubmissionAges {
             }
             // With an unbounded age, the gate takes `not_before_ms` for the time of submission.
             QueueTime::Cloud { time_ms } => {
-                let not_before_ms = attempt.not_before_ms.max(Some(time_ms.saturating_sub(attempt.age_ms)));
+                let latest_ms = self.latest_times_ms.get(&id).copied().unwrap_or(i64::MAX);
+                let not_before_ms =
+                    attempt.not_before_ms.max(Some(time_ms.saturating_sub(attempt.age_ms).min(latest_ms)));
                 Attempt { age_ms: i64::MAX, not_before_ms, ..*attempt }
             }
         };

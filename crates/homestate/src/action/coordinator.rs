@@ -27,6 +27,8 @@ use crate::{Options, Result, Store, StoreTransaction};
 
 /// Exists while the household is known to be deleted.
 const DELETION_DOCUMENT_NAME: &str = "household_deleted";
+/// Exists from a peer's report of this device's removal until the cloud welcomes it, which a restore makes possible.
+const PEER_REFUSAL_DOCUMENT_NAME: &str = "refused_by_peer";
 
 const STATUS_QUEUE_LENGTH: usize = 1024;
 
@@ -278,18 +280,32 @@ impl<'a> Step<'a, '_> {
 
     pub fn is_removed(&mut self) -> Result<bool> {
         let record = membership::get_device(self.transaction, self.principal.device)?;
-        Ok(self.holder.document.is_removed || record.is_some_and(|record| record.is_removed()))
+        Ok(self.holder.document.is_removed
+            || record.is_some_and(|record| record.is_removed())
+            || self.get_flag(PEER_REFUSAL_DOCUMENT_NAME)?)
+    }
+
+    pub fn set_refused_by_peer(&mut self, is_refused: bool) -> Result<()> {
+        self.set_flag(PEER_REFUSAL_DOCUMENT_NAME, is_refused)
     }
 
     /// Reports whether the cloud last said that the household was deleted. A restore can bring it back.
     pub fn is_household_deleted(&self) -> Result<bool> {
-        Ok(self.transaction.read_document::<()>(DELETION_DOCUMENT_NAME)?.is_some())
+        self.get_flag(DELETION_DOCUMENT_NAME)
     }
 
     pub fn set_household_deleted(&mut self, is_deleted: bool) -> Result<()> {
-        match (self.is_household_deleted()?, is_deleted) {
-            (false, true) => self.transaction.write_document(DELETION_DOCUMENT_NAME, &()),
-            (true, false) => self.transaction.delete_document(DELETION_DOCUMENT_NAME),
+        self.set_flag(DELETION_DOCUMENT_NAME, is_deleted)
+    }
+
+    fn get_flag(&self, document_name: &str) -> Result<bool> {
+        Ok(self.transaction.read_document::<()>(document_name)?.is_some())
+    }
+
+    fn set_flag(&mut self, document_name: &str, is_set: bool) -> Result<()> {
+        match (self.get_flag(document_name)?, is_set) {
+            (false, true) => self.transaction.write_document(document_name, &()),
+            (true, false) => self.transaction.delete_document(document_name),
             _ => Ok(()),
         }
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     RollbackGuard,
+    clock_history::ClockHistory,
     entry::count_held_actions,
     guard::{Candidates, GuardLocation, Search},
 };
@@ -21,9 +22,9 @@ use crate::{BootTime, Result, Store, StoreTransaction};
 const DOCUMENT_NAME: &str = "holder";
 const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
 /// The monotonic clock is assumed to lose at most one part in this many against the authority's.
-const MAX_DRIFT_DIVISOR: u64 = 1000;
+pub(super) const MAX_DRIFT_DIVISOR: u64 = 1000;
 /// Covers the difference between the median clocks of two leaders.
-const CLOCK_MARGIN_MS: u64 = 1000;
+pub(super) const CLOCK_MARGIN_MS: u64 = 1000;
 
 /// A reading of the authority's clock that was taken after the local time `requested_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +61,7 @@ struct ReplacedHolder {
 
 pub(super) struct Holder {
     pub document: HolderDocument,
+    pub clock_history: ClockHistory,
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
     location: GuardLocation,
@@ -101,7 +103,9 @@ impl Holder {
             guarded = GuardState { commits: guarded.commits, ..stored };
             guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
         }
-        let mut holder = Self { document, saved, location, guarded, replaced, is_restored, is_guard_due };
+        let clock_history = ClockHistory::load(transaction)?;
+        let mut holder =
+            Self { document, clock_history, saved, location, guarded, replaced, is_restored, is_guard_due };
         holder.save(transaction)?;
         Ok(holder)
     }

@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod clock_history;
 mod contested;
 mod coordinator;
 mod entry;

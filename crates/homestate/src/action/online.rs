@@ -13,7 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, timeout, timeout_at};
 
 use super::{EffectHandler, StartedEffect, coordinator::Coordinator, phase::Phase, progress::awaits_permit};
 use crate::{
-    Caller, Device, Error, Result, Store,
+    Caller, ConnectionPhase, Device, Error, Result, Store,
     network::{Context, run_blocking},
 };
 
@@ -278,6 +278,11 @@ impl Device {
     async fn send_owner_request(&self, request: contract::Request) -> Result<()> {
         let (started_at, options) = (Instant::now(), &self.context.options);
         let mut change = ChangeId { id: options.random.generate_u64(), previous_id: None };
+        // Any other replica may be too many changes behind, and asks first.
+        if self.get_sync_state().phase == ConnectionPhase::Synced {
+            let read_id = |context: &Context| context.store.read(|view| Ok(ChangeId::read_last_id(view)?));
+            change.previous_id = Some(self.context.spawn_blocking(read_id).await?);
+        }
         let mut connection = None;
         loop {
             // The request starts the connection, which clears the error of an earlier one.

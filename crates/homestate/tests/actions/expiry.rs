@@ -95,3 +95,22 @@ fn upload_counts_against_an_expiry_that_only_the_gate_knows() {
     deliver_with_delay(&mut world, |message| matches!(message, Message::Writes(_)), 9_000);
     assert_refused(&world.get_status(PHONE, "taxi"), Reason::Expired);
 }
+
+#[test]
+fn action_expires_while_its_device_is_off_and_its_wall_clock_stands_still() {
+    for is_submitted_in_a_later_boot in [false, true] {
+        let mut world = World::create();
+        world.advance_time(3 * DAY_MS);
+        if is_submitted_in_a_later_boot {
+            world.reboot_device(PHONE);
+        }
+        world.submit(PHONE, build_action(47 * 3600));
+        world.submit(PHONE, Action { request_id: "train".into(), ..build_action(49 * 3600) });
+        world.advance_time(2 * DAY_MS);
+        world.devices[PHONE].clock.0.lock().0 -= 2 * DAY_MS;
+        world.reboot_device(PHONE);
+        world.sync(PHONE);
+        assert_refused(&world.get_status(PHONE, "taxi"), Reason::Expired);
+        assert_committed(&world.get_status(PHONE, "train"));
+    }
+}

@@ -16,6 +16,7 @@ mod quota;
 mod random;
 mod recalls;
 mod rechecks;
+mod removals;
 mod reports;
 mod restore_rules;
 mod restores;

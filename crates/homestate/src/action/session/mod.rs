@@ -50,6 +50,8 @@ struct SentRequest {
     is_live: bool,
     /// For a submission that expires soon: the holder whose [`contract::Request::Settle`] reads the authority's clock.
     clock_reader: Option<HolderId>,
+    /// For a submission of an earlier boot: an upper bound of its time by that clock.
+    not_after_ms: Option<i64>,
     /// [`Entry::revision`].
     revision: u64,
     sent_at: BootTime,
@@ -65,6 +67,7 @@ impl SentRequest {
             is_lookup: false,
             is_live: true,
             clock_reader: None,
+            not_after_ms: None,
             revision: u64::MAX,
             sent_at,
             byte_count: 0,
@@ -109,6 +112,8 @@ pub(crate) struct ActionSession {
     reporter: Reporter,
     grant_wait: GrantWait,
     settled_budget_count: usize,
+    /// The request for a due reading of the authority's clock was sent.
+    has_requested_clock: bool,
     /// With the position from which the replica shows their return. A wait that is still open
     /// there was brought back by a cloud restore.
     answered_waits: BTreeMap<i64, Position>,
@@ -135,6 +140,13 @@ impl Store {
         session.poll(self, None)
     }
 
+    /// Stores that a peer has closed a session because this device was removed.
+    pub(crate) fn record_peer_refusal(&self) {
+        if let Err(error) = self.actions.lock().run_step(self, |step, _| step.set_refused_by_peer(true)) {
+            tracing::warn!(%error, "actions are suspended");
+        }
+    }
+
     /// Records that a sync has delivered what the actions wrote through `revision`.
     pub(crate) fn record_synced_revision(&self, revision: u64) {
         self.actions.lock().synced_revision = revision;
@@ -158,6 +170,7 @@ impl ActionSession {
             reporter: Reporter::default(),
             grant_wait: GrantWait::default(),
             settled_budget_count: 0,
+            has_requested_clock: false,
             answered_waits: BTreeMap::new(),
             unhandled_changes: None,
         }
@@ -227,7 +240,7 @@ impl ActionSession {
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
-                session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader)
+                session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader, sent.not_after_ms)
             } else {
                 session.send_request(request)
             };
@@ -247,6 +260,9 @@ impl ActionSession {
         }
         if let Some(is_deleted) = self.is_household_deleted.take() {
             step.set_household_deleted(is_deleted)?;
+            if !is_deleted {
+                step.set_refused_by_peer(false)?;
+            }
         }
         if self.is_removed {
             step.holder.document.is_removed = true;
@@ -276,6 +292,7 @@ impl ActionSession {
         {
             step.holder.document.clock_reading =
                 Some(ClockReading { cloud_ms: *now_ms, requested_at: request.sent_at });
+            step.holder.clock_history.add_reading(step.transaction, *now_ms, request.sent_at, step.now)?;
         }
         let Some(request_id) = request.request_id else {
             match result {

@@ -68,7 +68,9 @@ impl ActionSession {
         self.answered_waits.retain(|_, position| *position > cursor_position);
         wait_ids.retain(|wait_id| !self.answered_waits.contains_key(wait_id));
         self.answered_waits.extend(wait_ids.iter().map(|&wait_id| (wait_id, Position::MAX)));
-        if budget_count > self.settled_budget_count || !wait_ids.is_empty() {
+        let is_reading_due = !is_held && step.holder.clock_history.is_reading_due(sent_at);
+        let needs_reading = !std::mem::replace(&mut self.has_requested_clock, is_reading_due) && is_reading_due;
+        if budget_count > self.settled_budget_count || !wait_ids.is_empty() || needs_reading {
             self.settled_budget_count = budget_count;
             let sent = SentRequest::for_store(sent_at);
             requests
@@ -107,12 +109,18 @@ impl ActionSession {
                 }
                 let remaining_ms =
                     entry.progress.expiry_ms.saturating_sub(step.now.estimate_age_ms(entry.progress.submitted_at));
+                let has_rebooted = entry.progress.submitted_at.boot_time.boot_id != sent_at.boot_id;
                 let sent = SentRequest {
                     request_id,
                     is_cancellation,
                     is_lookup,
                     is_live,
-                    clock_reader: (remaining_ms <= SHORT_EXPIRY_MS).then_some(step.process.holder),
+                    clock_reader: (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS).then_some(step.process.holder),
+                    not_after_ms: step
+                        .holder
+                        .clock_history
+                        .get_submission_time_ms(&entry.progress)
+                        .filter(|_| has_rebooted),
                     revision: entry.revision,
                     sent_at,
                     byte_count: request_bytes,

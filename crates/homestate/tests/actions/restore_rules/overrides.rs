@@ -58,7 +58,7 @@ fn reported_action_does_not_wait_for_a_device_that_was_removed_meanwhile() {
     world.start_call(build_removal(WATCH));
     world.advance_archive();
     [LAPTOP, PHONE, PHONE].into_iter().for_each(|index| world.sync(index));
-    assert_committed(&world.get_status(PHONE, "fresh"));
+    assert_refused(&world.get_status(PHONE, "fresh"), Reason::Policy);
 }
 
 #[test]

@@ -1,0 +1,68 @@
+//! A removed device satisfies no `fresh_from`, reports nothing through a peer, and stops spending once it knows.
+
+use homestate::{
+    Exchange,
+    action::{Action, Executor, Outcome, Reason, Report},
+    core::membership,
+};
+
+use crate::world::*;
+
+fn remove_device(world: &mut World, index: usize) {
+    world.change_membership(membership::Request::RemoveDevice { device: get_device_id(index) });
+}
+
+#[test]
+fn removal_does_not_satisfy_fresh_from() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"kim": {"fresh_from": ["kim"]}, "gisela": {"fresh_from": ["gisela"]}, "*": {}}}"#);
+    assert_held(&world.submit_and_sync(LAPTOP, Action::new("held", "kim")), Reason::FreshFrom);
+    [WATCH, PHONE].into_iter().for_each(|index| remove_device(&mut world, index));
+    world.sync(LAPTOP);
+    assert_refused(&world.get_status(LAPTOP, "held"), Reason::Policy);
+    assert_refused(&world.submit_and_sync(LAPTOP, Action::new("member", "kim")), Reason::Policy);
+    let action = Action { fresh_from: vec![get_device_id(WATCH)], ..Action::new("device", "book") };
+    assert_refused(&world.submit_and_sync(LAPTOP, action), Reason::Policy);
+    assert_committed(&world.submit_and_sync(LAPTOP, Action::new("member with another device", "gisela")));
+}
+
+#[test]
+fn relayed_report_of_a_removed_device_is_not_applied() {
+    let result = Some(serde_json::from_str("1").unwrap());
+    let reports =
+        [Report { result, ..Outcome::Failed.into() }, Report { charged: Some(1), ..Outcome::Succeeded.into() }];
+    for (report, submitter) in reports.iter().flat_map(|report| [(report, PHONE), (report, LAPTOP)]) {
+        let mut world = World::create_with_shares([0; 3]);
+        world.effect_outcome = Some(Outcome::Unknown);
+        world.submit_and_sync(submitter, Action { executor: Executor::Device, ..build_booking("trip", 800) });
+        (0..2).for_each(|_| world.sync_all());
+        remove_device(&mut world, LAPTOP);
+        world.get_store(LAPTOP).report_outcome("trip", report.clone()).unwrap();
+        world.sync_peers(LAPTOP, WATCH);
+        for index in [WATCH, PHONE] {
+            world.sync(index);
+            let status = world.get_status(index, "trip");
+            assert_eq!((status.outcome, status.reason), (Some(Outcome::Unknown), Some(Reason::Conflict)));
+        }
+        assert_eq!(world.get_budget().spent, 800);
+        let status = world.get_store(PHONE).report_outcome("trip", report.clone()).unwrap();
+        assert_eq!(status.outcome, Some(report.outcome));
+    }
+}
+
+#[test]
+fn device_that_a_peer_has_refused_spends_nothing_unless_the_cloud_accepts_it_again() {
+    let mut world = World::create_with_shares([0, 0, 100]);
+    let backup = world.log.clone();
+    remove_device(&mut world, WATCH);
+    world.sync(LAPTOP);
+    let refusal = Exchange::for_peer(get_device_id(WATCH)).run_step(world.get_store(LAPTOP), Vec::new(), usize::MAX);
+    let step = Exchange::for_peer(get_device_id(LAPTOP)).run_step(world.get_store(WATCH), refusal.messages, usize::MAX);
+    assert!(step.error.is_some());
+    world.restart_device(WATCH);
+    assert_refused(&world.submit(WATCH, build_purchase("milk", 10)), Reason::Cancelled);
+
+    world.restore_cloud(backup);
+    world.sync(WATCH);
+    assert_committed(&world.submit(WATCH, build_purchase("bread", 10)));
+}

@@ -47,6 +47,7 @@ impl From<homestate_core::Error> for Error {
             homestate_core::Error::PermissionDenied(_) => ErrorCode::PermissionDenied,
             homestate_core::Error::NotFound(_) => ErrorCode::NotFound,
             homestate_core::Error::QuotaExceeded(_) => ErrorCode::QuotaExceeded,
+            homestate_core::Error::Unavailable(_) => ErrorCode::Unavailable,
             _ => ErrorCode::Internal,
         };
         Self::new(code, error)

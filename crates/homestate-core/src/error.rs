@@ -37,6 +37,9 @@ pub enum Error {
     /// The household may not grow by this much, because of its quota or the cloud's disks.
     #[error("{0}")]
     QuotaExceeded(String),
+    /// The request cannot be answered yet. Nothing was changed. The sync protocol lacks it, so no device receives it.
+    #[error("{0}")]
+    Unavailable(String),
 }
 
 impl From<postcard::Error> for Error {

@@ -44,7 +44,7 @@ impl NodeError {
 
     pub fn get_status_code(&self) -> StatusCode {
         match self {
-            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unavailable(_) | Self::Core(Error::Unavailable(_)) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
             Self::Conflict(_) => StatusCode::CONFLICT,
             Self::Core(Error::NotFound(_)) => StatusCode::NOT_FOUND,

@@ -5,11 +5,15 @@ mod support;
 use std::{fs, time::Duration};
 
 use homestate_core::{
-    ActorId, DeviceId, EpochId, HouseholdId, Version,
+    ActorId, DeviceId, EpochId, HouseholdId, Role, Version,
+    authority::begin_generation,
     batch::{BatchBuilder, Operation, WriteHeader},
     log::{HouseholdLog, LogSource},
+    membership::DeviceRecord,
     memory_log::MemoryLog,
     record::{Append, Positions, Record},
+    restore::{Generation, RESTORE_KEY, RestoreSource},
+    system,
     view::ItemView,
 };
 use homestate_storage::{HouseholdHandle, Storage, StorageOptions};
@@ -96,6 +100,25 @@ fn deleted_values_leave_the_files_after_the_erase_interval() {
         fixture.write_batch(secrets.iter().map(|(key, _)| Write::delete(*key)));
         assert!(secrets.iter().all(|(_, value)| fixture.contains_bytes(value) != is_erased));
     }
+}
+
+#[test]
+fn superseded_values_stay_until_a_restore_hold_ends() {
+    let fixture = Fixture::new(StorageOptions { erase_interval: Duration::ZERO, ..build_tiny_options() });
+    let (device, value) = (DeviceId(1), generate_bytes(1000, 32));
+    let (name, member, key_hash) = ("phone".to_owned(), "kim".to_owned(), [0; 32]);
+    let record =
+        DeviceRecord { device, name, member, role: Role::Owner, key_hash, enrolled_at_ms: 0, removed_at_ms: None };
+    let enrollment = Write::put(format!("\0device/{device}"), system::encode_value(&record).unwrap());
+    fixture.write_batch([enrollment, Write::put("rule", value.clone())]);
+    let household = fixture.get_household();
+    let append =
+        begin_generation(&mut household.lock().unwrap(), Generation(1), RestoreSource::Snapshot, EpochId(1), 0);
+    fixture.apply_append(HOUSEHOLD, append.unwrap().unwrap());
+    fixture.write_batch([Write::delete("rule")]);
+    assert!(fixture.contains_bytes(&value));
+    fixture.write_batch([Write::delete(RESTORE_KEY)]);
+    assert!(!fixture.contains_bytes(&value));
 }
 
 #[test]

@@ -49,6 +49,7 @@ mod write_basis;
 pub(crate) use self::{
     action::validate_name,
     hold::HoldIndex,
+    policy::StoredPolicy,
     record::find_charges,
     restore::{apply_reported_writes, has_due_reported_writes},
     resume::{Answer, DeferredRequest, postpone_action, resume_action},

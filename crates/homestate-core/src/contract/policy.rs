@@ -63,10 +63,16 @@ pub struct Writers {
 }
 
 /// Of concurrent versions, the one that was set last wins.
-#[derive(Serialize, Deserialize)]
-struct StoredPolicy {
-    set_at_ms: i64,
-    policy: Policy,
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StoredPolicy {
+    pub set_at_ms: i64,
+    pub policy: Policy,
+}
+
+impl StoredPolicy {
+    pub fn merge(self, other: Self) -> Self {
+        std::cmp::max_by_key(self, other, |stored| stored.set_at_ms)
+    }
 }
 
 impl system::SystemValue for StoredPolicy {
@@ -165,8 +171,7 @@ pub fn get_policy(view: &mut dyn ItemView) -> Result<Policy> {
 
 /// Returns `None` if no owner has set a policy.
 pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
-    let select_latest = |left, right| std::cmp::max_by_key(left, right, |stored: &StoredPolicy| stored.set_at_ms);
-    let stored = match system::read_value(view, POLICY_KEY, select_latest)? {
+    let stored = match system::read_value(view, POLICY_KEY, StoredPolicy::merge)? {
         None => view.read_initial_policy()?.map(|value| system::decode_value(&value)).transpose()?,
         stored => stored,
     };

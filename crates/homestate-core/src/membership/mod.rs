@@ -22,8 +22,8 @@ pub use self::records::{
 };
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
 use crate::{
-    DeviceId, Error, HouseholdId, Result, Role, contract, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, restore,
-    system,
+    DeviceId, Error, HouseholdId, Result, Role, contract, item::Item, limits::MAX_DEVICES_PER_HOUSEHOLD,
+    request::Context, restore, system, view::ItemView,
 };
 
 const MAX_NAME_BYTES: usize = 256;
@@ -99,8 +99,8 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
         }
         Request::RemoveDevice { device } => remove_device(context, device).map(Response::Device),
         Request::GetPolicy => {
-            let item = context.transaction.get_item(contract::POLICY_KEY)?;
-            Ok(Response::Policy(item.iter_values().last().map(|value| value.to_vec())))
+            let stored = system::read_value(context.transaction, contract::POLICY_KEY, contract::StoredPolicy::merge)?;
+            Ok(Response::Policy(stored.as_ref().map(system::encode_value).transpose()?.map(Vec::from)))
         }
         Request::ReserveExternalId { external_id, candidate } => {
             validate_name("external id", &external_id)?;
@@ -125,6 +125,11 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
             }
         }
     }
+}
+
+/// Returns the item that holds the record of `device`.
+pub(crate) fn get_device_item(view: &mut dyn ItemView, device: DeviceId) -> Result<Item> {
+    view.get_item(&build_device_key(device))
 }
 
 /// The refusal of a removed device's renewal. Its text is part of the enrollment protocol, whose refusals are text.

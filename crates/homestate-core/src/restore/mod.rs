@@ -11,9 +11,11 @@
 //! |---|---|
 //! | `\0restore` | [`RestoreState`]. Absent until the first restore. On a device it is also the generation fence |
 //! | `\0activations` | [`Activations`]. Private to the authority |
+//! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
 
 mod activation;
 mod archive;
+mod incomplete;
 mod state;
 
 use serde::{Deserialize, Serialize};
@@ -25,12 +27,14 @@ pub(crate) use self::{
 pub use self::{
     activation::{find_next_deactivation_ms, list_active_devices},
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
+    incomplete::{list_incomplete_reports, record_incomplete_report},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };
 use crate::{
     DeviceId, Error, Position, Result, Role,
     contract::{self, Cause, Event, Reason},
     escrow::HolderId,
+    item::Item,
     membership,
     request::{self, Context},
     system,
@@ -59,6 +63,11 @@ pub fn get_restore_id(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreId> 
 /// Returns the devices whose reports the household awaits, or `None` if it is not held.
 pub fn get_awaited_devices(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
     Ok(Some(get_state(view)?.list_awaited_devices()).filter(|devices| !devices.is_empty()))
+}
+
+/// Reports whether `item`, which is that of [`RESTORE_KEY`], shows a hold. The log must not be compacted then.
+pub fn is_hold_item(item: &Item) -> bool {
+    matches!(system::decode_item(item, RestoreState::merge), Ok(Some(state)) if state.is_held())
 }
 
 /// As [`get_awaited_devices`], also for a hold of format version 1 that no authority has converted yet.
@@ -105,25 +114,28 @@ pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Res
 }
 
 /// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
-/// the requesting owner, or the commit that the request names.
+/// the requesting owner, or the action that the request names, its outcome or its refunds.
 pub(crate) fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
-    use contract::Request::{Refund, Report, SetPolicy};
-    let Some(cause) = get_hold_cause(context.transaction)? else { return Ok(()) };
-    let device = context.principal.device;
+    use contract::Request::{Cancel, GetStatus, Refund, Report, SetPolicy};
+    use request::Request::{Contract, Membership};
+    let (view, device) = (&mut *context.transaction, context.principal.device);
+    let Some(cause) = get_hold_cause(view)? else { return Ok(()) };
     let restriction = match request {
-        request::Request::Membership(_) | request::Request::Contract(SetPolicy(_)) if device != DeviceId::CLOUD => {
+        Membership(_) | Contract(SetPolicy(_)) if device != DeviceId::CLOUD => {
             "only the operator may change membership or policy"
         }
-        request::Request::Contract(Refund { request_id, .. } | Report { request_id, .. }) => {
-            match contract::resolve_action(context.transaction, request_id, device) {
-                Ok((_, record)) if !record.is_held() => return Ok(()),
-                Ok(_) | Err(Error::NotFound(_)) => "the action's decision may be missing",
+        Contract(Refund { .. } | Report { .. }) => "the action's decision, outcome or refunds may be missing",
+        Contract(request @ (Cancel { request_id } | GetStatus { request_id })) => {
+            match contract::resolve_action(view, request_id, device) {
+                Ok((id, _)) if id.device == device || matches!(request, GetStatus { .. }) => return Ok(()),
+                Ok(_) | Err(Error::NotFound(_)) => "the action may be missing",
                 Err(error) => return Err(error),
             }
         }
         _ => return Ok(()),
     };
-    Err(Error::PermissionDenied(format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail)))
+    let message = format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail);
+    Err(if device == DeviceId::CLOUD { Error::Unavailable(message) } else { Error::PermissionDenied(message) })
 }
 
 /// Stores the state that follows `input`, and raises the contract events of the transition.

@@ -147,9 +147,12 @@ impl RestoreState {
         self.missing_reports.values().any(|report| *report == MissingReport::Awaited)
     }
 
+    pub fn iter_awaited_stores(&self) -> impl Iterator<Item = StoreId> {
+        self.missing_reports.iter().filter(|(_, report)| **report == MissingReport::Awaited).map(|(store, _)| *store)
+    }
+
     pub fn list_awaited_devices(&self) -> Vec<DeviceId> {
-        let awaited = self.missing_reports.iter().filter(|(_, report)| **report == MissingReport::Awaited);
-        let mut devices: Vec<_> = awaited.map(|(store, _)| store.device).collect();
+        let mut devices: Vec<_> = self.iter_awaited_stores().map(|store| store.device).collect();
         devices.dedup();
         devices
     }
@@ -164,7 +167,7 @@ impl RestoreState {
 }
 
 impl StoreId {
-    fn is_reported_by(self, device: DeviceId, holder: HolderId) -> bool {
+    pub(super) fn is_reported_by(self, device: DeviceId, holder: HolderId) -> bool {
         self.device == device && self.holder.is_none_or(|own| own == holder)
     }
 }

@@ -129,9 +129,11 @@ impl Backend for HouseholdBackend {
             }
             Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
-            Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await? {
-                status if status.state == ActionState::Held => contract::Request::GetStatus { request_id },
-                status => return Ok(status.into()),
+            Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await {
+                Ok(status) if status.state != ActionState::Held => return Ok(status.into()),
+                Err(error) if error.code != ErrorCode::NotFound => return Err(error),
+                // The authority expires a held action, and knows whether a store may yet report a missing one.
+                _ => contract::Request::GetStatus { request_id },
             },
             Request::CancelAction(CancelAction { request_id }) => contract::Request::Cancel { request_id },
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {

@@ -11,6 +11,8 @@ mod tombstones;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use homestate_core::restore;
+
 pub use self::policy::{is_indexing_due, is_indexing_postponable};
 use crate::{
     Result, StorageError,
@@ -91,11 +93,14 @@ impl Node {
                 merged.iter().flat_map(LogState::iter_tail_files).chain(manifest.runs.last().map(|run| run.file));
             return self.install_manifest(household, &manifest, &new_files.collect::<Vec<_>>(), log.tail.len());
         }
+        // A policy that a store has yet to report may forbid a write of the hold, and bring back what it superseded.
+        let is_held = restore::is_hold_item(&cache.get_item(restore::RESTORE_KEY)?);
         let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
         let mut files = cache.files;
         let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file).into_iter().collect();
 
-        let ranges = policy::select_segments(&manifest, &self.options, job == Job::Erase);
+        let ranges =
+            if is_held { Vec::new() } else { policy::select_segments(&manifest, &self.options, job == Job::Erase) };
         let live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
         // The last range goes first, so that the indexes of the others stay valid.
         for range in ranges.into_iter().rev() {

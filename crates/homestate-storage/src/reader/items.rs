@@ -22,7 +22,7 @@ use crate::{
 };
 
 impl LogCache {
-    pub(super) fn get_item(&mut self, key: &str) -> Result<Item> {
+    pub fn get_item(&mut self, key: &str) -> Result<Item> {
         let (changes, mut cursor, files) = self.open_keys(KeyRange::Key(key), BlockCaching::Enabled)?;
         cursor.find_key(files, key.as_bytes())?;
         let mut versions = cursor.read_versions(files)?;

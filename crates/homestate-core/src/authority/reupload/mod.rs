@@ -10,17 +10,21 @@
 //!    has committed, the authority evaluates no message and sends no part of the log, and
 //!    [`is_reupload_running`] tells other readers to wait.
 
+mod accepted;
 mod duplicates;
+mod recheck;
 mod repair;
 pub(super) mod upload;
 
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::repair::Repair;
-use self::upload::Upload;
+use self::{accepted::AcceptedWrites, upload::Upload};
 use super::{ingest, overlay::Overlay, round::Evaluator};
 use crate::{
-    DeviceId, Error, Position, Principal, Result, Role, contract, membership,
+    DeviceId, Error, Position, Principal, Result, Role,
+    batch::Batch,
+    contract, membership,
     restore::Input,
     system::{self, PURGE_HORIZON_KEY, REPAIR_HORIZON_KEY},
     view::ItemView,
@@ -89,7 +93,7 @@ impl Evaluator<'_> {
         }
         let mut current = match repair.take() {
             Some(current) => current,
-            None => Box::new(Repair::start(&mut self.overlay, &reupload)?),
+            None => Box::new(Repair::start(&mut self.overlay, &reupload, &self.household.restore)?),
         };
         if !current.run_step(&mut self.overlay)? {
             *repair = Some(current);
@@ -98,7 +102,6 @@ impl Evaluator<'_> {
         let restore_position = self.household.restore.start_position;
         let removed_devices = membership::list_devices_removed_after(&mut self.overlay, reupload.start_position)?;
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            current.flag_writes_after_removal(overlay, &removed_devices, restore_position)?;
             duplicates::retire_duplicate_writes(overlay, &current, restore_position, reupload.start_position)?;
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {
@@ -125,6 +128,8 @@ impl Evaluator<'_> {
         // Whatever their read positions, the writers saw this log only through the fork.
         let has_purged_since_fork = reupload.fork < reupload.initial_purge_horizon;
         let purge_horizon = if has_purged_since_fork { Position::MAX } else { reupload.initial_purge_horizon };
+        let restore_time_ms = self.household.restore.start_time_ms;
+        let accepted = AcceptedWrites::load(&mut self.overlay, reupload.principal.device, restore_time_ms)?;
         while reupload.appended_batch_count < reupload.batch_count
             && self.upload_bytes < MAX_ROUND_BYTES
             && self.overlay.has_room()
@@ -132,26 +137,43 @@ impl Evaluator<'_> {
             let (device, index) = (reupload.principal.device, reupload.appended_batch_count);
             let batch = upload::read_batch(&mut self.overlay, device, index)?;
             self.upload_bytes += batch.get_encoded_bytes();
-            let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
             // The batch may hold a later policy.
             self.household.marker_rules.policy.take();
+            if let Some(prefix) = accepted.find_prefix(&batch)? {
+                let rules = accepted.build_rules(&mut self.overlay, purge_horizon)?;
+                if !self.append_uploaded_writes(&reupload.principal, &rules, prefix)? {
+                    break;
+                }
+            }
+            let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
             let rules = ingest::MarkerRules { purge_horizon, removed_devices, ..Default::default() };
-            let copied_versions = &mut self.household.copied_versions;
-            let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, &rules, batch, copied_versions)? else {
+            if !self.append_uploaded_writes(&reupload.principal, &rules, batch)? {
                 break;
-            };
+            }
             upload::delete_batch(&mut self.overlay, device, index)?;
             reupload.appended_batch_count += 1;
-            if system_keys.is_empty() {
-                continue;
-            }
-            // Any other failure would repeat in each round, and block the household for ever.
-            if let Err(error @ Error::Storage(_)) =
-                self.handle_event(&reupload.principal, contract::Event::SystemWrites(system_keys))
-            {
-                return Err(error);
-            }
         }
         write_private(&mut self.overlay, REUPLOAD_KEY, &reupload)
+    }
+
+    /// Appends the writes of `batch` that the log lacks. Returns `false` if their markers have filled the round.
+    fn append_uploaded_writes(
+        &mut self,
+        principal: &Principal,
+        rules: &ingest::MarkerRules,
+        batch: Batch,
+    ) -> Result<bool> {
+        let copied_versions = &mut self.household.copied_versions;
+        let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, rules, batch, copied_versions)? else {
+            return Ok(false);
+        };
+        // Any other failure would repeat in each round, and block the household for ever.
+        if !system_keys.is_empty()
+            && let Err(error @ Error::Storage(_)) =
+                self.handle_event(principal, contract::Event::SystemWrites(system_keys))
+        {
+            return Err(error);
+        }
+        Ok(true)
     }
 }

@@ -18,20 +18,20 @@ use std::collections::BTreeSet;
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 
-use super::{REPAIR_HORIZON_KEY, Reupload, upload};
+use super::{REPAIR_HORIZON_KEY, Reupload, recheck::Recheck, upload};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     item::{Item, LiveVersion},
+    restore::RestoreState,
     system::{self, PURGE_HORIZON_KEY, is_system_key},
-    token::SelectorSet,
     view::ItemView,
     wire::{ReuploadActor, decode_positions},
 };
 
 /// One step scans this much of the log.
-const STEP_BYTES: usize = 1 << 20;
+pub(super) const STEP_BYTES: usize = 1 << 20;
 
 /// One actor's writes on the device.
 #[derive(Debug)]
@@ -54,6 +54,8 @@ pub struct Repair {
     end_position: Position,
     /// The sequences of the puts that were live in the lost log, and of their descendants.
     descendant_sequences: FxHashMap<ActorId, RoaringTreemap>,
+    /// It follows the scan.
+    recheck: Option<Recheck>,
 }
 
 /// Returns one write that is never live for each of `actors`, with its highest sequence.
@@ -77,7 +79,7 @@ pub(super) fn build_placeholders<'a>(actors: impl Iterator<Item = &'a ReuploadAc
 
 impl Repair {
     /// The committed log has every uploaded batch, and the round is empty.
-    pub(super) fn start(overlay: &mut Overlay<'_>, reupload: &Reupload) -> Result<Self> {
+    pub(super) fn start(overlay: &mut Overlay<'_>, reupload: &Reupload, restore: &RestoreState) -> Result<Self> {
         let Reupload { fork, start_position, .. } = *reupload;
         let (end_position, live_positions) = (overlay.get_head_position(), overlay.log.get_live_positions()?);
         let mut uploaded_purge = overlay.get_item(PURGE_HORIZON_KEY)?;
@@ -104,6 +106,7 @@ impl Repair {
             scanned_position: 0,
             end_position,
             descendant_sequences: FxHashMap::default(),
+            recheck: Recheck::start(overlay, reupload, restore)?,
         })
     }
 
@@ -111,8 +114,21 @@ impl Repair {
         self.lost_purge_horizon
     }
 
-    /// Scans the next part of the log, and returns whether it was the last.
+    /// Fills one round, and returns whether it was the last.
     pub(super) fn run_step(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        if self.scanned_position < self.end_position {
+            return Ok(self.scan_records(overlay)? && self.recheck.is_none());
+        }
+        if let Some(mut recheck) = self.recheck.take()
+            && !recheck.run_step(overlay, self)?
+        {
+            self.recheck = Some(recheck);
+        }
+        Ok(self.recheck.is_none())
+    }
+
+    /// Scans the next part of the log, and returns whether it was the last.
+    fn scan_records(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
         let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
         let scanned_range = self.scanned_position + 1..=self.end_position;
         let entries = records.iter().flat_map(|record| record.iter_entries());
@@ -153,34 +169,6 @@ impl Repair {
         Ok(self.scanned_position >= self.end_position)
     }
 
-    /// Flags the puts that `removed_devices` have uploaded since `restore_position` and that the reporter of their removal
-    /// has not seen, as the lost log would have. A flagged grant is no grant.
-    pub(super) fn flag_writes_after_removal(
-        &self,
-        overlay: &mut Overlay<'_>,
-        removed_devices: &[DeviceId],
-        restore_position: Position,
-    ) -> Result<()> {
-        if removed_devices.is_empty() {
-            return Ok(());
-        }
-        let (user_keys, mut keys) = (SelectorSet { prefixes: vec![""], ..Default::default() }, BTreeSet::new());
-        overlay.log.scan_changes(restore_position, &user_keys, &mut |key, version| {
-            keys.extend(self.find_seen(version).is_none().then(|| key.to_owned()));
-        })?;
-        let mut flagged_keys = Vec::new();
-        for key in keys {
-            let item = overlay.log.get_item(&key)?;
-            let is_suspect = |live: &LiveVersion| {
-                live.value.is_some() && removed_devices.contains(&live.device) && self.find_seen(live.version).is_none()
-            };
-            if item.versions.iter().any(is_suspect) {
-                flagged_keys.push(key);
-            }
-        }
-        flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key, None))
-    }
-
     /// Returns the actor's state if the device has seen `version`.
     fn find_seen(&self, version: Version) -> Option<&DeviceActor> {
         self.actors.get(&version.actor).filter(|actor| version.sequence <= actor.sequence)
@@ -188,6 +176,15 @@ impl Repair {
 
     pub(super) fn is_seen_on_device(&self, version: Version) -> bool {
         self.find_seen(version).is_some()
+    }
+
+    pub(super) fn was_positioned_on_device(&self, version: Version) -> bool {
+        self.find_seen(version).is_some_and(|actor| version.sequence <= actor.positioned_sequence)
+    }
+
+    /// Reports whether the write at `position` was live when the scan began.
+    pub(super) fn was_live(&self, position: Position) -> bool {
+        self.live_positions.contains(position)
     }
 
     pub(super) fn is_superseded_on_device(&self, version: Version) -> bool {

@@ -1,5 +1,8 @@
 //! The hold, the reports that end it, and the generation fence.
 
+mod lost_policy;
+mod requests;
+
 use super::*;
 
 #[test]

@@ -1,0 +1,228 @@
+//! Flags the writes since the restore that a reported policy or removal forbids, as if the report had preceded them.
+//!
+//! The values that those writes replaced come from the log, which is not compacted during a hold. An item that has
+//! its markers gets no more, so a new leader starts the recheck again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Repair, Reupload, repair::STEP_BYTES};
+use crate::{
+    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
+    authority::overlay::Overlay,
+    batch::{Entry, Operation, WriteHeader},
+    contract::{POLICY_KEY, StoredPolicy},
+    item::LiveVersion,
+    membership,
+    record::Record,
+    restore::RestoreState,
+    system::{self, is_system_key},
+    view::ItemView,
+};
+
+/// One step looks up at most this many items.
+const MAX_STEP_ITEMS: usize = 1024;
+
+/// Each is one scan of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Pass {
+    FindForbiddenWrites,
+    ExcludeSupersededValues,
+    CopyValues,
+}
+
+#[derive(Debug)]
+pub(super) struct Recheck {
+    /// The reported policy, until the scan passes a later one.
+    policy: Option<StoredPolicy>,
+    /// The devices whose removal the upload has brought.
+    removed_devices: Vec<DeviceId>,
+    principals: FxHashMap<DeviceId, Principal>,
+    /// `None` after the last scan.
+    pass: Option<Pass>,
+    scanned_position: Position,
+    end_position: Position,
+    /// Each forbidden write, with the allowed versions that it supersedes, also through other forbidden writes.
+    forbidden_writes: FxHashMap<Version, Vec<Version>>,
+    /// The keys that have a live forbidden write.
+    keys: BTreeSet<String>,
+    /// The versions whose values must stay beside those writes.
+    replaced_versions: FxHashSet<Version>,
+}
+
+impl Recheck {
+    /// Returns `None` if the upload has neither a policy nor a removal. A policy that is reported after the hold
+    /// applies only to later writes, because the earlier ones are confirmed.
+    pub fn start(overlay: &mut Overlay<'_>, reupload: &Reupload, restore: &RestoreState) -> Result<Option<Self>> {
+        let mut uploaded = overlay.get_item(POLICY_KEY)?;
+        uploaded.versions.retain(|live| restore.is_held() && live.position > Some(reupload.start_position));
+        let policy = system::decode_item(&uploaded, StoredPolicy::merge)?;
+        let removed_devices = membership::list_devices_removed_after(overlay, reupload.start_position)?;
+        if policy.is_none() && removed_devices.is_empty() {
+            return Ok(None);
+        }
+        let devices = membership::list_devices(overlay)?;
+        let principals =
+            devices.iter().map(|record| record.get_principal()).chain([Principal::for_cloud(Role::Member)]);
+        Ok(Some(Self {
+            policy,
+            removed_devices,
+            principals: principals.map(|principal| (principal.device, principal)).collect(),
+            pass: Some(Pass::FindForbiddenWrites),
+            scanned_position: restore.start_position,
+            end_position: overlay.log.get_head()?.position,
+            forbidden_writes: FxHashMap::default(),
+            keys: BTreeSet::new(),
+            replaced_versions: FxHashSet::default(),
+        }))
+    }
+
+    /// Fills an empty round after the scan of `repair`, and returns whether it was the last.
+    pub fn run_step(&mut self, overlay: &mut Overlay<'_>, repair: &Repair) -> Result<bool> {
+        let Some(pass) = self.pass else { return self.flag_remaining_puts(overlay) };
+        let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
+        let mut last_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
+        match pass {
+            Pass::FindForbiddenWrites => self.find_forbidden_writes(overlay, repair, &records)?,
+            Pass::ExcludeSupersededValues => self.exclude_superseded_values(&records),
+            Pass::CopyValues => last_position = self.copy_values(overlay, &records)?.unwrap_or(last_position),
+        }
+        self.scanned_position = last_position;
+        if last_position >= self.end_position {
+            self.scanned_position = 0;
+            self.pass = match pass {
+                _ if self.replaced_versions.is_empty() => None,
+                Pass::FindForbiddenWrites => Some(Pass::ExcludeSupersededValues),
+                Pass::ExcludeSupersededValues => Some(Pass::CopyValues),
+                Pass::CopyValues => None,
+            };
+        }
+        Ok(self.pass.is_none() && self.keys.is_empty())
+    }
+
+    fn find_forbidden_writes(&mut self, overlay: &mut Overlay<'_>, repair: &Repair, records: &[Record]) -> Result<()> {
+        let (after, mut policies) = (self.scanned_position, read_policies(records)?);
+        let entries = records.iter().flat_map(Record::iter_entries);
+        for (position, Entry { header, .. }) in entries.filter(|(position, _)| *position > after) {
+            if let Some(other) = policies.remove(&position) {
+                self.policy = self.policy.take().map(|policy| policy.merge(other));
+            }
+            // The log that had the policy or the removal has itself checked the writes to which it gave a position.
+            if repair.was_positioned_on_device(header.version) || !self.is_forbidden(overlay, position, &header)? {
+                continue;
+            }
+            let mut replaced = Vec::new();
+            for &version in header.supersedes.iter() {
+                if let Some(ancestors) = self.forbidden_writes.get(&version) {
+                    replaced.extend(ancestors);
+                } else if repair.is_seen_on_device(header.version) || !repair.is_superseded_on_device(version) {
+                    replaced.push(version);
+                }
+            }
+            replaced.sort_unstable();
+            replaced.dedup();
+            if repair.was_live(position) {
+                self.keys.insert(header.key.to_owned());
+                self.replaced_versions.extend(&replaced);
+            }
+            self.forbidden_writes.insert(header.version, replaced);
+        }
+        Ok(())
+    }
+
+    fn is_forbidden(&self, overlay: &mut Overlay<'_>, position: Position, header: &WriteHeader<'_>) -> Result<bool> {
+        if is_system_key(header.key) {
+            return Ok(false);
+        }
+        let is_delete = header.operation == Operation::Delete;
+        let is_violation =
+            self.policy.as_ref().zip(self.principals.get(&header.device)).is_some_and(|(stored, principal)| {
+                stored.policy.find_write_violation(principal, header.key, is_delete).is_some()
+            });
+        if header.device != DeviceId::CLOUD {
+            return Ok(is_violation || self.removed_devices.contains(&header.device));
+        }
+        // Unlike a marker, a write of the cloud service has the epoch of its position as its actor.
+        let cursor = Cursor { epoch: EpochId(header.version.actor.0), position };
+        Ok(is_violation && header.operation != Operation::Retire && overlay.contains_cursor(cursor)?)
+    }
+
+    /// A value that an allowed write supersedes too does not return.
+    fn exclude_superseded_values(&mut self, records: &[Record]) {
+        for (_, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
+            if !self.forbidden_writes.contains_key(&header.version) {
+                header.supersedes.iter().for_each(|version| _ = self.replaced_versions.remove(version));
+            }
+        }
+    }
+
+    /// Adds a marker for each replaced value in `records`. Returns the position after which the round had no room.
+    fn copy_values(&mut self, overlay: &mut Overlay<'_>, records: &[Record]) -> Result<Option<Position>> {
+        let (mut stop_position, mut copies, mut item_count) = (None, FxHashSet::default(), 0);
+        let is_selected = |position, Entry { header, .. }: &Entry<'_>| {
+            position > self.scanned_position
+                && header.operation == Operation::Put
+                && self.replaced_versions.contains(&header.version)
+        };
+        visit_values(records, is_selected, |position, key, value| {
+            if !overlay.has_room() || item_count == MAX_STEP_ITEMS {
+                stop_position.get_or_insert(position - 1);
+                return Ok(());
+            }
+            item_count += 1;
+            let value = Bytes::copy_from_slice(value);
+            let is_copy = |live: &LiveVersion| self.is_allowed(live) && live.value.as_ref() == Some(&value);
+            if overlay.log.get_item(key)?.versions.iter().any(is_copy)
+                || !copies.insert((key.to_owned(), value.clone()))
+            {
+                return Ok(());
+            }
+            overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), Some(value)))
+        })?;
+        Ok(stop_position)
+    }
+
+    /// Adds a delete to each item that has only forbidden versions. Returns whether no key is left.
+    fn flag_remaining_puts(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        for _ in 0..MAX_STEP_ITEMS {
+            let Some(key) = self.keys.pop_first() else { break };
+            let item = overlay.log.get_item(&key)?;
+            if !item.is_absent() && !item.versions.iter().any(|live| self.is_allowed(live)) {
+                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key, None))?;
+            }
+        }
+        Ok(self.keys.is_empty())
+    }
+
+    fn is_allowed(&self, live: &LiveVersion) -> bool {
+        !self.forbidden_writes.contains_key(&live.version)
+    }
+}
+
+fn read_policies(records: &[Record]) -> Result<BTreeMap<Position, StoredPolicy>> {
+    let mut policies = BTreeMap::new();
+    let is_policy =
+        |_, Entry { header, .. }: &Entry<'_>| header.key == POLICY_KEY && header.operation == Operation::Put;
+    visit_values(records, is_policy, |position, _, value| {
+        // A decoding error would repeat in each round, and block the household.
+        policies.extend(system::decode_value(value).ok().map(|policy| (position, policy)));
+        Ok(())
+    })?;
+    Ok(policies)
+}
+
+/// Calls `visit` with the key and the value of each selected write. It decompresses only the records that have one.
+fn visit_values(
+    records: &[Record],
+    is_selected: impl Fn(Position, &Entry<'_>) -> bool,
+    mut visit: impl FnMut(Position, &str, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let has_selection = |record: &&Record| record.iter_entries().any(|(position, entry)| is_selected(position, &entry));
+    records.iter().filter(has_selection).try_for_each(|record| {
+        record.visit_selected_writes::<Error>(&is_selected, |position, entry, value| {
+            visit(position, entry.header.key, value)
+        })
+    })
+}

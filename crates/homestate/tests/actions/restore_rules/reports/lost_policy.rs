@@ -1,0 +1,189 @@
+//! A policy or a removal that the restore lost has the same effect whichever store reports first.
+
+use super::*;
+
+const OWNERS_ONLY: &str = r#"{"kinds": {"*": {}}, "writers": {"rule/": {"roles": ["owner"]}}}"#;
+const UNRESTRICTED: &str = r#"{"kinds": {"*": {}}}"#;
+
+/// Sets a policy that no store receives yet.
+fn send_policy(world: &mut ArchivedWorld, json: &str) {
+    world.advance_time(1);
+    world.send_request(contract::Request::SetPolicy(serde_json::from_str(json).unwrap())).unwrap();
+}
+
+/// Every store and the archive have the laptop's `value` of each of `keys`.
+fn create_world(keys: &[&str], value: &str) -> ArchivedWorld {
+    let mut world = ArchivedWorld::new(World::create());
+    keys.iter().for_each(|key| _ = world.get_store(LAPTOP).put(key, value).unwrap());
+    world.sync_all();
+    world.advance_archive();
+    world
+}
+
+fn replace_from_service(world: &mut ArchivedWorld, key: &str) {
+    let basis = Basis { supersedes: world.log.get_item(key).unwrap().get_version_ids(), read_position: 0 };
+    let write = PreparedWrite { key: key.into(), value: Some("service".into()), basis };
+    world.send_as_operator(Request::Write(vec![write])).unwrap();
+}
+
+/// Returns the sorted values of the live versions of `key`, which must be the same on every replica.
+fn list_values(world: &mut ArchivedWorld, key: &str) -> Vec<String> {
+    (0..2).for_each(|_| world.sync_all());
+    let item = world.log.get_item(key).unwrap();
+    for index in [LAPTOP, PHONE] {
+        let replica_item = world.get_store(index).read(|view| Ok(view.get_item(key)?)).unwrap();
+        assert_eq!(replica_item.get_version_ids(), item.get_version_ids());
+    }
+    let decode = |value: Option<&[u8]>| String::from_utf8_lossy(value.unwrap_or(b"<deleted>")).into_owned();
+    let mut values: Vec<_> = item.versions.iter().map(|live| decode(live.value.as_deref())).collect();
+    values.sort();
+    values
+}
+
+#[test]
+fn forbidden_writes_are_flagged_in_any_order_of_the_reports() {
+    for order in [[WATCH, LAPTOP, PHONE], [LAPTOP, WATCH, PHONE], [WATCH, PHONE, LAPTOP]] {
+        let mut world = create_world(&["rule/edited", "rule/deleted", "note"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.sync(LAPTOP);
+        let store = world.get_store(WATCH);
+        for (key, value) in [("rule/edited", "draft"), ("rule/edited", "kim"), ("rule/new", "kim"), ("note", "kim")] {
+            store.put(key, value).unwrap();
+        }
+        store.delete("rule/deleted").unwrap();
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        assert_eq!(list_values(&mut world, "rule/edited"), ["kim", "owner"], "{order:?}");
+        assert_eq!(list_values(&mut world, "rule/deleted"), ["<deleted>", "owner"], "{order:?}");
+        assert_eq!(list_values(&mut world, "rule/new"), ["<deleted>", "kim"], "{order:?}");
+        assert_eq!(list_values(&mut world, "note"), ["kim"], "{order:?}");
+    }
+}
+
+#[test]
+fn forbidden_write_of_the_cloud_service_is_flagged() {
+    let mut world = create_world(&["rule/seat"], "owner");
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    world.restore();
+    replace_from_service(&mut world, "rule/seat");
+    assert_eq!(list_values(&mut world, "rule/seat"), ["owner", "service"]);
+}
+
+#[test]
+fn values_of_forbidden_deletes_return_although_they_exceed_a_round() {
+    let (keys, value) = (Vec::from_iter((0..24).map(|index| format!("rule/{index}"))), "x".repeat(250_000));
+    let mut world = create_world(&Vec::from_iter(keys.iter().map(String::as_str)), &value);
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    keys.iter().for_each(|key| _ = world.get_store(WATCH).delete(key).unwrap());
+    world.restore();
+    [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    for key in keys {
+        assert!(world.log.get_item(&key).unwrap().iter_values().eq([&value]), "{key}");
+    }
+}
+
+#[test]
+fn flag_brings_back_no_value_that_an_owner_has_replaced() {
+    let keys = ["rule/archived", "rule/lost", "rule/held"];
+    let mut world = create_world(&keys, "old");
+    world.get_store(LAPTOP).put("rule/archived", "new").unwrap();
+    world.sync(LAPTOP);
+    world.advance_archive();
+    ["draft", "new"].into_iter().for_each(|value| _ = world.get_store(LAPTOP).put("rule/lost", value).unwrap());
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    world.get_store(PHONE).put("rule/held", "new").unwrap();
+    keys.into_iter().for_each(|key| _ = world.get_store(WATCH).put(key, "kim").unwrap());
+    world.restore();
+    [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    keys.into_iter().for_each(|key| assert_eq!(list_values(&mut world, key), ["kim", "new"], "{key}"));
+}
+
+#[test]
+fn writes_that_the_lost_log_accepted_stay_unflagged() {
+    for order in [[WATCH, LAPTOP], [LAPTOP, WATCH]] {
+        let mut world = create_world(&["rule/edited", "rule/deleted"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.advance_archive();
+        send_policy(&mut world, UNRESTRICTED);
+        world.sync(WATCH);
+        world.get_store(WATCH).put("rule/edited", "kim").unwrap();
+        world.get_store(WATCH).delete("rule/deleted").unwrap();
+        world.sync(WATCH);
+        send_policy(&mut world, OWNERS_ONLY);
+        world.sync(LAPTOP);
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        assert_eq!(list_values(&mut world, "rule/edited"), ["kim"], "{order:?}");
+        assert_eq!(list_values(&mut world, "rule/deleted"), ["<deleted>"], "{order:?}");
+    }
+}
+
+#[test]
+fn reported_policy_applies_only_until_the_operator_set_another() {
+    let mut world = create_world(&["rule/before", "rule/after"], "owner");
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    world.restore();
+    replace_from_service(&mut world, "rule/before");
+    send_policy(&mut world, UNRESTRICTED);
+    replace_from_service(&mut world, "rule/after");
+    assert_eq!(list_values(&mut world, "rule/before"), ["owner", "service"]);
+    assert_eq!(list_values(&mut world, "rule/after"), ["service"]);
+}
+
+#[test]
+fn forbidden_write_is_flagged_after_a_second_restore_has_lost_its_position() {
+    for order in [[WATCH, LAPTOP], [LAPTOP, WATCH]] {
+        let mut world = create_world(&["rule/seat"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.sync(LAPTOP);
+        world.get_store(WATCH).put("rule/seat", "kim").unwrap();
+        world.restore();
+        world.sync(WATCH);
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        assert_eq!(list_values(&mut world, "rule/seat"), ["kim", "owner"], "{order:?}");
+    }
+}
+
+#[test]
+fn reported_removal_brings_back_what_the_removed_device_replaced() {
+    let mut world = create_world(&["edited", "deleted"], "owner");
+    world.start_call(build_removal(WATCH));
+    world.sync(LAPTOP);
+    world.restore();
+    world.get_store(WATCH).put("edited", "kim").unwrap();
+    world.get_store(WATCH).delete("deleted").unwrap();
+    world.sync(WATCH);
+    assert_eq!(list_values(&mut world, "edited"), ["kim", "owner"]);
+    assert_eq!(list_values(&mut world, "deleted"), ["<deleted>", "owner"]);
+}
+
+#[test]
+fn removal_during_the_hold_flags_no_write_that_the_lost_log_accepted() {
+    let mut world = create_world(&[], "");
+    world.get_store(WATCH).put("note", "kim").unwrap();
+    [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.restore();
+    world.start_call(build_removal(WATCH));
+    assert_eq!(list_values(&mut world, "note"), ["kim"]);
+}
+
+#[test]
+fn joining_device_gets_the_latest_of_concurrent_policies() {
+    let mut world = create_world(&[], "");
+    // The lost policy's version sorts after the operator's.
+    world.authority = core::authority::Authority::new(core::EpochId(1 << 50));
+    send_policy(&mut world, UNRESTRICTED);
+    world.sync(LAPTOP);
+    world.restore();
+    send_policy(&mut world, OWNERS_ONLY);
+    let request = Request::Membership(membership::Request::GetPolicy);
+    let expected = world.send_as_operator(request.clone()).unwrap();
+    world.sync_all();
+    assert!(world.log.get_item(contract::POLICY_KEY).unwrap().is_conflict());
+    assert_eq!(world.send_as_operator(request).unwrap(), expected);
+}

@@ -1,0 +1,56 @@
+//! The hold gives no answer that a missing report could contradict.
+
+use super::*;
+
+fn assert_fails_for_hold(world: &mut ArchivedWorld, request: contract::Request) {
+    let error = world.send_request(request).unwrap_err();
+    assert!(error.to_string().starts_with("until the hold after a cloud restore ends"), "{error}");
+}
+
+#[test]
+fn report_does_not_overturn_an_unreported_outcome() {
+    let mut world = ArchivedWorld::create();
+    assert_committed(&world.submit_and_sync(PHONE, Action { executor: Executor::None, ..Action::new("trip", "book") }));
+    world.advance_archive();
+    world.get_store(PHONE).report_outcome("trip", Outcome::Failed.into()).unwrap();
+    world.sync(PHONE);
+    world.restore();
+    let report = contract::Request::Report { request_id: "trip".into(), report: Outcome::Succeeded.into() };
+    assert_fails_for_hold(&mut world, report.clone());
+    world.sync_all();
+    assert!(matches!(world.send_request(report), Err(core::Error::InvalidInput(_))));
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Failed));
+}
+
+#[test]
+fn refunds_do_not_exceed_the_charge_beside_an_unreported_one() {
+    let mut world = ArchivedWorld::create();
+    world.set_budget(1000, 0);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("trip", 500)));
+    world.advance_archive();
+    let build_refund =
+        |id: &str, amount| contract::Request::Refund { request_id: "trip".into(), refund_id: id.into(), amount };
+    world.send_request(build_refund("first", 50)).unwrap();
+    world.sync(PHONE);
+    world.restore();
+    assert_fails_for_hold(&mut world, build_refund("second", 480));
+    world.sync_all();
+    assert!(matches!(world.send_request(build_refund("second", 480)), Err(core::Error::InvalidInput(_))));
+    assert_eq!(world.get_budget().spent, 450);
+}
+
+#[test]
+fn unreported_action_is_not_called_unknown() {
+    let mut world = ArchivedWorld::create();
+    let json = format!(r#"{{"request_id": "trip", "kind": "book", "fresh_from": ["{}"]}}"#, get_device_id(LAPTOP));
+    world.send_request(contract::Request::SubmitAction(serde_json::from_str(&json).unwrap())).unwrap();
+    world.sync(PHONE);
+    world.restore();
+    let cancellation = contract::Request::Cancel { request_id: "trip".into() };
+    assert_fails_for_hold(&mut world, cancellation.clone());
+    assert_fails_for_hold(&mut world, contract::Request::GetStatus { request_id: "trip".into() });
+    world.sync(PHONE);
+    world.send_request(cancellation).unwrap();
+    world.sync_all();
+    assert_refused(&world.get_status(PHONE, "trip"), Reason::Cancelled);
+}

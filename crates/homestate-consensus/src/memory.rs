@@ -26,6 +26,8 @@ struct StateMachineContents {
     damaged_parts: BTreeSet<(ShardId, u64)>,
     is_disk_full: bool,
     is_checkpoint_failing: bool,
+    /// For the payloads of all shards.
+    capacity_bytes: Option<u64>,
 }
 
 /// A state machine whose state is the list of applied payloads. Clones share the state.
@@ -61,6 +63,10 @@ impl MemoryStateMachine {
 
     pub fn set_disk_full(&self, is_disk_full: bool) {
         self.0.lock().is_disk_full = is_disk_full;
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = capacity_bytes;
     }
 
     /// Fails every checkpoint, including the one that ends the installation of a snapshot.
@@ -109,6 +115,18 @@ impl StateMachine for MemoryStateMachine {
         let corrupt_shards = contents.corrupt_shards.iter().copied().collect();
         let (is_disk_full, damaged_parts) = (contents.is_disk_full, contents.damaged_parts.clone());
         StateMachineHealth { is_disk_full, corrupt_shards, damaged_parts, ..Default::default() }
+    }
+
+    fn get_disk_allowance(&self) -> Option<u64> {
+        let capacity_bytes = self.0.lock().capacity_bytes?;
+        (self.get_usable_disk_bytes() <= capacity_bytes / 2).then_some(0)
+    }
+
+    fn get_usable_disk_bytes(&self) -> u64 {
+        let contents = self.0.lock();
+        let payloads = contents.shards.values().flat_map(|shard| &shard.payloads);
+        let lengths = payloads.map(|payload| payload.len() as u64);
+        contents.capacity_bytes.map_or(u64::MAX, |capacity_bytes| capacity_bytes.saturating_sub(lengths.sum()))
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {
@@ -173,7 +191,12 @@ impl SnapshotSink for MemorySink {
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
         assert_eq!(offset, self.data.len() as u64, "chunks arrive in order, each once");
         self.data.extend_from_slice(data);
-        Ok(())
+        match self.state_machine.0.lock().capacity_bytes {
+            Some(capacity_bytes) if self.data.len() as u64 > capacity_bytes => {
+                Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+            }
+            _ => Ok(()),
+        }
     }
 
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {

@@ -62,6 +62,11 @@ pub trait StateMachine: Send + Sync + 'static {
         None
     }
 
+    /// *Non-blocking.* Polled at every tick. Returns the disk space for entries that are committed without this node.
+    fn get_usable_disk_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     /// *Non-blocking.* The size of all shards, which sizes the WAL's spare files.
     fn get_stored_bytes(&self) -> u64 {
         0
@@ -77,7 +82,8 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Captures the shard at its applied index. Later entries must not change the captured bytes.
     fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError>;
 
-    /// Starts to stage a snapshot from offset 0. Dropping the sink leaves the shard unchanged.
+    /// Starts to stage a snapshot from offset 0. Dropping the sink leaves the shard unchanged, except that
+    /// the parts that it deleted to make room are damaged.
     fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError>;
 
     /// As [`open_snapshot`](Self::open_snapshot), for one part. It fails unless the part is intact.
@@ -107,7 +113,8 @@ pub trait SnapshotSource: Send {
 }
 
 pub trait SnapshotSink: Send {
-    /// Chunks arrive in order, each once.
+    /// Chunks arrive in order, each once. An I/O error of the kind [`StorageFull`](std::io::ErrorKind::StorageFull)
+    /// refuses the snapshot, and the sender offers a newer one later.
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError>;
 
     /// Checks and syncs what was received, after the last chunk. It changes no state.

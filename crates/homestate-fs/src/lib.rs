@@ -34,6 +34,22 @@ pub enum OpenMode {
     Durable,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// What an unprivileged process can still write.
+    pub available_bytes: u64,
+    pub total_bytes: u64,
+}
+
+/// Reports whether `error` is about a bad sector, or about a damaged structure or checksum of the file system.
+pub fn is_medium_error(error: &io::Error) -> bool {
+    match error.raw_os_error() {
+        #[cfg(target_os = "linux")]
+        Some(libc::EUCLEAN) => true,
+        code => matches!(code, Some(libc::EIO | libc::EBADMSG)),
+    }
+}
+
 pub type File = Box<dyn FileHandle>;
 
 pub trait FileSystem: Debug + Send + Sync {
@@ -53,6 +69,9 @@ pub trait FileSystem: Debug + Send + Sync {
     fn remove_directory(&self, path: &Path) -> io::Result<()>;
 
     fn get_modified_time(&self, path: &Path) -> io::Result<SystemTime>;
+
+    /// Returns the space of the file system that holds `path`. It needs no descriptor.
+    fn read_disk_space(&self, path: &Path) -> io::Result<DiskSpace>;
 
     /// Returns the clock of [`Self::get_modified_time`].
     fn get_time(&self) -> SystemTime;

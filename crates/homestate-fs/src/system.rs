@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{AlignedBuffer, File, FileHandle, FileSystem, OpenMode, PAGE_BYTES};
+use crate::{AlignedBuffer, DiskSpace, File, FileHandle, FileSystem, OpenMode, PAGE_BYTES};
 
 /// A smaller transfer costs less through the page cache.
 pub const MIN_DIRECT_BYTES: usize = 64 << 10;
@@ -98,6 +98,13 @@ impl FileSystem for SystemFileSystem {
 
     fn get_modified_time(&self, path: &Path) -> io::Result<SystemTime> {
         fs::metadata(path)?.modified()
+    }
+
+    fn read_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let status = rustix::fs::statvfs(path)?;
+        let [available_bytes, total_bytes] =
+            [status.f_bavail, status.f_blocks].map(|block_count| block_count.saturating_mul(status.f_frsize));
+        Ok(DiskSpace { available_bytes, total_bytes })
     }
 
     fn get_time(&self) -> SystemTime {

@@ -6,9 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::File,
     io,
-    os::fd::AsRawFd,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -18,13 +16,12 @@ use std::{
 
 use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, authority::SYSTEM_ALLOWANCE_BYTES};
+use homestate_storage::FreeSpace;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::Node;
 
-/// The default reserve is a quarter of the file system, up to this.
-const MAX_DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 /// One household may take this fraction of the reserve's upper half.
 const ALLOWANCE_DIVISOR: u64 = 8;
 /// The free space is read again before writes at this rate could reach the reserve.
@@ -42,6 +39,8 @@ pub struct DiskReserve {
 #[derive(Debug, Default)]
 struct State {
     own_allowance_bytes: Option<u64>,
+    /// See [`FreeSpace::usable_bytes`]. `None` until it is read.
+    usable_bytes: Option<u64>,
     /// Of the led shards, from all their voters. They are up to two ticks old.
     shard_allowances: BTreeMap<ShardId, u64>,
     /// What each household has added during this shortage.
@@ -76,6 +75,10 @@ impl DiskReserve {
         self.state.lock().own_allowance_bytes
     }
 
+    pub(crate) fn get_usable_bytes(&self) -> u64 {
+        self.state.lock().usable_bytes.unwrap_or(u64::MAX)
+    }
+
     pub(crate) fn set_shard_allowances(&self, allowances: BTreeMap<ShardId, u64>) {
         self.update_state(|state| state.shard_allowances = allowances);
     }
@@ -94,24 +97,11 @@ fn compute_allowance(free_bytes: u64, reserve_bytes: u64) -> Option<u64> {
     (free_bytes < reserve_bytes).then(|| free_bytes.saturating_sub(reserve_bytes / 2) / ALLOWANCE_DIVISOR)
 }
 
-/// Returns the available and the total bytes of the file system that holds `directory`.
-#[allow(clippy::useless_conversion, reason = "the fields have 32 bits on some platforms")]
-fn read_disk_space(directory: &File) -> io::Result<(u64, u64)> {
-    // SAFETY: all-zero is a valid statvfs, and the descriptor is open.
-    let (status, statistics) = unsafe {
-        let mut statistics: libc::statvfs = std::mem::zeroed();
-        (libc::fstatvfs(directory.as_raw_fd(), &mut statistics), statistics)
-    };
-    let [available_bytes, total_bytes] = [statistics.f_bavail, statistics.f_blocks]
-        .map(|block_count| u64::from(block_count).saturating_mul(u64::from(statistics.f_frsize)));
-    if status == 0 { Ok((available_bytes, total_bytes)) } else { Err(io::Error::last_os_error()) }
-}
-
 /// Follows the free space of the data directory on a thread of its own, because a file system may answer slowly.
 pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<()> {
-    let (directory, node) = (File::open(&node.config.data_directory)?, node.clone());
+    let node = node.clone();
     let monitor = move || loop {
-        let margin_bytes = update_own_allowance(&node, &directory).unwrap_or_else(|error| {
+        let margin_bytes = update_own_allowance(&node).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the free disk space");
             u64::MAX
         });
@@ -122,10 +112,8 @@ pub(crate) fn start_disk_monitor(node: &Arc<Node>) -> io::Result<()> {
 }
 
 /// Returns the free bytes above the reserve.
-fn update_own_allowance(node: &Node, directory: &File) -> io::Result<u64> {
-    let (available_bytes, total_bytes) = read_disk_space(directory)?;
-    let reserve_bytes = node.config.storage.reserve_bytes.unwrap_or(MAX_DEFAULT_RESERVE_BYTES.min(total_bytes / 4));
-    let free_bytes = available_bytes.saturating_sub(node.storage.get_buffered_bytes() as u64);
+fn update_own_allowance(node: &Node) -> homestate_storage::Result<u64> {
+    let FreeSpace { free_bytes, reserve_bytes, usable_bytes } = node.storage.read_free_space()?;
     let allowance_bytes = compute_allowance(free_bytes, reserve_bytes);
     match (node.disk_reserve.get_own_allowance(), allowance_bytes) {
         (None, Some(_)) => {
@@ -134,7 +122,8 @@ fn update_own_allowance(node: &Node, directory: &File) -> io::Result<u64> {
         (Some(_), None) => tracing::info!(free_bytes, reserve_bytes, "disk space is above the reserve again"),
         _ => {}
     }
-    node.disk_reserve.update_state(|state| state.own_allowance_bytes = allowance_bytes);
+    node.disk_reserve
+        .update_state(|state| (state.own_allowance_bytes, state.usable_bytes) = (allowance_bytes, Some(usable_bytes)));
     Ok(free_bytes.saturating_sub(reserve_bytes))
 }
 

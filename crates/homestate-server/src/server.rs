@@ -108,6 +108,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     let storage_options = StorageOptions {
         cache_bytes: config.storage.cache_bytes,
         max_open_files: config.storage.max_open_files,
+        reserve_bytes: config.storage.reserve_bytes,
         run_blocking: |operation| run_blocking(operation),
         ..StorageOptions::default()
     };

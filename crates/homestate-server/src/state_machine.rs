@@ -1,13 +1,15 @@
 //! The replicated log's entries, and their application to storage.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
 use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
 use homestate_core::{HouseholdId, encoding::append_document, record::Append};
-use homestate_storage::{HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, ShardPhase, Storage};
+use homestate_storage::{
+    HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, ShardPhase, Storage, StorageError,
+};
 use serde::{Deserialize, Serialize};
 
 pub use crate::disk_reserve::DiskReserve;
@@ -92,6 +94,10 @@ impl StateMachine for StorageStateMachine {
         self.disk_reserve.get_own_allowance()
     }
 
+    fn get_usable_disk_bytes(&self) -> u64 {
+        self.disk_reserve.get_usable_bytes()
+    }
+
     fn get_stored_bytes(&self) -> u64 {
         self.storage.get_stored_bytes()
     }
@@ -145,7 +151,10 @@ struct Sink(ShardImport);
 
 impl SnapshotSink for Sink {
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
-        Ok(self.0.write_chunk(offset, data)?)
+        self.0.write_chunk(offset, data).map_err(|error| match error {
+            StorageError::NoSpace { .. } => io::Error::new(io::ErrorKind::StorageFull, error).into(),
+            error => error.into(),
+        })
     }
 
     fn verify(&mut self) -> Result<(), StateMachineError> {

@@ -31,6 +31,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// for each this many of them, up to `MAX_CHECKPOINT_INTERVAL_COUNT`, which bounds the replay after a crash.
 const HOUSEHOLDS_PER_CHECKPOINT_INTERVAL: usize = 1000;
 const MAX_CHECKPOINT_INTERVAL_COUNT: usize = 6;
+/// A write that is further in the future has the time of a wrong clock, so its age is unknown.
+const MAX_CLOCK_STEP_S: u64 = 3600;
 
 #[derive(Default)]
 pub struct Signals {
@@ -135,8 +137,9 @@ impl Node {
     }
 
     fn is_erase_due(&self, log: &LogState) -> bool {
-        let cutoff_s = get_unix_time_s(&self.directory).saturating_sub(self.options.erase_interval.as_secs());
-        log.modified_since_s.is_some_and(|time_s| time_s <= cutoff_s)
+        let now_s = get_unix_time_s(&self.directory);
+        let cutoff_s = now_s.saturating_sub(self.options.erase_interval.as_secs());
+        log.modified_since_s.is_some_and(|time_s| time_s <= cutoff_s || time_s > now_s + MAX_CLOCK_STEP_S)
     }
 
     /// Runs or postpones one job, considering only the index requests queued at least `delay` ago.
@@ -256,13 +259,23 @@ pub struct Threads {
 impl Threads {
     pub fn start(node: &Arc<Node>) -> Result<Self> {
         let mut threads = Self { node: node.clone(), handles: Vec::new() };
+        let manifests = node.list_manifests();
+        let delete_leftover_files = move |node: &Node| {
+            let manifests = manifests.into_iter().take_while(|_| !node.signals.state.lock().is_stopping);
+            manifests.for_each(|(household, manifest)| node.delete_leftover_files(&household, manifest));
+        };
         if let Some(interval) = node.options.checkpoint_interval {
             threads.spawn("storage-write", move |node| node.run_checkpoint_thread(interval))?;
-            threads.spawn("storage-compact", move |node| node.run_maintenance_thread(interval / 2))?;
+            threads.spawn("storage-compact", move |node| {
+                delete_leftover_files(node);
+                node.run_maintenance_thread(interval / 2);
+            })?;
             threads.spawn("storage-scrub", |node| {
                 lower_thread_priority();
                 node.run_scrub_thread();
             })?;
+        } else {
+            delete_leftover_files(node);
         }
         Ok(threads)
     }

@@ -8,7 +8,7 @@ use std::{
 
 use homestate_core::HouseholdId;
 use homestate_fs::AlignedBuffer;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Result, StorageError,
@@ -34,6 +34,8 @@ pub struct Writer {
     changed_households: BTreeSet<HouseholdId>,
     /// The households whose directories may hold files that the next catalog does not name.
     cleanup_queue: Vec<Arc<Household>>,
+    /// What the jobs of each household in `cleanup_queue` have written. The files that it replaces still exist.
+    pub job_output_bytes: FxHashMap<HouseholdId, u64>,
     buffer: AlignedBuffer,
 }
 
@@ -86,7 +88,7 @@ impl Node {
     fn write_household(&self, writer: &mut Writer, household: &Arc<Household>, write: PendingWrite) -> Result<()> {
         let Writer { buffer, unsynced_paths, .. } = writer;
         let mut write_pending = || household.write_pending(&self.households_directory, &write, buffer, unsynced_paths);
-        match write_pending() {
+        match write_pending().map_err(|error| error.confirm_damage(self.directory.get_file_system())) {
             // A new tail file takes the records, so that a damaged household delays no checkpoint.
             Err(error @ StorageError::Corrupt { .. }) => {
                 self.report_error(household.id, error);
@@ -126,6 +128,20 @@ impl Node {
 
     pub(crate) fn checkpoint(&self) -> Result<()> {
         let writer = &mut *self.writer.lock();
+        let result = self.write_checkpoint(writer);
+        if result.is_err() && self.read_free_space().is_ok_and(|space| space.usable_bytes == 0) {
+            // The checkpoint may need the space of the removed households. After a crash each is damaged, until the
+            // Raft log or a snapshot removes it again.
+            for household in writer.cleanup_queue.iter().filter(|household| household.state.lock().is_removed) {
+                if let Err(error) = self.delete_unused_files(household, false) {
+                    self.report_cleanup_error(household.id, error);
+                }
+            }
+        }
+        result
+    }
+
+    fn write_checkpoint(&self, writer: &mut Writer) -> Result<()> {
         let change_count = self.change_count.load(Ordering::SeqCst);
         if change_count == self.committed_change_count.load(Ordering::SeqCst) {
             return Ok(());
@@ -162,11 +178,12 @@ impl Node {
         writer.cleanup_queue.retain(|household| {
             let result = self.delete_unused_files(household, is_committed(household));
             !result.unwrap_or_else(|error| {
-                tracing::warn!(household = %household.id, %error, "cannot delete unused files");
-                self.report_error(household.id, error);
+                self.report_cleanup_error(household.id, error);
                 true
             })
         });
+        let queued_ids: FxHashSet<_> = writer.cleanup_queue.iter().map(|household| household.id).collect();
+        writer.job_output_bytes.retain(|id, _| queued_ids.contains(id));
         if !writer.cleanup_queue.is_empty() {
             self.mark_dirty();
         }
@@ -177,16 +194,17 @@ impl Node {
     /// Deletes what the catalog just written does not name. Returns `false` if the files are in use.
     fn delete_unused_files(&self, household: &Household, is_committed: bool) -> Result<bool> {
         let Some(_maintenance) = household.maintenance.try_lock() else { return Ok(false) };
-        let [Some(first_slot), Some(second_slot)] = household.caches.each_ref().map(|cache| cache.try_lock()) else {
-            return Ok(false);
-        };
+        let slots = household.caches.each_ref().map(|cache| cache.try_lock());
         let state = household.state.lock();
-        let (log, is_pinned) = (state.written.clone(), state.pin_count > 0);
+        let (log, is_pinned, cached_manifests) = (state.written.clone(), state.pin_count > 0, state.cached_manifests);
         drop(state);
-        if is_pinned {
+        // A reader of the current manifest uses no other file, so constant reads delay nothing.
+        let has_outdated_reader = (slots.iter().zip(cached_manifests))
+            .any(|(slot, manifest)| slot.is_none() && (!is_committed || manifest != log.manifest));
+        if is_pinned || has_outdated_reader {
             return Ok(false);
         }
-        for mut slot in [first_slot, second_slot] {
+        for mut slot in slots.into_iter().flatten() {
             if !is_committed || slot.log.as_ref().is_some_and(|cache| cache.manifest_file != log.manifest) {
                 self.cache_budget.clear_slot(&mut slot);
             }
@@ -196,13 +214,7 @@ impl Node {
         if !is_committed {
             return directory.remove_directory().map(|()| true).with_path(&directory);
         }
-        let used_paths: BTreeSet<_> =
-            list_files(&directory, &log)?.iter().map(|file| file.id.get_path(&directory)).collect();
-        for path in directory.list_directory().with_path(&directory)? {
-            if !used_paths.contains(&path) {
-                path.remove_file().with_path(&path)?;
-            }
-        }
-        Ok(true)
+        let used_paths = list_files(&directory, &log)?.iter().map(|file| file.id.get_path(&directory)).collect();
+        self.delete_other_files(household, used_paths).map(|()| true)
     }
 }

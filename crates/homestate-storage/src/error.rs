@@ -7,6 +7,7 @@ use std::{
 };
 
 use homestate_core::HouseholdId;
+use homestate_fs::{FileSystem, OpenMode, is_medium_error};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -28,6 +29,8 @@ pub enum StorageError {
     HouseholdRemoved(HouseholdId),
     #[error("invalid snapshot: {0}")]
     InvalidSnapshot(String),
+    #[error("it needs {required_bytes} bytes of disk space, and may use only {usable_bytes}")]
+    NoSpace { required_bytes: u64, usable_bytes: u64 },
 }
 
 impl StorageError {
@@ -36,9 +39,31 @@ impl StorageError {
         matches!(self, Self::Corrupt { .. } | Self::UnsupportedVersion { .. })
     }
 
+    /// Turns an error of the medium into damage if reading the file again fails in the same way.
+    pub(crate) fn confirm_damage(self, file_system: &dyn FileSystem) -> Self {
+        match &self {
+            Self::Io { path, source }
+                if is_medium_error(source)
+                    && reread_file(file_system, path).is_err_and(|error| is_medium_error(&error)) =>
+            {
+                Self::build_corrupt(path, source)
+            }
+            _ => self,
+        }
+    }
+
     pub(crate) fn build_corrupt(path: &Path, cause: impl Display) -> Self {
         Self::Corrupt { path: path.to_owned(), cause: cause.to_string() }
     }
+}
+
+/// Bypasses the page cache, which may still have what the disk has lost.
+fn reread_file(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {
+    const STEP_BYTES: u64 = 1 << 20;
+    let file = file_system.open_file(path, OpenMode::Read)?;
+    let length = file.get_length()?;
+    let mut offsets = (0..length).step_by(STEP_BYTES as usize);
+    offsets.try_for_each(|offset| file.read_uncached(offset, STEP_BYTES.min(length - offset) as usize).map(drop))
 }
 
 impl From<StorageError> for homestate_core::Error {

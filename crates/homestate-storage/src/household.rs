@@ -53,6 +53,8 @@ pub struct HouseholdState {
     pub restore_attempt: Option<u64>,
     pub is_removed: bool,
     pub is_maintenance_queued: bool,
+    /// The manifest whose files the current or last reader of each cache uses.
+    pub cached_manifests: [Option<FileExtent>; 2],
     /// The number of [`PinnedFiles`].
     pub pin_count: u32,
     /// During a repair: the frames applied since its start, with their Raft indexes.

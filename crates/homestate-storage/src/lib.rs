@@ -21,6 +21,7 @@ mod blocking;
 mod cache;
 mod checkpoint;
 mod deleted_logs;
+mod disk_space;
 mod error;
 mod format;
 mod household;
@@ -39,6 +40,7 @@ mod writeback;
 
 pub use self::{
     blocking::RunBlocking,
+    disk_space::FreeSpace,
     error::{Result, StorageError},
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
     idle_checks::IdleCheck,

@@ -16,6 +16,8 @@ pub struct StorageOptions {
     pub write_buffer_bytes: usize,
     /// Above this much buffered data, `apply` waits for the disk.
     pub max_buffered_bytes: usize,
+    /// The disk space to keep free. By default it is a quarter of the file system, up to 1 GiB.
+    pub reserve_bytes: Option<u64>,
     /// `None` starts no threads: the caller runs `checkpoint` and `run_maintenance` itself.
     pub checkpoint_interval: Option<Duration>,
     /// A household's tail is indexed when it has this many writes.
@@ -58,6 +60,7 @@ impl Default for StorageOptions {
             max_open_files: 2048,
             write_buffer_bytes: 8 << 20,
             max_buffered_bytes: 256 << 20,
+            reserve_bytes: None,
             checkpoint_interval: Some(Duration::from_secs(5)),
             max_tail_writes: 16_384,
             max_tail_records: 1024,

@@ -9,7 +9,7 @@ use homestate_core::HouseholdId;
 
 use crate::{Result, ShardImport, Storage, StorageError, household::Household};
 
-/// Dropping it leaves the household as it is.
+/// Dropping it leaves the household damaged.
 pub struct HouseholdRepair {
     /// Receives the stream of [`Storage::export_household`].
     pub import: ShardImport,
@@ -28,7 +28,9 @@ impl Storage {
         }
         state.repair_frames = Some(Vec::new());
         drop(state);
-        Ok(HouseholdRepair { import: self.import_shard(id.shard), damaged, start_index: shard.applied_index })
+        let mut import = self.import_shard(id.shard);
+        import.repaired_household = Some(id);
+        Ok(HouseholdRepair { import, damaged, start_index: shard.applied_index })
     }
 }
 

@@ -142,6 +142,7 @@ fn verify_in_steps(directory: &Location, log: &LogState, mut pace: impl FnMut(u6
         let byte_count = files.get_read_bytes();
         byte_count < min_bytes || {
             files.clear_cache();
+            files.close_descriptors();
             pace(byte_count as u64)
         }
     };

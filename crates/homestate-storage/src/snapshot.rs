@@ -3,7 +3,12 @@
 //! The stream is the length of a header, the header, and the files that the header lists. Neither
 //! side holds more than one chunk of the files in memory.
 
-use std::{cell::Cell, path::Path, sync::Arc};
+use std::{
+    cell::Cell,
+    collections::BTreeSet,
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use homestate_core::HouseholdId;
@@ -94,9 +99,18 @@ impl Storage {
         Ok(export)
     }
 
-    /// Starts receiving the stream of a [`ShardExport`]. The shard is unchanged until `finish`.
+    /// Starts receiving the stream of a [`ShardExport`]. The shard is unchanged until `finish`, unless the disk cannot
+    /// hold both copies: households then lose their files, and are damaged.
     pub fn import_shard(&self, shard: u32) -> ShardImport {
-        ShardImport { node: self.node.clone(), shard, offset: 0, header_bytes: Vec::new(), contents: None }
+        ShardImport {
+            node: self.node.clone(),
+            shard,
+            repaired_household: None,
+            claimed_bytes: 0,
+            offset: 0,
+            header_bytes: Vec::new(),
+            contents: None,
+        }
     }
 }
 
@@ -134,6 +148,10 @@ impl ShardExport {
 pub struct ShardImport {
     pub(crate) node: Arc<Node>,
     shard: u32,
+    /// The copy replaces only this household.
+    pub(crate) repaired_household: Option<HouseholdId>,
+    /// Its part of the node's `incoming_bytes`.
+    claimed_bytes: u64,
     offset: u64,
     header_bytes: Vec<u8>,
     contents: Option<Contents>,
@@ -165,7 +183,11 @@ impl ShardImport {
         let mut bytes = bytes.get(duplicate_bytes as usize..).unwrap_or_default();
         while !bytes.is_empty() {
             let consumed_bytes = match &mut self.contents {
-                Some(contents) => contents.write_file_bytes(bytes)?,
+                Some(contents) => {
+                    let written_bytes = contents.write_file_bytes(bytes)?;
+                    self.release_claim(written_bytes as u64);
+                    written_bytes
+                }
                 None => self.write_header_bytes(bytes)?,
             };
             bytes = &bytes[consumed_bytes..];
@@ -228,10 +250,32 @@ impl ShardImport {
         Ok(consumed_bytes)
     }
 
+    /// The households that the copy lacks are the first to be deleted, and then the largest.
+    fn claim_space(&mut self, required_bytes: u64, copied_ids: &BTreeSet<HouseholdId>) -> Result<()> {
+        let shard = self.node.find_shard(self.shard).unwrap_or_default();
+        let mut replaced = Vec::from_iter(shard.state.lock().households.values().cloned());
+        replaced.retain(|household| self.repaired_household.is_none_or(|id| id == household.id));
+        replaced.sort_by_cached_key(|household| {
+            let stored_bytes = household.state.lock().written.get_stored_bytes();
+            (copied_ids.contains(&household.id), std::cmp::Reverse(stored_bytes))
+        });
+        self.node.free_space_for_copy(required_bytes, &replaced)?;
+        self.claimed_bytes = required_bytes;
+        self.node.incoming_bytes.fetch_add(required_bytes, Relaxed);
+        Ok(())
+    }
+
+    fn release_claim(&mut self, byte_count: u64) {
+        self.claimed_bytes -= byte_count;
+        self.node.incoming_bytes.fetch_sub(byte_count, Relaxed);
+    }
+
     fn create_directories(&mut self, Header { shard, applied_index, households, record }: Header) -> Result<()> {
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
+        let required_bytes = households.iter().flat_map(|(_, _, files)| files).map(|file| file.length).sum();
+        self.claim_space(required_bytes, &households.iter().map(|(id, _, _)| *id).collect())?;
         let contents = Contents {
             applied_index,
             is_verified: false,
@@ -275,6 +319,7 @@ impl Contents {
 
 impl Drop for ShardImport {
     fn drop(&mut self) {
+        self.release_claim(self.claimed_bytes);
         for household in self.contents.iter().flat_map(|contents| &contents.households) {
             if let Err(error) = self.node.get_household_directory(household).remove_directory() {
                 tracing::warn!(household = %household.id, %error, "cannot delete an abandoned snapshot");

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     HouseholdHandle, Result, StorageError, StorageOptions,
     background::{Signals, Threads},
+    blocking::call_blocking,
     cache::CacheBudget,
     checkpoint::Writer,
     error::PathContext,
@@ -40,7 +41,7 @@ pub struct Storage {
     _threads: Arc<Threads>,
 }
 
-/// Lock order: a household's `maintenance`, `writer`, `shards`, a shard, a household's `state`.
+/// Lock order: a household's `maintenance`, its `caches`, `writer`, `shards`, a shard, a household's `state`.
 pub(crate) struct Node {
     pub directory: Location,
     pub households_directory: Location,
@@ -51,6 +52,8 @@ pub(crate) struct Node {
     /// Raised after each change that a checkpoint must record.
     pub change_count: AtomicU64,
     pub committed_change_count: AtomicU64,
+    /// What the running imports have yet to write.
+    pub incoming_bytes: AtomicU64,
     pub signals: Signals,
     pub cache_budget: CacheBudget,
     damaged_households: Mutex<BTreeSet<HouseholdId>>,
@@ -133,6 +136,7 @@ impl Storage {
             removed_households: Mutex::default(),
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
+            incoming_bytes: AtomicU64::new(0),
             signals: Signals::default(),
             cache_budget: CacheBudget::new(&options),
             damaged_households: Mutex::default(),
@@ -300,6 +304,7 @@ impl Node {
     /// Records the household as damaged if `error` is about its bytes, and returns `error`. The caller holds no lock of
     /// a shard or of a household's state.
     pub fn report_error(&self, household: HouseholdId, error: StorageError) -> StorageError {
+        let error = call_blocking(self.options.run_blocking, || error.confirm_damage(self.directory.get_file_system()));
         if let (true, Some(shard)) = (error.is_damage(), self.find_shard(household.shard)) {
             let shard = shard.state.lock();
             if shard.households.contains_key(&household) && self.damaged_households.lock().insert(household) {

@@ -1,5 +1,6 @@
 //! Damaged files, damaged snapshots, other format versions and a second process.
 
+mod disk_faults;
 mod support;
 
 use std::{fs, path::Path, sync::Arc};

@@ -66,6 +66,10 @@ impl FileSystem for SimulatedClock {
         self.files.get_modified_time(path)
     }
 
+    fn read_disk_space(&self, path: &Path) -> io::Result<homestate_fs::DiskSpace> {
+        self.files.read_disk_space(path)
+    }
+
     fn get_time(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.get_wall_time_ms() as u64)
     }

@@ -104,6 +104,8 @@ pub(super) struct Context {
     pub bulk: BulkBudget,
     pub health: StateMachineHealth,
     pub disk_allowance_bytes: Option<u64>,
+    /// The state machine's value at the last tick, less the entries that were accepted since.
+    pub usable_disk_bytes: u64,
     pub is_resigning: bool,
     /// The known ready leader of each shard.
     pub leaders: BTreeMap<ShardId, Leader>,

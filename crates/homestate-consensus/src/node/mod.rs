@@ -124,6 +124,7 @@ impl Node {
             bulk: Default::default(),
             health: Default::default(),
             disk_allowance_bytes: None,
+            usable_disk_bytes: state_machine.get_usable_disk_bytes(),
             is_resigning: false,
             leaders: BTreeMap::new(),
             applied_bytes: 0,

@@ -168,9 +168,12 @@ impl Replica {
                 is_fast_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms) && lost_count <= own_lost_count;
             let has_better_network = is_slower(peers.get_sustained_round_trip_ms(), round_trip_ms, slow_round_trip_ms)
                 || lost_count < own_lost_count && is_link_cut;
-            let is_healthy = has_good_disk && has_good_network;
+            let has_space = header.disk_allowance_bytes != Some(0);
+            let is_healthy =
+                has_good_disk && has_good_network && (has_space || context.disk_allowance_bytes == Some(0));
             let is_urgent = is_slower(own_latency_ms, header.last_sync_ms, slow_ms)
                 || has_better_network && is_healthy
+                || context.usable_disk_bytes == 0 && context.disk_allowance_bytes == Some(0) && has_space
                 || !context.accepts_leadership();
             let is_preferred = get_rank(voter) < get_rank(self.id) && is_healthy;
             (header.accepts_leadership && (is_urgent || is_preferred)).then_some((voter, is_urgent))

@@ -97,7 +97,9 @@ impl Node {
             let members = replica.membership.iter_members().map(ReplicaId::get_node);
             let sources: Vec<_> =
                 members.filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect();
-            if is_running || now_ms < attempts.next_ms || sources.is_empty() {
+            // A leader's incoming snapshot is obsolete.
+            let is_being_replaced = self.snapshots.is_receiving(shard) && replica.leadership.is_none();
+            if is_running || is_being_replaced || now_ms < attempts.next_ms || sources.is_empty() {
                 continue;
             }
             let source = sources[attempts.count % sources.len()];
@@ -131,6 +133,14 @@ impl Node {
                 self.context.outputs.push(Output::Task(task));
             }
             _ => {}
+        }
+    }
+
+    /// Frees the disk space of the copies that a snapshot of `shard` makes unnecessary.
+    pub(super) fn close_shard_repairs(&mut self, shard: ShardId) {
+        let repairs = self.repairs.incoming.iter().filter(|(_, incoming)| incoming.shard == shard);
+        for transfer_id in repairs.map(|(transfer_id, _)| *transfer_id).collect::<Vec<_>>() {
+            self.close_repair(transfer_id);
         }
     }
 

@@ -171,6 +171,9 @@ impl Replica {
                 if is_full && payload_bytes > 0 || context.health.is_backlogged && payload_bytes > SMALL_APPEND_BYTES {
                     return;
                 }
+                if !self.claim_disk_space(payload_bytes, context) {
+                    return;
+                }
                 match self.raft.receive_steady_append(&mut message) {
                     true => self.synchronize_role(context),
                     false => self.step_raft(message, context),

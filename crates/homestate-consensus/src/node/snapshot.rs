@@ -3,6 +3,9 @@
 //! The leader streams one chunk at a time on the background lane, within a node-wide rate limit. Each reply names
 //! the next offset, so a transfer resumes after lost packets. The last chunk replaces the recipient's state machine
 //! and then its log.
+//!
+//! A follower that has no room for the log may have room for a snapshot, which lacks what was deleted since. So the
+//! leader offers it one at intervals, and it refuses those that do not fit.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +14,7 @@ use bytes::Bytes;
 use super::{
     Lane, LogPosition, Message, Node, Output, ReplicaRecord, SnapshotHeader, SnapshotProgress, Task, TaskResult,
     adapter::{Progress, ReplicationState},
+    context::Context,
     leader::Follower,
     replica::Replica,
 };
@@ -18,6 +22,10 @@ use crate::{DiskIdentity, METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
 /// A transfer with no progress for this long is abandoned, and its staged data is dropped.
 const TRANSFER_TIMEOUT_MS: u64 = 60_000;
+/// The time between two offers to a follower that is short of disk space.
+const OFFER_INTERVAL_MS: u64 = 10_000;
+/// The offset in a reply that refuses the snapshot. A sender with protocol version 2 lets the transfer time out.
+const REFUSAL_OFFSET: u64 = u64::MAX;
 
 struct Outgoing {
     shard: ShardId,
@@ -47,6 +55,8 @@ pub(super) struct Snapshots {
     outgoing: BTreeMap<u64, Outgoing>,
     /// By shard.
     incoming: BTreeMap<ShardId, Incoming>,
+    /// The followers that lag and are short of disk space, each with its matched index and the time of its next offer.
+    offers: BTreeMap<(ShardId, ReplicaId), (u64, u64)>,
     /// The token bucket of the rate limit. A chunk may be read while it is positive.
     credit_bytes: i64,
 }
@@ -60,6 +70,23 @@ impl Snapshots {
         self.incoming.values().any(|incoming| incoming.is_awaiting_durability)
     }
 
+    /// Starts the interval again for each such follower of `replica` that makes progress, and forgets the others.
+    fn update_offers(&mut self, replica: &Replica, context: &Context) {
+        let now_ms = context.get_now_ms();
+        for (id, _, progress) in replica.iter_followers() {
+            let is_short = context.peers.get_header(id.get_node()).disk_allowance_bytes.is_some();
+            let next_offer = (progress.matched_index, now_ms + OFFER_INTERVAL_MS);
+            if is_short && progress.matched_index < replica.applied_index && replica.shard != METADATA_SHARD {
+                let offer = self.offers.entry((replica.shard, id)).or_insert(next_offer);
+                if offer.0 != progress.matched_index || progress.state == ReplicationState::Snapshot {
+                    *offer = next_offer;
+                }
+            } else if self.offers.get(&(replica.shard, id)).is_some_and(|(_, offer_ms)| now_ms >= *offer_ms) {
+                self.offers.remove(&(replica.shard, id));
+            }
+        }
+    }
+
     fn find_incoming(&mut self, transfer_id: u64) -> Option<(ShardId, &mut Incoming)> {
         let incoming = self.incoming.values_mut().find(|incoming| incoming.header.transfer_id == transfer_id)?;
         Some((incoming.header.shard, incoming))
@@ -67,14 +94,18 @@ impl Snapshots {
 }
 
 impl Replica {
-    fn find_snapshot_recipient(&self, is_reachable: impl Fn(NodeId) -> bool) -> Option<ReplicaId> {
+    fn find_snapshot_recipient(&self, snapshots: &Snapshots, context: &Context) -> Option<ReplicaId> {
         let needs_snapshot = |(id, follower, progress): &(ReplicaId, &Follower, Progress)| {
+            let offer_ms = snapshots.offers.get(&(self.shard, *id)).map(|(_, offer_ms)| *offer_ms);
             // An absent voter is replaced by a learner first.
             let is_missing = match follower.is_absent {
                 true => self.membership.learners.contains(id),
-                false => progress.next_index <= self.raft.get_log().truncated.index,
+                false => progress.next_index <= self.raft.get_log().truncated.index || offer_ms.is_some(),
             };
-            is_missing && progress.state != ReplicationState::Snapshot && is_reachable(id.get_node())
+            is_missing
+                && progress.state != ReplicationState::Snapshot
+                && context.peers.is_reachable(id.get_node())
+                && offer_ms.is_none_or(|offer_ms| context.get_now_ms() >= offer_ms)
         };
         self.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
     }
@@ -118,8 +149,10 @@ impl Node {
         let is_running = |outgoing: &&Outgoing| context.peers.is_reachable(outgoing.recipient.get_node());
         let has_slot = self.snapshots.outgoing.values().filter(is_running).count() < context.options.max_snapshot_count;
         let is_intact = context.health.count_damaged_parts(shard) == 0;
-        let Some(replica) = self.replicas.get_mut(&shard).filter(|_| has_slot && is_intact) else { return };
-        let Some(recipient) = replica.find_snapshot_recipient(|node| context.peers.is_reachable(node)) else { return };
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        self.snapshots.update_offers(replica, context);
+        let recipient = replica.find_snapshot_recipient(&self.snapshots, context);
+        let Some(recipient) = recipient.filter(|_| has_slot && is_intact) else { return };
         tracing::info!(shard, recipient = recipient.get_node(), "sending a snapshot");
         replica.begin_snapshot(recipient, context.get_now_ms());
         let (transfer_id, term, now_ms) = (context.generate_nonce(), replica.get_term(), context.get_now_ms());
@@ -180,6 +213,11 @@ impl Node {
         let Some(outgoing) = self.snapshots.outgoing.get_mut(&transfer_id) else { return };
         match progress {
             SnapshotProgress::Installed => self.close_outgoing(transfer_id),
+            SnapshotProgress::Offset(REFUSAL_OFFSET) => {
+                let offer_ms = self.context.get_now_ms() + OFFER_INTERVAL_MS;
+                self.snapshots.offers.insert((outgoing.shard, outgoing.recipient), (0, offer_ms));
+                self.close_outgoing(transfer_id);
+            }
             SnapshotProgress::Offset(offset) if offset != outgoing.offset => {
                 let now_ms = self.context.get_now_ms();
                 (outgoing.offset, outgoing.next_send_ms, outgoing.progress_ms) = (offset, now_ms, now_ms);
@@ -209,6 +247,13 @@ impl Node {
             TaskResult::ChunkWritten { transfer_id } => self.complete_chunk(transfer_id),
             TaskResult::TransferFailed { transfer_id } => {
                 self.close_outgoing(transfer_id);
+                self.fail_incoming(transfer_id);
+            }
+            TaskResult::TransferRefused { transfer_id } => {
+                if let Some((shard, incoming)) = self.snapshots.find_incoming(transfer_id) {
+                    let progress = SnapshotProgress::Offset(REFUSAL_OFFSET);
+                    self.context.send(incoming.sender, Message::SnapshotReply { shard, transfer_id, progress });
+                }
                 self.fail_incoming(transfer_id);
             }
             TaskResult::InstallationFailed { transfer_id } => {
@@ -292,7 +337,9 @@ impl Node {
             self.snapshots.incoming.values().filter(is_running).count() < self.context.options.max_snapshot_count;
         let current = self.snapshots.incoming.get(&shard).filter(|incoming| incoming.header.transfer_id == transfer_id);
         let expected_offset = current.map_or(0, |incoming| incoming.offset);
-        let can_start = has_slot && !self.snapshots.is_receiving(shard) && !self.context.health.is_disk_full;
+        // If writes fail for lack of space, the state machine may make room by deleting what the snapshot replaces.
+        let may_fit = !self.context.health.is_disk_full || self.context.disk_allowance_bytes.is_some();
+        let can_start = has_slot && !self.snapshots.is_receiving(shard) && may_fit;
         if offset != expected_offset || current.is_none() && !can_start {
             return self.context.send(sender, build_reply(SnapshotProgress::Offset(expected_offset)));
         }
@@ -307,6 +354,7 @@ impl Node {
             progress_ms: now_ms,
         };
         self.snapshots.incoming.insert(shard, incoming);
+        self.close_shard_repairs(shard);
         if is_last {
             self.update_replica(shard, |replica, context| {
                 replica.step_down(replica.get_term(), context);

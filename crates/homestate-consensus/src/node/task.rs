@@ -1,6 +1,9 @@
 //! Blocking work on the state machine, which the node requests and a driver runs off its event loop.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    io,
+};
 
 use bytes::Bytes;
 
@@ -71,6 +74,10 @@ pub enum TaskResult {
     TransferFailed {
         transfer_id: u64,
     },
+    /// As `TransferFailed`, because the disk has no room for the transfer.
+    TransferRefused {
+        transfer_id: u64,
+    },
     /// The shard was replaced, and that is not durable until a later checkpoint succeeds.
     InstallationFailed {
         transfer_id: u64,
@@ -86,6 +93,7 @@ impl TaskResult {
             | Self::ChunkWritten { transfer_id }
             | Self::RepairBegun { transfer_id }
             | Self::TransferFailed { transfer_id }
+            | Self::TransferRefused { transfer_id }
             | Self::InstallationFailed { transfer_id } => Some(transfer_id),
         }
     }
@@ -154,7 +162,12 @@ impl TaskRunner {
                     Entry::Occupied(entry) => entry,
                     Entry::Vacant(entry) => entry.insert_entry(state_machine.receive_snapshot(shard)?),
                 };
-                sink.get_mut().write_chunk(offset, &data)?;
+                sink.get_mut().write_chunk(offset, &data).inspect_err(|error| {
+                    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull)
+                    {
+                        *failure = Some(TaskResult::TransferRefused { transfer_id });
+                    }
+                })?;
                 if is_last {
                     sink.get_mut().verify()?;
                     *failure = Some(TaskResult::InstallationFailed { transfer_id });

@@ -164,3 +164,43 @@ fn idle_groups_send_no_packets_and_write_nothing() {
     };
     assert_eq!([measure(1), measure(500)], [(200, 0); 2]);
 }
+
+/// Returns a world whose node 3 has room for 100 kB, after 300 kB were committed.
+fn overfill_third_node() -> World {
+    let mut world = World::start(1, 3, 1, Options::default());
+    world.get_machine(3).disk.state_machine.set_capacity(Some(100_000));
+    for _ in 0..300 {
+        world.commit_entry(0, 1_000);
+        world.run_for(50);
+    }
+    world
+}
+
+fn get_applied_index(world: &mut World, node: u64) -> u64 {
+    world.get_machine(node).disk.state_machine.get_applied_index(0)
+}
+
+#[test]
+fn replica_takes_no_more_than_its_disk_holds_and_catches_up_once_it_has_room() {
+    let mut world = overfill_third_node();
+    world.run_for(120_000);
+    assert!(get_applied_index(&mut world, 3) < 110);
+    world.get_machine(3).disk.state_machine.set_capacity(None);
+    world.wait_until("node 3 has caught up", 100, |world| get_applied_index(world, 3) >= 300);
+}
+
+#[test]
+fn replica_that_can_write_no_entry_takes_a_snapshot_that_fits() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    (0..10).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(1_000);
+    let state_machine = world.get_machine(3).disk.state_machine.clone();
+    state_machine.set_capacity(Some(15_000));
+    state_machine.set_disk_full(true);
+    world.run_for(1_000);
+    world.commit_entry(0, 8);
+    world.run_for(1_000);
+    let expected_index = get_applied_index(&mut world, 1);
+    assert!(get_applied_index(&mut world, 3) < expected_index);
+    world.wait_until("node 3 has caught up", 100, |world| get_applied_index(world, 3) == expected_index);
+}

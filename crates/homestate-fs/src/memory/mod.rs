@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rand::{Rng as _, SeedableRng, rngs::SmallRng};
 
 use self::inode::{DirectoryData, FileData, Inode, InodeId};
-use crate::{File, FileHandle, FileSystem, Location, OpenMode};
+use crate::{DiskSpace, File, FileHandle, FileSystem, Location, OpenMode};
 
 const ROOT: InodeId = 0;
 
@@ -42,6 +42,11 @@ struct State {
     remaining_sync_count: Option<u32>,
     has_failed_sync: bool,
     is_full: bool,
+    /// Bounds the total length of the files that have a name.
+    capacity_bytes: Option<usize>,
+    /// A file, and how many more of its reads fail.
+    read_failures: Option<(InodeId, u32)>,
+    time: SystemTime,
     are_descriptors_exhausted: bool,
 }
 
@@ -76,6 +81,9 @@ impl MemoryFileSystem {
             remaining_sync_count: None,
             has_failed_sync: false,
             is_full: false,
+            capacity_bytes: None,
+            read_failures: None,
+            time: SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(1_800_000_000),
             are_descriptors_exhausted: false,
         })))
     }
@@ -126,6 +134,25 @@ impl MemoryFileSystem {
     /// While it is full, nothing can be created and no file can grow.
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        self.0.lock().capacity_bytes = Some(capacity_bytes);
+    }
+
+    pub fn count_used_bytes(&self) -> usize {
+        self.0.lock().count_used_bytes(ROOT)
+    }
+
+    /// Makes the next `read_count` reads of the file fail with `EIO`.
+    pub fn fail_reads(&self, path: &Path, read_count: u32) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.read_failures = Some((state.find_inode(path)?, read_count));
+        Ok(())
+    }
+
+    pub fn set_time(&self, time: SystemTime) {
+        self.0.lock().time = time;
     }
 
     /// While they are, no file or directory can be opened.
@@ -207,6 +234,17 @@ impl State {
     fn list_names(&mut self, path: &Path) -> io::Result<Vec<OsString>> {
         let inode = self.find_inode(path)?;
         Ok(self.get_directory(inode)?.visible.keys().cloned().collect())
+    }
+
+    fn count_used_bytes(&self, inode: InodeId) -> usize {
+        match &self.inodes[inode] {
+            Inode::File(file) => file.visible.len(),
+            Inode::Directory(directory) => directory.visible.values().map(|child| self.count_used_bytes(*child)).sum(),
+        }
+    }
+
+    fn count_available_bytes(&self) -> usize {
+        self.capacity_bytes.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.count_used_bytes(ROOT)))
     }
 
     fn check_descriptors(&self) -> io::Result<()> {
@@ -295,9 +333,16 @@ impl FileSystem for MemoryFileSystem {
         self.0.lock().find_inode(path).map(|_| self.get_time())
     }
 
+    /// [`MemoryFileSystem::set_full`] does not show here, like a quota.
+    fn read_disk_space(&self, _: &Path) -> io::Result<DiskSpace> {
+        let state = self.0.lock();
+        let total_bytes = state.capacity_bytes.unwrap_or(usize::MAX) as u64;
+        Ok(DiskSpace { available_bytes: state.count_available_bytes() as u64, total_bytes })
+    }
+
     /// The clock stands still.
     fn get_time(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(1_800_000_000)
+        self.0.lock().time
     }
 
     fn generate_id(&self) -> u64 {
@@ -308,6 +353,12 @@ impl FileSystem for MemoryFileSystem {
 impl FileHandle for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let (mut state, range) = (self.state.lock(), offset as usize..offset as usize + buffer.len());
+        if let Some((inode, remaining_count @ 1..)) = &mut state.read_failures
+            && *inode == self.inode
+        {
+            *remaining_count -= 1;
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
         buffer.copy_from_slice(state.get_file(self.inode)?.visible.get(range).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }
@@ -315,8 +366,8 @@ impl FileHandle for MemoryFile {
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let (mut state, offset) = (self.state.lock(), offset as usize);
         state.begin_change()?;
-        let room_bytes =
-            if state.is_full { state.get_file(self.inode)?.visible.len().saturating_sub(offset) } else { usize::MAX };
+        let growth_bytes = if state.is_full { 0 } else { state.count_available_bytes() };
+        let room_bytes = state.get_file(self.inode)?.visible.len().saturating_add(growth_bytes).saturating_sub(offset);
         if room_bytes > 0 {
             state.get_file(self.inode)?.write_bytes(&bytes[..bytes.len().min(room_bytes)], offset);
         }

@@ -67,8 +67,9 @@ pub struct Block {
     pub checksum: u32,
 }
 
-/// Writes a new file from start to end. The caller syncs it.
+/// Writes a new file from start to end, within half of the free disk space. The caller syncs it.
 pub struct FileWriter {
+    max_length: u64,
     extent: FileExtent,
     path: Location,
     file: File,
@@ -80,8 +81,11 @@ impl FileWriter {
     pub fn create(directory: &Location, kind: FileKind) -> Result<Self> {
         let id = FileId::generate(directory, kind);
         let path = id.get_path(directory);
+        let max_length =
+            directory.get_file_system().read_disk_space(directory).with_path(directory)?.available_bytes / 2;
         let file = path.open_file(OpenMode::CreateNew).with_path(&path)?;
-        let mut writer = Self { extent: FileExtent { id, length: 0 }, path, file, buffer: AlignedBuffer::default() };
+        let mut writer =
+            Self { max_length, extent: FileExtent { id, length: 0 }, path, file, buffer: AlignedBuffer::default() };
         writer.write_bytes(&encode_file_header())?;
         Ok(writer)
     }
@@ -92,6 +96,9 @@ impl FileWriter {
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.extent.length += bytes.len() as u64;
+        if self.extent.length > self.max_length {
+            return Err(StorageError::NoSpace { required_bytes: self.extent.length, usable_bytes: self.max_length });
+        }
         self.buffer.append(|buffer| buffer.extend_from_slice(bytes));
         match self.buffer.len() {
             length @ WRITE_BUFFER_BYTES.. => self.write_prefix(length - length % PAGE_BYTES),
@@ -160,6 +167,11 @@ impl FileSet {
 
     pub fn get_read_bytes(&self) -> usize {
         self.read_bytes
+    }
+
+    /// A deleted file keeps its disk space while it is open.
+    pub fn close_descriptors(&mut self) {
+        self.descriptors.clear();
     }
 
     pub fn clear_cache(&mut self) {

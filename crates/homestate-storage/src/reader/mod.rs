@@ -88,18 +88,19 @@ impl HouseholdHandle {
         let cache = &self.household.caches[kind as usize];
         let slot = cache.try_lock().unwrap_or_else(|| call_blocking(self.node.options.run_blocking, || cache.lock()));
         let mut reader = HouseholdReader { handle: self, kind, slot };
-        if let Err(error) = self.refresh_cache(&mut reader.slot) {
+        if let Err(error) = self.refresh_cache(kind, &mut reader.slot) {
             reader.slot.log = None;
             return Err(self.node.report_error(self.get_id(), error));
         }
         Ok(reader)
     }
 
-    fn refresh_cache(&self, slot: &mut CacheSlot) -> Result<()> {
-        let state = self.household.state.lock();
+    fn refresh_cache(&self, kind: CacheKind, slot: &mut CacheSlot) -> Result<()> {
+        let mut state = self.household.state.lock();
         if state.is_removed {
             return Err(StorageError::HouseholdRemoved(self.get_id()));
         }
+        state.cached_manifests[kind as usize] = state.written.manifest;
         let stale_log = slot.log.take_if(|log| log.manifest_file != state.written.manifest);
         let cached_count = slot.log.as_ref().map(|log| log.tail_frame_count);
         let written_count = state.written.get_tail_frame_count();

@@ -1,0 +1,133 @@
+//! The node's free disk space, and the deletions that free some without a checkpoint.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use homestate_core::HouseholdId;
+use homestate_fs::Location;
+
+use crate::{
+    Result, Storage, StorageError,
+    error::PathContext,
+    format::{
+        catalog::LogState,
+        file::{FileExtent, FileId, FileKind},
+        frame::Frame,
+    },
+    household::{Household, list_files},
+    storage::Node,
+};
+
+/// The default reserve is a quarter of the file system, up to this.
+const MAX_DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
+/// Catch-ups and snapshots leave this fraction (1/n) of the reserve, or of the largest default one.
+const MIN_FREE_DIVISOR: u64 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FreeSpace {
+    /// What remains once the buffered records are written.
+    pub free_bytes: u64,
+    pub reserve_bytes: u64,
+    /// The part of `free_bytes` that a catch-up or another snapshot may take.
+    pub usable_bytes: u64,
+}
+
+impl Storage {
+    pub fn read_free_space(&self) -> Result<FreeSpace> {
+        self.node.read_free_space()
+    }
+}
+
+impl Node {
+    pub fn read_free_space(&self) -> Result<FreeSpace> {
+        let space = self.directory.get_file_system().read_disk_space(&self.directory).with_path(&self.directory)?;
+        let reserve_bytes = self.options.reserve_bytes.unwrap_or(MAX_DEFAULT_RESERVE_BYTES.min(space.total_bytes / 4));
+        let free_bytes = space.available_bytes.saturating_sub(self.signals.get_buffered_bytes() as u64);
+        let min_free_bytes = reserve_bytes.min(MAX_DEFAULT_RESERVE_BYTES) / MIN_FREE_DIVISOR;
+        let usable_bytes = free_bytes.saturating_sub(min_free_bytes + self.incoming_bytes.load(Relaxed));
+        Ok(FreeSpace { free_bytes, reserve_bytes, usable_bytes })
+    }
+
+    /// Makes room for a copy of `required_bytes` that replaces `households`, by deleting as few of them as it takes, in
+    /// order. It deletes none if the copy would not fit anyway.
+    pub fn free_space_for_copy(&self, required_bytes: u64, households: &[Arc<Household>]) -> Result<()> {
+        let count_bytes = |household: &Arc<Household>| {
+            let state = household.state.lock();
+            state.written.get_stored_bytes() + state.iter_unwritten().map(Frame::get_memory_bytes).sum::<usize>() as u64
+        };
+        let usable_bytes =
+            self.read_free_space()?.usable_bytes.saturating_add(households.iter().map(count_bytes).sum());
+        if required_bytes > usable_bytes {
+            return Err(StorageError::NoSpace { required_bytes, usable_bytes });
+        }
+        for household in households {
+            if required_bytes < self.read_free_space()?.usable_bytes {
+                break;
+            }
+            self.discard_files(household)?;
+        }
+        Ok(())
+    }
+
+    /// Leaves `household` damaged, with its head. It names a manifest that does not exist, so that nothing can read it
+    /// after a restart either.
+    fn discard_files(&self, household: &Household) -> Result<()> {
+        let _maintenance = household.maintenance.lock();
+        let slots = household.caches.each_ref().map(|cache| cache.lock());
+        let mut writer = self.writer.lock();
+        let directory = self.get_household_directory(household);
+        let mut state = household.state.lock();
+        let manifest = Some(FileExtent { id: FileId::generate(&directory, FileKind::Manifest), length: 0 });
+        state.written =
+            LogState { head: state.head, restore_attempt: state.restore_attempt, manifest, ..LogState::default() };
+        let byte_count = state.discard_unwritten();
+        drop(state);
+        self.signals.release_buffer(byte_count);
+        slots.into_iter().for_each(|mut slot| self.cache_budget.clear_slot(&mut slot));
+        writer.catalog = None;
+        self.mark_dirty();
+        self.report_error(household.id, StorageError::build_corrupt(&directory, "a newer copy needs its disk space"));
+        directory.remove_directory().with_path(&directory)
+    }
+
+    /// Returns each household with its manifest. At the start those are the catalog's.
+    pub fn list_manifests(&self) -> Vec<(Arc<Household>, Option<FileExtent>)> {
+        let get_manifest = |household: &Household| household.state.lock().written.manifest;
+        self.list_all_households().iter().map(|household| (household.clone(), get_manifest(household))).collect()
+    }
+
+    /// Deletes the files that the last process left and that the catalog, which has `manifest`, does not name.
+    pub fn delete_leftover_files(&self, household: &Arc<Household>, manifest: Option<FileExtent>) {
+        let _maintenance = household.maintenance.lock();
+        let state = household.state.lock();
+        // A job or a removal has scheduled its own cleanup.
+        if state.written.manifest != manifest || state.is_removed {
+            return;
+        }
+        let (log, directory) = (state.written.clone(), self.get_household_directory(household));
+        drop(state);
+        let result = list_files(&directory, &log).and_then(|files| {
+            self.delete_other_files(household, files.iter().map(|file| file.id.get_path(&directory)).collect())
+        });
+        if let Err(error) = result {
+            self.report_cleanup_error(household.id, error);
+        }
+    }
+
+    /// Keeps `retained_paths` and the tail files. The caller holds the household's maintenance lock.
+    pub fn delete_other_files(&self, household: &Household, mut retained_paths: BTreeSet<Location>) -> Result<()> {
+        let directory = self.get_household_directory(household);
+        // A tail file is named before it is created, so the directory is listed first.
+        let paths = directory.list_directory().with_path(&directory)?;
+        retained_paths.extend(household.state.lock().written.tail.iter().map(|tail| tail.file.id.get_path(&directory)));
+        let mut other_paths = paths.iter().filter(|path| !retained_paths.contains(*path));
+        other_paths.try_for_each(|path| path.remove_file().with_path(path))
+    }
+
+    pub fn report_cleanup_error(&self, household: HouseholdId, error: StorageError) {
+        tracing::warn!(%household, %error, "cannot delete unused files");
+        self.report_error(household, error);
+    }
+}

@@ -1,0 +1,202 @@
+//! Small disks, read errors and wrong clocks, on a simulated file system.
+
+use std::{ops::Range, path::Path, sync::Arc, time::Duration};
+
+use homestate_core::{HouseholdId, memory_log::MemoryLog, view::ItemView};
+use homestate_fs::{FileSystem, MemoryFileSystem};
+use homestate_storage::{Storage, StorageOptions};
+
+use crate::support::*;
+
+const VALUE_BYTES: usize = 4 << 10;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const OTHER: HouseholdId = HouseholdId { shard: SHARD, suffix: 8 };
+
+struct Replica {
+    disk: MemoryFileSystem,
+    storage: Storage,
+    /// Of `HOUSEHOLD`.
+    expected: MemoryLog,
+}
+
+fn open_storage(disk: &MemoryFileSystem) -> Storage {
+    let file_system = Arc::new(disk.clone());
+    Storage::open("/storage", StorageOptions { file_system, segment_bytes: 32 << 10, ..build_tiny_options() }).unwrap()
+}
+
+fn generate_value(number: u64) -> Vec<u8> {
+    generate_bytes(number, VALUE_BYTES)
+}
+
+fn has_value(disk: &MemoryFileSystem, number: u64) -> bool {
+    let value = generate_value(number);
+    disk.list_files(Path::new("/storage"))
+        .into_iter()
+        .any(|path| disk.get_location(path).read_file().unwrap().windows(32).any(|window| window == &value[..32]))
+}
+
+impl Replica {
+    fn create(item_count: u64) -> Self {
+        let disk = MemoryFileSystem::default();
+        let mut replica = Self { storage: open_storage(&disk), disk, expected: MemoryLog::default() };
+        for first in (0..item_count).step_by(8) {
+            replica.put_items(first..item_count.min(first + 8));
+            replica.storage.compact_household(&replica.storage.get_household(HOUSEHOLD).unwrap()).unwrap();
+        }
+        replica.storage.run_maintenance().unwrap();
+        replica
+    }
+
+    fn get_next_index(&self) -> u64 {
+        self.storage.get_applied_index(SHARD) + 1
+    }
+
+    fn apply_writes(&mut self, writes: Vec<Write>) {
+        let append = build_append(&mut self.expected, 1, &[writes]);
+        self.expected.apply(&append).unwrap();
+        assert!(self.storage.apply(SHARD, self.get_next_index(), HOUSEHOLD, append).unwrap());
+    }
+
+    fn put_items(&mut self, numbers: Range<u64>) {
+        self.apply_writes(numbers.map(|number| Write::put(format!("a/{number}"), generate_value(number))).collect());
+    }
+
+    fn delete_items(&mut self, numbers: impl Iterator<Item = u64>) {
+        self.apply_writes(numbers.map(|number| Write::delete(format!("a/{number}"))).collect());
+    }
+
+    fn create_other_household(&self) {
+        let append = build_append(&mut MemoryLog::default(), 1, &[vec![Write::put("key", generate_value(u64::MAX))]]);
+        assert!(self.storage.apply(SHARD, self.get_next_index(), OTHER, append).unwrap());
+    }
+
+    fn set_free_bytes(&self, free_bytes: usize) {
+        self.disk.set_capacity(self.disk.count_used_bytes() + free_bytes);
+    }
+
+    fn assert_items(&mut self, storage: &Storage) {
+        let household = storage.get_household(HOUSEHOLD).unwrap();
+        assert_logs_match(&mut household.lock().unwrap(), &mut self.expected, &[]);
+        assert_eq!(storage.list_damaged_households(), []);
+    }
+}
+
+#[test]
+fn start_deletes_the_files_that_a_crash_during_an_erasure_has_left() {
+    for change_count in 0.. {
+        let mut replica = Replica::create(8);
+        replica.delete_items(0..1);
+        replica.storage.checkpoint().unwrap();
+        let erase_time = replica.disk.get_time() + 7 * DAY;
+        replica.disk.set_time(erase_time);
+        replica.disk.stop_after(change_count);
+        _ = replica.storage.run_maintenance();
+
+        let disk = replica.disk.copy_after_kill(1);
+        disk.set_full(true);
+        let storage = open_storage(&disk);
+        let paths = disk.list_files(Path::new("/storage/households")).into_iter();
+        let file_bytes: usize = paths.map(|path| disk.get_location(path).read_file().unwrap().len()).sum();
+        assert_eq!(file_bytes as u64, storage.get_stored_bytes(), "after {change_count} changes");
+        disk.end_faults();
+        disk.set_time(erase_time);
+        storage.run_maintenance().unwrap();
+        assert!(!has_value(&disk, 0), "after {change_count} changes");
+        replica.assert_items(&storage);
+        if !replica.disk.has_stopped() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn deletion_of_a_household_frees_a_disk_that_has_no_room_for_a_checkpoint() {
+    let replica = Replica::create(16);
+    replica.set_free_bytes(0);
+    replica.create_other_household();
+    assert!(replica.storage.delete_household(replica.get_next_index(), HOUSEHOLD));
+    replica.storage.checkpoint().or_else(|_| replica.storage.checkpoint()).unwrap();
+    assert_eq!(open_storage(&replica.disk.copy_after_power_loss(0)).list_households(SHARD), [OTHER]);
+}
+
+#[test]
+fn snapshot_replaces_an_outdated_copy_that_leaves_no_room_for_it() {
+    let (mut source, mut target) = (Replica::create(72), Replica::create(64));
+    target.put_items(64..66);
+    target.set_free_bytes(100 << 10);
+    let export = source.storage.export_shard(SHARD).unwrap();
+    target.storage.import_shard(SHARD).write_chunk(0, &export.read_chunk(0, usize::MAX).unwrap()).unwrap();
+
+    // The interrupted transfer leaves a household that takes entries and serves nothing, also after a restart.
+    target.put_items(66..67);
+    target.storage.checkpoint().unwrap();
+    for storage in [&target.storage, &open_storage(&target.disk.copy_after_power_loss(0))] {
+        let household = storage.get_household(HOUSEHOLD).unwrap();
+        assert!(household.lock().is_err());
+        assert_eq!((household.get_head().position, storage.list_damaged_households()), (67, vec![HOUSEHOLD]));
+    }
+    let mut import = target.storage.import_shard(SHARD);
+    copy_stream(&export, &mut import);
+    import.finish().unwrap();
+    source.assert_items(&target.storage);
+}
+
+#[test]
+fn full_replica_refuses_a_larger_snapshot_and_takes_one_without_the_deleted_household() {
+    let (source, mut target) = (Replica::create(64), Replica::create(16));
+    target.set_free_bytes(0);
+    target.put_items(16..48);
+    let (export, used_bytes) = (source.storage.export_shard(SHARD).unwrap(), target.disk.count_used_bytes());
+    assert!(target.storage.import_shard(SHARD).write_chunk(0, &export.read_chunk(0, usize::MAX).unwrap()).is_err());
+    assert_eq!(target.disk.count_used_bytes(), used_bytes);
+    target.assert_items(&target.storage.clone());
+
+    source.create_other_household();
+    source.storage.delete_household(source.get_next_index(), HOUSEHOLD);
+    let mut import = target.storage.import_shard(SHARD);
+    copy_stream(&source.storage.export_shard(SHARD).unwrap(), &mut import);
+    import.verify_files().unwrap();
+    import.finish().unwrap();
+    assert_eq!((target.storage.list_households(SHARD), has_value(&target.disk, 0)), (vec![OTHER], false));
+}
+
+#[test]
+fn read_error_is_damage_only_if_it_persists() {
+    let mut replica = Replica::create(8);
+    replica.put_items(8..9);
+    replica.storage.checkpoint().unwrap();
+    for path in replica.disk.list_files(Path::new("/storage/households")) {
+        for (read_count, is_scrub) in [(1, false), (1, true), (u32::MAX, false), (u32::MAX, true)] {
+            let disk = replica.disk.copy_after_kill(1);
+            let storage = open_storage(&disk);
+            disk.fail_reads(&path, read_count).unwrap();
+            if is_scrub {
+                storage.scrub_files();
+            } else {
+                let household = storage.get_household(HOUSEHOLD).unwrap();
+                assert!(
+                    !household
+                        .lock()
+                        .is_ok_and(|mut reader| reader.get_item("a/0").and(reader.list_items("", None, 100)).is_ok()),
+                    "{path:?}"
+                );
+            }
+            assert_eq!(storage.list_damaged_households().len(), usize::from(read_count > 1), "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn write_under_a_clock_that_was_ahead_delays_no_erasure() {
+    let mut replica = Replica::create(64);
+    let correct_time = replica.disk.get_time();
+    replica.disk.set_time(correct_time + 365 * DAY);
+    replica.apply_writes(vec![Write::put("key", "value")]);
+    replica.storage.checkpoint().unwrap();
+    replica.disk.set_time(correct_time);
+    replica.delete_items(0..1);
+    replica.storage.checkpoint().unwrap();
+    replica.disk.set_time(correct_time + 6 * DAY);
+    replica.storage.run_maintenance().unwrap();
+    assert!(!has_value(&replica.disk, 0));
+}

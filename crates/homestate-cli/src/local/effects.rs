@@ -16,6 +16,8 @@ use crate::exec::EffectCommand;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_QUEUED_EFFECTS: usize = 64;
 
+type Confirmation = oneshot::Sender<Result<()>>;
+
 #[derive(Default)]
 pub struct EffectRouter {
     state: Mutex<State>,
@@ -27,7 +29,9 @@ struct State {
     /// Oldest first.
     subscribers: Vec<Subscriber>,
     /// By effect id.
-    unfinished: HashMap<String, oneshot::Sender<EffectResult>>,
+    unfinished: HashMap<String, oneshot::Sender<(EffectResult, Confirmation)>>,
+    /// By request id, the `effect/finish` calls whose outcomes are being stored.
+    unconfirmed: HashMap<String, Confirmation>,
     is_stopping: bool,
 }
 
@@ -73,12 +77,19 @@ impl EffectRouter {
         state.unfinished.clear();
     }
 
-    pub fn finish_effect(&self, FinishEffect { effect_id, outcome, charged, result }: FinishEffect) -> Result<()> {
+    /// Returns once the outcome is durable.
+    pub async fn finish_effect(
+        &self,
+        FinishEffect { effect_id, outcome, charged, result }: FinishEffect,
+    ) -> Result<()> {
+        let (confirmation, stored) = oneshot::channel();
         let reply = self.state.lock().unfinished.remove(&effect_id);
-        reply.and_then(|reply| reply.send(EffectResult { outcome, charged, result }).ok()).ok_or_else(|| {
+        // An effect that has already ended drops `confirmation`.
+        drop(reply.map(|reply| reply.send((EffectResult { outcome, charged, result }, confirmation))));
+        stored.await.map_err(|_| {
             let message = format!("effect {effect_id:?} is not running; settle its action with action/report");
             Error::new(ErrorCode::NotFound, message)
-        })
+        })?
     }
 
     async fn route_effect(&self, effect: Effect) -> EffectResult {
@@ -96,13 +107,16 @@ impl EffectRouter {
 
     async fn run_on_client(&self, sender: mpsc::Sender<PendingEffect>, action: Effect) -> EffectResult {
         let effect_id = format!("{:032x}", rand::random::<u128>());
-        let (reply, result) = oneshot::channel();
+        let ((reply, result), request_id) = (oneshot::channel(), action.request_id.clone());
         self.state.lock().unfinished.insert(effect_id.clone(), reply);
         let result = match sender.try_send(PendingEffect { effect_id: effect_id.clone(), action }) {
             Err(_) => Outcome::NotRun.into(),
             Ok(()) => tokio::select! {
                 biased;
-                result = result => result.unwrap_or_else(|_| Outcome::Unknown.into()),
+                result = result => result.map_or(Outcome::Unknown.into(), |(result, confirmation)| {
+                    self.state.lock().unconfirmed.insert(request_id, confirmation);
+                    result
+                }),
                 () = sender.closed() => Outcome::Unknown.into(),
                 () = tokio::time::sleep(CLIENT_TIMEOUT) => Outcome::Unknown.into(),
             },
@@ -125,5 +139,13 @@ impl EffectHandler for EffectRouter {
 
     fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult> {
         Box::pin(self.route_effect(effect))
+    }
+
+    fn confirm_outcome(&self, request_id: &str, stored: &homestate::Result<()>) {
+        let Some(confirmation) = self.state.lock().unconfirmed.remove(request_id) else { return };
+        let _ = confirmation.send(stored.as_ref().copied().map_err(|error| {
+            let message = format!("the outcome of {request_id:?} is not stored yet: {error}; use action/report later");
+            Error::new(ErrorCode::Internal, message)
+        }));
     }
 }

@@ -136,6 +136,9 @@ impl LocalBackend {
         let read = match request {
             Request::Synchronize(request) => return Ok(self.synchronize(request).await?.into()),
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
+            Request::FinishEffect(request) => {
+                return Ok(self.effects.finish_effect(request).await.map(|()| Empty {})?.into());
+            }
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
                 let (device, caller) = (&self.device, self.caller.clone());
@@ -219,7 +222,6 @@ impl LocalBackend {
             Request::ListActions(request) => {
                 request.read_page(|after, limit| device.list_actions_page(after, limit).map_err(convert_error))?.into()
             }
-            Request::FinishEffect(request) => self.effects.finish_effect(request).map(|()| Empty {})?.into(),
             Request::List(request) => {
                 device.read_prefix(&request.prefix, |view| Ok(list_items(view, &request)))??.into()
             }

@@ -9,6 +9,7 @@ mod contracts;
 mod daemon;
 mod damage;
 mod demo;
+mod effect_stream;
 mod escrow;
 mod failures;
 mod formats;

@@ -22,6 +22,9 @@ pub trait EffectHandler: Send + Sync {
     fn get_timeout(&self) -> Duration {
         DEFAULT_TIMEOUT
     }
+
+    /// [`crate::Device`] calls it after [`Self::run_effect`]. The outcome is durable if `stored` is `Ok`.
+    fn confirm_outcome(&self, _request_id: &str, _stored: &crate::Result<()>) {}
 }
 
 impl<F, R> EffectHandler for F

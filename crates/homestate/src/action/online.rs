@@ -351,7 +351,12 @@ async fn run_effect(context: Arc<Context>, StartedEffect { effect, handler }: St
         Ok(Ok(result)) => result,
         Ok(Err(_)) | Err(_) => Outcome::Unknown.into(),
     };
-    if let Err(error) = run_blocking(move || context.store.finish_effect(&request_id, result)).await {
+    let store_outcome = move || {
+        let stored = context.store.finish_effect(&request_id, result);
+        handler.confirm_outcome(&request_id, &stored);
+        stored
+    };
+    if let Err(error) = run_blocking(store_outcome).await {
         tracing::warn!(%error, "the outcome of an effect is not stored yet");
     }
 }

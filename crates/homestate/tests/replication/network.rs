@@ -236,7 +236,10 @@ impl Network {
             let inbox = &mut endpoints[1 - side].inbox;
             // A large frame is slow, so a preview precedes it.
             let previewed_bytes = if frame.len() >= 8 * MIN_PREVIEWED_BYTES { byte_count / 2 } else { 0 };
-            inbox.extend(build_preview(&frame[..previewed_bytes], 0));
+            // A prefix that ends within the frame's header yields none.
+            let first_preview = build_preview(&frame[..previewed_bytes], 0);
+            let previewed_bytes = if first_preview.is_some() { previewed_bytes } else { 0 };
+            inbox.extend(first_preview);
             if byte_count == frame.len() {
                 inbox.push_back(message);
             } else if frame.len() >= MIN_PREVIEWED_BYTES {

@@ -99,6 +99,12 @@ impl EpochHistory {
         self.0.truncate(self.count_started(position));
     }
 
+    /// Keeps only the last `epoch_count` epochs that start at or before `position`.
+    pub(crate) fn retain_recent(&mut self, position: Position, epoch_count: usize) {
+        self.truncate(position);
+        self.0.drain(..self.0.len().saturating_sub(epoch_count));
+    }
+
     /// Returns the cursor of the log prefix that ends at `position`.
     pub fn get_cursor(&self, position: Position) -> Cursor {
         let epoch = self.0[..self.count_started(position)].last();
@@ -110,10 +116,13 @@ impl EpochHistory {
         &self.0[self.count_started(after.min(through))..self.count_started(through)]
     }
 
-    /// Returns the length of the common prefix of this log and `other`, at most `limit`.
+    /// Returns the length of the common prefix of this log and `other`, at most `limit`. If `other` lacks its first
+    /// epochs and shares none with this log, the result is only an upper bound.
     pub fn find_fork(&self, other: &Self, limit: Position) -> Position {
-        let common_count = self.0.iter().zip(&other.0).take_while(|(left, right)| left == right).count();
-        [self.0.get(common_count), other.0.get(common_count)]
+        let start_position = other.0.first().map_or(0, |epoch| epoch.first_position.saturating_sub(1));
+        let own_epochs = &self.0[self.count_started(start_position)..];
+        let common_count = own_epochs.iter().zip(&other.0).take_while(|(left, right)| left == right).count();
+        [own_epochs.get(common_count), other.0.get(common_count)]
             .into_iter()
             .flatten()
             .map(|epoch| epoch.first_position.saturating_sub(1))

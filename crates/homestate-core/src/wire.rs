@@ -168,7 +168,10 @@ pub struct Features(pub u64);
 impl Features {
     /// The authority accepts [`Request::Change`].
     pub const ORDERED_CHANGES: Self = Self(1);
-    pub const SUPPORTED: Self = Self::ORDERED_CHANGES;
+    /// [`Message::Diverged`] lists only the last epochs up to the device's cursor. A device that shares none of them rewinds
+    /// to before the first, and its next `Hello` gets the earlier ones.
+    pub const RECENT_EPOCHS: Self = Self(2);
+    pub const SUPPORTED: Self = Self(Self::ORDERED_CHANGES.0 | Self::RECENT_EPOCHS.0);
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

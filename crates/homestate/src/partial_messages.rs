@@ -59,6 +59,16 @@ fn delete_parts(transaction: &StoreTransaction<'_>, counterpart: DeviceId, part_
     (0..part_count).try_for_each(|index| transaction.delete_document(&build_part_name(counterpart, index)))
 }
 
+/// Deletes every stored prefix, since one may hold a value that has been superseded. Its message starts again.
+pub(crate) fn discard_all_parts(transaction: &StoreTransaction<'_>) -> Result<()> {
+    let mut index = read_index(transaction)?;
+    for (counterpart, entry) in &mut index {
+        delete_parts(transaction, *counterpart, std::mem::take(&mut entry.part_count))?;
+        entry.byte_count = 0;
+    }
+    if index.is_empty() { Ok(()) } else { transaction.write_document(INDEX_DOCUMENT, &index) }
+}
+
 /// Gives a new `session` what the last one with `counterpart` left, and discards expired entries.
 pub(crate) fn restore_session(
     transaction: &StoreTransaction<'_>,

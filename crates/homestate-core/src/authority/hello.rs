@@ -12,8 +12,11 @@ use crate::{
         LogSender, get_seen,
         manifest::{ManifestContext, ManifestReceiver},
     },
-    wire::{Hello, ManifestMessage, Message, Welcome},
+    wire::{Features, Hello, ManifestMessage, Message, Welcome},
 };
+
+/// Keeps [`Message::Diverged`], which cannot be resumed, at about 1 KiB.
+const MAX_DIVERGED_EPOCH_COUNT: usize = 64;
 
 impl Evaluator<'_> {
     /// Takes a `Hello` or a message about its manifest.
@@ -67,7 +70,10 @@ impl Evaluator<'_> {
         self.detect_rollback(hello.restore_id, has_diverged)?;
         let generation = self.household.restore.id.generation;
         if has_diverged {
-            let (head, epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
+            let (head, mut epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
+            if hello.features.contains(Features::RECENT_EPOCHS) {
+                epochs.retain_recent(hello.knowledge.cursor.position, MAX_DIVERGED_EPOCH_COUNT);
+            }
             session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
             return Ok(());
         }

@@ -73,6 +73,7 @@ impl StoreTransaction<'_> {
         let live_positions = self.get_live_positions()?;
         if is_exhaustive {
             MapEditor::new(self.connection, usize::MAX)?.finish()?;
+            crate::partial_messages::discard_all_parts(self)?;
         }
         let (end, reclaimable_bytes) = (self.state.head, self.state.reclaimable_bytes);
         let started_at_ms = self.store.get_clock().get_wall_time_ms();

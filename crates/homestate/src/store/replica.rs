@@ -23,6 +23,7 @@ use super::{
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
     pending,
     records::{self, RecordBuilder},
+    withholding::ElidedPuts,
 };
 use crate::Result;
 
@@ -76,12 +77,11 @@ impl LogSource for StoreTransaction<'_> {
     }
 
     fn get_required_writes(&mut self) -> core::Result<VersionVector> {
-        // A repair may have lost some.
-        let limit_version = |Version { actor, sequence }| Version {
-            actor,
-            sequence: sequence.min(self.state.unpositioned.get_sequence(actor)),
-        };
-        Ok(self.read_required_writes()?.visible.iter().map(limit_version).filter(|held| held.sequence > 0).collect())
+        Ok(if self.lacks_only_pending_values()? {
+            VersionVector::default()
+        } else {
+            self.read_pending_required_writes()?
+        })
     }
 
     fn plan_withholding(&mut self, held: &VersionVector) -> core::Result<Withholding> {
@@ -116,18 +116,23 @@ impl Replica for StoreTransaction<'_> {
             for range in batch.versions.get_actors() {
                 seen.insert(Version { actor: range.actor, sequence: this.get_highest_sequence(range.actor)? });
             }
-            let (mut unterminated_id, mut lacks_value) = (None, false);
+            let (mut unterminated_id, mut elided_puts) = (None, ElidedPuts::new());
             batch.visit_writes(|Entry { header, .. }, value| {
                 if !seen.contains(header.version) {
                     let id = this.add_pending_write(&header, value)?;
                     unterminated_id = (!header.ends_transaction).then_some(id);
-                    lacks_value |= header.operation == Operation::Retire;
+                    if header.operation == Operation::Retire {
+                        elided_puts.entry(header.version.actor).or_insert(header.version.sequence);
+                    }
                 } else if let Some(id) = unterminated_id.take_if(|_| header.ends_transaction) {
                     pending::end_transaction(this.connection, id)?;
                 }
                 Ok::<_, crate::Error>(())
             })?;
-            if lacks_value { this.add_required_writes(&batch.versions.iter_last_versions().collect()) } else { Ok(()) }
+            if elided_puts.is_empty() {
+                return Ok(());
+            }
+            this.add_relayed_required_writes(&batch.versions.iter_last_versions().collect(), elided_puts)
         })?)
     }
 
@@ -145,7 +150,7 @@ impl Replica for StoreTransaction<'_> {
                 Some(_) => this.discard_staged()?,
                 None => {}
             }
-            let lacks_values = !this.state.unpositioned.is_empty() && !this.get_required_writes()?.is_empty();
+            let lacks_values = !this.state.unpositioned.is_empty() && !this.read_pending_required_writes()?.is_empty();
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
             let has_dropped_writes = this.record_positioned_actors(summary.actors.values())?;

@@ -4,13 +4,16 @@
 //! the receiver's *required writes*. They end its catch-up, as one transaction. Until they have positions its log is
 //! not self-contained, so it serves that log only as a staged catch-up that ends with them too.
 //!
+//! A replica that gets such a transaction by relay lacks only values of pending puts. Its log is self-contained until
+//! one of those puts has a position.
+//!
 //! A pending put is withheld only if its own device supersedes it. The authority may find another device's write
 //! unauthorized, and then keeps the put's value, which it must be able to get from any replica.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 use homestate_core::{
-    self as core, DeviceId, Version,
+    self as core, ActorId, DeviceId, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     knowledge::VersionVector,
     limits::{MAX_TRANSACTION_BYTES, WRITE_OVERHEAD_BYTES},
@@ -29,6 +32,8 @@ use super::{
 use crate::Result;
 
 const DOCUMENT_NAME: &str = "required-writes";
+/// Holds [`ElidedPuts`]. It exists while every visible required write has arrived by relay.
+const ELIDED_PUTS_DOCUMENT: &str = "elided-puts";
 /// A relay's own writes may precede the required ones that it received. The authority takes a batch of this size.
 const MAX_RELAYED_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
 
@@ -39,6 +44,9 @@ pub(super) struct RequiredWrites {
     /// They supersede values that the staged catch-up lacks.
     pub staged: VersionVector,
 }
+
+/// The sequence of each actor's first put that arrived without its value.
+pub(super) type ElidedPuts = BTreeMap<ActorId, u64>;
 
 /// The first pending writes in the order of their arrival, which depend on no later one.
 #[derive(Default)]
@@ -82,6 +90,9 @@ impl StoreTransaction<'_> {
         let was_empty = required.visible.is_empty() && required.staged.is_empty();
         change(&mut required);
         required.visible = self.select_unpositioned(required.visible.iter())?;
+        if required.visible.is_empty() && !was_empty {
+            self.delete_document(ELIDED_PUTS_DOCUMENT)?;
+        }
         required.staged.retain(|_| self.state.staged.is_some());
         match (required.visible.is_empty() && required.staged.is_empty(), was_empty) {
             (true, true) => Ok(()),
@@ -99,7 +110,42 @@ impl StoreTransaction<'_> {
                 );
             }
         }
+        if !required.is_empty() {
+            self.delete_document(ELIDED_PUTS_DOCUMENT)?;
+        }
         self.update_required_writes(|stored| stored.visible.extend(required.iter()))
+    }
+
+    /// As [`Self::add_required_writes`], for relayed writes that supersede the pending `elided_puts`.
+    pub(super) fn add_relayed_required_writes(
+        &mut self,
+        required: &VersionVector,
+        mut elided_puts: ElidedPuts,
+    ) -> Result<()> {
+        let earlier_puts = match self.read_required_writes()?.visible.is_empty() {
+            true => Some(ElidedPuts::new()),
+            false => self.read_document(ELIDED_PUTS_DOCUMENT)?,
+        };
+        self.add_required_writes(required)?;
+        let Some(earlier_puts) = earlier_puts else { return Ok(()) };
+        elided_puts.extend(earlier_puts);
+        self.write_document(ELIDED_PUTS_DOCUMENT, &elided_puts)
+    }
+
+    /// Returns the visible required writes that are pending. A repair may have lost some.
+    pub(super) fn read_pending_required_writes(&self) -> Result<VersionVector> {
+        let limit_version = |Version { actor, sequence }| Version {
+            actor,
+            sequence: sequence.min(self.state.unpositioned.get_sequence(actor)),
+        };
+        Ok(self.read_required_writes()?.visible.iter().map(limit_version).filter(|held| held.sequence > 0).collect())
+    }
+
+    /// Reports whether the store is known to lack only values of pending puts.
+    pub(super) fn lacks_only_pending_values(&self) -> Result<bool> {
+        let Some(puts) = self.read_document::<ElidedPuts>(ELIDED_PUTS_DOCUMENT)? else { return Ok(false) };
+        let versions = puts.iter().map(|(&actor, &sequence)| Version { actor, sequence });
+        Ok(self.select_unpositioned(versions)?.iter().count() == puts.len())
     }
 
     fn select_unpositioned(&self, versions: impl Iterator<Item = Version>) -> Result<VersionVector> {

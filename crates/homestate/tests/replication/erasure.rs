@@ -200,3 +200,39 @@ fn a_superseded_value_leaves_the_files_within_a_week_also_if_the_clock_is_set_ba
         assert!(!network.stores[LAPTOP].is_maintenance_due());
     }
 }
+
+#[test]
+fn compaction_erases_the_stored_prefix_of_an_interrupted_download() {
+    let (mut network, clock) = (Network::new(2), Arc::new(ManualClock(AtomicI64::new(0))));
+    let (directory, value) = (create_store(&mut network, PHONE, &clock), crate::resumption::generate_value(1, 500_000));
+    network.stores[LAPTOP].put("secret", &value).unwrap();
+    network.sync_cloud(LAPTOP);
+    let connection = network.connect(PHONE, Some(LAPTOP));
+    network.connections[connection].remaining_bytes[1] = 200_000;
+    while network.run_step(connection, 0, usize::MAX).unwrap() | network.run_step(connection, 1, usize::MAX).unwrap() {}
+    network.disconnect(connection);
+    let samples: Vec<_> = value.chunks(32).step_by(1_000).map(<[u8]>::to_vec).collect();
+    assert!(count_stored(directory.path(), &samples) > 0);
+
+    network.sync_cloud(PHONE);
+    network.stores[PHONE].delete("secret").unwrap();
+    network.sync_cloud(PHONE);
+    network.stores[PHONE].compact().unwrap();
+    assert_eq!(count_stored(directory.path(), &samples), 0);
+}
+
+#[test]
+fn hub_with_a_large_backlog_serves_a_catch_up_after_it_received_a_write_without_its_value() {
+    let (mut network, [watch, tablet]) = (Network::new(5), [3, 4]);
+    for value in ["first", "second"] {
+        network.stores[HUB].put("rule", value).unwrap();
+        network.sync_cloud(HUB);
+    }
+    (0..14).for_each(|index| _ = network.stores[HUB].put(&format!("memory/{index}"), vec![1; 1_000_000]).unwrap());
+    let superseded = supersede_offline(&mut network, 0);
+    for (index, peer) in [(watch, LAPTOP), (watch, HUB), (tablet, HUB)] {
+        network.try_sync(index, Some(peer)).unwrap();
+    }
+    assert_eq!(list_values(&network.stores[tablet]), list_values(&network.stores[HUB]));
+    assert_eq!(count_decompressed(&network.stores[tablet], &superseded[..1]), 0);
+}

@@ -279,3 +279,26 @@ fn the_end_of_a_reupload_keeps_the_partial_message_of_another_device() {
     network.sync_cloud(PHONE);
     assert_eq!(network.coverage.remainder_count, 1);
 }
+
+#[test]
+fn device_finds_the_fork_in_sessions_that_are_shorter_than_the_list_of_epochs() {
+    let write_in_new_epochs = |network: &mut Network, epoch_count: usize| {
+        for index in 0..epoch_count {
+            network.restart_cloud(None);
+            network.stores[LAPTOP].put("counter", index.to_string()).unwrap();
+            network.sync_cloud(LAPTOP);
+        }
+    };
+    let mut network = Network::new(2);
+    write_in_new_epochs(&mut network, 600);
+    let backup = network.log.clone();
+    (0..200).for_each(|index| _ = network.stores[PHONE].put("rule", index.to_string()).unwrap());
+    network.sync_cloud(PHONE);
+    network.restart_cloud(Some(backup));
+    // The device shares none of the epochs in the first answer.
+    write_in_new_epochs(&mut network, 100);
+    crate::resumption::run_limited_sessions(&mut network, PHONE, None, 2_000, |_, _| {});
+    assert_eq!(network.coverage.rewind_count, 2);
+    assert!(network.log.get_item("rule").unwrap().iter_values().eq(["199"]));
+    assert!(network.stores[PHONE].get("counter").unwrap().item.iter_values().eq(["99"]));
+}

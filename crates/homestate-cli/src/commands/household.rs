@@ -168,6 +168,9 @@ fn format_report(report: &HouseholdReport) -> String {
     ];
     lines.extend(report.external_id.iter().map(|id| format!("external id: {id}")));
     lines.extend(report.restore_hold.iter().map(|devices| format!("the gate is held until {devices:?} synchronize")));
+    lines.extend(report.incomplete_reports.iter().map(|device| {
+        format!("device {device} has synchronized, but its store has lost data; `household override-restore-hold` waives that")
+    }));
     lines.extend(report.devices.iter().map(|device| {
         let activity = if report.active_devices.contains(&device.device) { ", active" } else { "" };
         let state = if device.removed { ", removed" } else { activity };

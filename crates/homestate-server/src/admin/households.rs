@@ -179,6 +179,7 @@ pub async fn inspect_household(
             pending_effect_count: contract::get_outbox(log)?.len(),
             active_devices: restore::list_active_devices(log)?,
             restore_hold: restore::inspect_hold(log)?,
+            incomplete_reports: restore::list_incomplete_reports(log)?,
         }))
     });
     report.await?.map(Json).ok_or_else(|| build_not_found(household))

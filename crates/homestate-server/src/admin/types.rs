@@ -189,6 +189,9 @@ pub struct HouseholdReport {
     pub active_devices: Vec<DeviceId>,
     /// After a restore, the devices that must synchronize before the gate reopens.
     pub restore_hold: Option<Vec<DeviceId>>,
+    /// Those of them that have synchronized, and stay awaited because their stores have lost data.
+    #[serde(default)]
+    pub incomplete_reports: Vec<DeviceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -165,6 +165,11 @@ impl Household {
         {
             self.abandon_hold(cloud)?;
         }
+        // The operator ends a hold that awaits only stores that have lost data. It waives no other store's report.
+        let log = cloud.cluster.reference.get_log(self.id);
+        if is_held && restore::get_awaited_devices(log)? == Some(restore::list_incomplete_reports(log)?) {
+            self.request_override(cloud);
+        }
         if !is_held && !self.may_hold_only_copy(cloud)? {
             self.holds.start_ns = None;
         }
@@ -199,11 +204,17 @@ impl Household {
         }
         if self.holds.override_request.is_none() {
             self.waive_reports(cloud, None)?;
+            self.request_override(cloud);
+        }
+        Ok(())
+    }
+
+    fn request_override(&mut self, cloud: &mut Cloud) {
+        if self.holds.override_request.is_none() {
             let (generation, request) = (cloud.cluster.generation, Request::Restore(restore::Request::OverrideHold));
             let request = OperatorRequest::send_to(Some(generation), Role::Owner, self.id, request, cloud);
             self.holds.override_request = Some((generation, request));
         }
-        Ok(())
     }
 
     /// Half of the time, hides what the archive will lack from most devices, and enrolls one that will see it.

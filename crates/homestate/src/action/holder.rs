@@ -7,6 +7,7 @@ use homestate_core::{
     DeviceId, Position,
     contract::{self, ActionId, Fingerprint, Submission},
     escrow::{self, GuardState, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
+    restore,
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use super::{
     clock_history::ClockHistory,
     entry::count_held_actions,
     guard::{Candidates, GuardLocation, Search},
+    report,
 };
 use crate::{BootTime, Result, Store, StoreTransaction};
 
@@ -83,11 +85,12 @@ impl Holder {
     pub fn load(transaction: &mut StoreTransaction<'_>, configured: &dyn RollbackGuard) -> Result<Self> {
         let candidates = Candidates::load(transaction, configured)?;
         let mut saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
+        let mut salvaged_sequence = None;
         // A salvaged store may have lost any counter or start record. Behind its guard, it counts as restored.
         if transaction.take_salvage_marker()?
             && let Some(document) = &mut saved
         {
-            document.sequence = 0;
+            salvaged_sequence = Some(std::mem::take(&mut document.sequence));
             // An entry that the last audit found may be lost too.
             document.audited_position = Some(0);
             transaction.delete_document(REPLACED_DOCUMENT_NAME)?;
@@ -96,6 +99,10 @@ impl Holder {
         let mut replaced = transaction.read_document(REPLACED_DOCUMENT_NAME)?;
         let (document, location, mut guarded) = find_holder(transaction, &candidates, saved.as_ref(), &mut replaced)?;
         candidates.record_location(transaction, &location)?;
+        if let Some(sequence) = salvaged_sequence {
+            let was_restored = guarded.sequence > sequence || replaced.is_some();
+            report::record_salvage(transaction, was_restored || !transaction.read_losses()?.is_empty())?;
+        }
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
@@ -199,9 +206,13 @@ impl Holder {
 
     /// Records that the copy was current at `time`, and ends a restore by merging the guard into the log.
     pub fn record_confirmation(&mut self, transaction: &mut StoreTransaction<'_>, time: BootTime) -> Result<()> {
-        if self.document.confirmed_at.is_none_or(|known| known.get_elapsed_ms(time).is_none()) {
+        // A held cloud may lack confirmed writes.
+        if restore::get_awaited_devices(transaction)?.is_none()
+            && self.document.confirmed_at.is_none_or(|known| known.get_elapsed_ms(time).is_none())
+        {
             self.document.confirmed_at = Some(time);
         }
+        report::update_data_loss(transaction, self.document.id, self.is_restored)?;
         escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
         if std::mem::take(&mut self.is_restored) {
             let device = transaction.get_store().get_principal().device;

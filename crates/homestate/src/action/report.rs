@@ -6,8 +6,11 @@ use homestate_core::{
 };
 
 use super::coordinator::Step;
-use crate::{Result, Store};
+use crate::{Result, Store, StoreTransaction};
 
+/// Whether the store may have lost a part of the log. It overrides the comparison with the guard, and exists only until
+/// a sync with a cloud that does not await the store.
+const DATA_LOSS_DOCUMENT: &str = "has_lost_data";
 /// How long a sync waits for a grant to become spendable. The archive may be down.
 const GRANT_TIMEOUT_MS: u64 = 5_000;
 
@@ -22,10 +25,37 @@ impl Reporter {
     /// request states that the store has uploaded everything.
     pub fn take_request(&mut self, step: &mut Step<'_, '_>) -> Result<Option<restore::Request>> {
         let holder = step.process.holder;
+        let Some(id) = restore::find_due_report(step.transaction, step.principal.device, holder)? else {
+            return Ok(None);
+        };
         // A restored store has yet to merge the counters of its guard.
-        let due_id = restore::find_due_report(step.transaction, step.principal.device, holder)?
-            .filter(|id| !step.holder.is_restored && self.reported_id.replace(*id) != Some(*id));
-        Ok(due_id.map(|id| restore::Request::Report { id, holder }))
+        let is_incomplete =
+            step.holder.is_restored || step.transaction.read_document(DATA_LOSS_DOCUMENT)? == Some(true);
+        Ok((!is_incomplete && self.reported_id.replace(id) != Some(id))
+            .then_some(restore::Request::Report { id, holder }))
+    }
+}
+
+/// Call it once after a repair, which puts the store behind its guard even if it has lost nothing.
+pub(super) fn record_salvage(transaction: &StoreTransaction<'_>, has_lost_data: bool) -> Result<()> {
+    let has_lost_data = has_lost_data || transaction.read_document(DATA_LOSS_DOCUMENT)? == Some(true);
+    transaction.write_document(DATA_LOSS_DOCUMENT, &has_lost_data)
+}
+
+/// Call it when the store has the cloud's log. That replaces what the store has lost, unless a restore hold awaits it.
+pub(super) fn update_data_loss(
+    transaction: &mut StoreTransaction<'_>,
+    holder: HolderId,
+    is_restored: bool,
+) -> Result<()> {
+    let (device, recorded) =
+        (transaction.get_store().get_principal().device, transaction.read_document(DATA_LOSS_DOCUMENT)?);
+    let is_incomplete =
+        recorded.unwrap_or(is_restored) && restore::record_incomplete_report(transaction, device, holder)?;
+    match (recorded, is_incomplete) {
+        (None, true) => transaction.write_document(DATA_LOSS_DOCUMENT, &true),
+        (Some(_), false) => transaction.delete_document(DATA_LOSS_DOCUMENT),
+        _ => Ok(()),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The hold, the reports that end it, and the generation fence.
 
+mod lost_data;
 mod lost_policy;
 mod requests;
 

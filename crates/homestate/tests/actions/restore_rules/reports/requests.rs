@@ -54,3 +54,16 @@ fn unreported_action_is_not_called_unknown() {
     world.sync_all();
     assert_refused(&world.get_status(PHONE, "trip"), Reason::Cancelled);
 }
+
+#[test]
+fn sync_resets_staleness_only_after_the_hold() {
+    let mut world = ArchivedWorld::create();
+    world.set_policy(r#"{"kinds": {"timer": {"consistency": "local", "max_staleness_s": 10}}}"#);
+    world.advance_archive();
+    world.restore();
+    world.advance_time(11_000);
+    world.sync(LAPTOP);
+    assert_held(&world.submit(LAPTOP, Action::new("first", "timer")), Reason::StaleCopy);
+    world.sync(PHONE);
+    assert_committed(&world.submit(PHONE, Action::new("second", "timer")));
+}

@@ -1,0 +1,77 @@
+//! A store that knows that it has lost data does not end the hold.
+
+use super::*;
+
+#[test]
+fn restored_store_is_awaited_until_the_operator_overrides_the_hold() {
+    let mut world = ArchivedWorld::create();
+    let backup = world.take_backup(PHONE);
+    pay(&mut world, PHONE);
+    world.restore();
+    world.reopen_device(PHONE, Some(&backup));
+    for _ in 0..2 {
+        world.sync(PHONE);
+        world.restart_device(PHONE);
+    }
+    assert_held(&world.submit_and_sync(LAPTOP, build_payment("repeated")), Reason::CloudRestored);
+    assert_eq!(restore::list_incomplete_reports(&mut world.log).unwrap(), [get_device_id(PHONE)]);
+    world.restore();
+    world.sync_all();
+    assert_eq!((world.list_awaited(), world.effects.len()), (vec![PHONE], 1));
+
+    world.start_call(OVERRIDE);
+    world.activate(PHONE);
+    world.restore();
+    world.sync_all();
+    assert!(world.list_awaited().is_empty(), "the loss precedes the last sync outside a hold");
+}
+
+#[test]
+fn restored_store_that_synchronized_before_the_restore_ends_the_hold() {
+    let mut world = ArchivedWorld::create();
+    let backup = world.take_backup(PHONE);
+    pay(&mut world, PHONE);
+    world.reopen_device(PHONE, Some(&backup));
+    world.sync(PHONE);
+    world.restore();
+    assert_repeat_waits_for(&mut world, PHONE);
+}
+
+#[test]
+fn older_copy_does_not_end_the_hold_of_a_snapshot() {
+    let mut world = World::create_with_devices(2);
+    let (snapshot, copy) = (world.log.clone(), world.copy_device(PHONE));
+    assert_committed(&world.submit_and_sync(PHONE, build_payment("first")));
+    world.restore_snapshot(snapshot);
+    world.sync(copy);
+    assert_held(&world.submit_and_sync(LAPTOP, build_payment("repeated")), Reason::CloudRestored);
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_refused(&world.get_status(LAPTOP, "repeated"), Reason::Duplicate);
+}
+
+#[test]
+fn repair_does_not_hide_that_the_store_was_restored() {
+    let mut world = ArchivedWorld::create();
+    let backup = world.take_backup(PHONE);
+    pay(&mut world, PHONE);
+    world.restore();
+    world.reopen_device(PHONE, Some(&backup));
+    world.damage_device(PHONE, |_| {});
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(world.list_awaited(), [PHONE]);
+}
+
+#[test]
+fn store_whose_repair_reports_a_loss_stays_awaited() {
+    let mut world = ArchivedWorld::create();
+    world.submit(PHONE, build_payment("damaged-action"));
+    world.restore();
+    world.damage_device(PHONE, |bytes| {
+        while let Some(offset) = bytes.windows(14).position(|window| window == b"damaged-action") {
+            bytes[offset] = b'#';
+        }
+    });
+    (0..2).for_each(|_| world.sync_all());
+    assert!(!world.get_store(PHONE).get_losses().unwrap().is_empty());
+    assert_eq!(restore::list_incomplete_reports(&mut world.log).unwrap(), [get_device_id(PHONE)]);
+}

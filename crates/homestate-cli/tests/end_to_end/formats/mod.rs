@@ -187,7 +187,8 @@ fn restore_hold_and_rewind_continue_after_the_upgrade() {
     let laptop = fixture.get_device("laptop");
     copy_directory(&stored.join("test-only-device"), &laptop.directory);
     let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
-    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+    let guard = std::sync::Arc::new(session::OriginalGuard::default());
+    fixture.runtime.block_on(session::sync_device_with_guard(&laptop.directory, address, guard));
     reader.call(&["sync"]);
     assert_eq!(reader.run(&["action", "status", "repeated"]).expect_json(4)["reason"], "duplicate");
     assert_eq!(reader.call(&["list", "lost/"])["items"].as_array().unwrap().len(), 20);

@@ -4,8 +4,14 @@ use std::{fs, io, path::Path, sync::Arc, time::SystemTime};
 
 use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
-use homestate::{BootTime, BoxedStream, Clock, Dialer, Options, TcpDialer, action::MemoryGuard};
-use homestate_core::limits::MAX_MESSAGE_BYTES;
+use homestate::{
+    BootTime, BoxedStream, Clock, Dialer, Options, TcpDialer,
+    action::{MemoryGuard, RollbackGuard},
+};
+use homestate_core::{
+    escrow::{GuardState, HolderId},
+    limits::MAX_MESSAGE_BYTES,
+};
 use homestate_net::{Acceptor, Connector, Credentials, DeviceIdentity, Framed, Protocol, TlsStream, connect_tcp};
 use homestate_server::credentials::ClusterSecrets;
 use tokio::net::{TcpListener, TcpStream};
@@ -41,8 +47,27 @@ impl Clock for StoppedClock {
     }
 }
 
+/// Stands in for the guard of a fixture that has none, so that the store is not taken for a copy.
+#[derive(Debug, Default)]
+pub struct OriginalGuard(MemoryGuard);
+
+impl RollbackGuard for OriginalGuard {
+    fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
+        Ok(Some(self.0.load_state(holder, directory)?.unwrap_or_default()))
+    }
+
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
+        self.0.store_state(holder, directory, state)
+    }
+}
+
 pub async fn sync_device(directory: &Path, address: String) {
-    let options = Options { dialer: Arc::new(FixedDialer(address)), clock: Arc::new(StoppedClock), ..build_options() };
+    sync_device_with_guard(directory, address, build_options().guard).await;
+}
+
+pub async fn sync_device_with_guard(directory: &Path, address: String, guard: Arc<dyn RollbackGuard>) {
+    let options =
+        Options { guard, dialer: Arc::new(FixedDialer(address)), clock: Arc::new(StoppedClock), ..build_options() };
     let device = homestate::Device::open(directory, options).unwrap();
     device.sync().await.unwrap();
     device.close().await;

@@ -151,8 +151,24 @@ fn what_a_failed_or_panicking_transaction_read_of_its_own_writes_is_forgotten() 
         assert!(!matches!(std::panic::catch_unwind(write), Ok(Ok(_))));
         assert_eq!(store.get("seat").unwrap(), expected);
     }
-    assert_eq!(store.put("seat", "middle").unwrap().sequence, 2);
+    assert_eq!(store.put("seat", "middle").unwrap().sequence, 1);
     assert_ne!(store.get("seat").unwrap(), expected);
+}
+
+#[test]
+fn the_versions_of_a_rolled_back_transaction_are_never_used_again() {
+    let (store, _directory) = create_store();
+    store.put("note", "first").unwrap();
+    let mut exposed = None;
+    let result = store.write(|transaction| {
+        exposed =
+            Some((transaction.save_transaction(&[Write::put("seat", "aisle")])?[0], transaction.get("seat")?.token));
+        transaction.get("")
+    });
+    let (version, token) = exposed.filter(|_| result.is_err()).unwrap();
+    assert_ne!(store.put("note", "second").unwrap(), version);
+    assert!(store.save_write(Write::put("seat", "window").with_replaces(token)).is_err());
+    store.put("seat", "middle").unwrap();
 }
 
 #[test]

@@ -191,10 +191,11 @@ pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record:
 /// Returns whether the replica shows the decision and its writes. If a cloud restore lost them
 /// before they were downloaded, the entry's copy is the only one, and is written to the log.
 fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<bool> {
-    if entry.progress.phase.is_replicated() {
+    let id = entry.get_action_id(step.principal.device);
+    // Damage and a cloud restore together can lose a record that the replica had.
+    if entry.progress.phase.is_replicated() && contract::get_record(step.transaction, &id)?.is_some() {
         return Ok(true);
     }
-    let id = entry.get_action_id(step.principal.device);
     // The gate may answer with a record that another instance of this store wrote.
     if record.decided_at_ms.is_none() {
         return Ok(contract::get_record(step.transaction, &id)?.is_some());

@@ -254,7 +254,7 @@ impl StoreTransaction<'_> {
         }
     }
 
-    /// Call it only after the commit, because the versions of a rollback are used again.
+    /// Call it only after the commit.
     pub(super) fn publish_caller_writes(&mut self) {
         self.caller_writes.drain(..).for_each(|(caller, range)| caller.record_range(range));
     }

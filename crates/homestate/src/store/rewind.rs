@@ -6,7 +6,7 @@ use homestate_core::{
     Cursor, Position, Version,
     knowledge::VersionVector,
     log::{ActorEntry, LogSource},
-    wire::{ReuploadActor, encode_positions},
+    wire::{ReuploadActor, decode_positions, encode_positions},
 };
 use roaring::RoaringTreemap;
 use rusqlite::Connection;
@@ -132,6 +132,10 @@ impl StoreTransaction<'_> {
             }
             ControlFlow::Continue(())
         })?;
+        for (actor, sequences) in self.read_uncertain_sequences()? {
+            let sequences = decode_positions(&sequences)?;
+            actors.entry(actor).and_modify(|(_, _, live_sequences)| *live_sequences |= sequences);
+        }
         let build_actor = |(actor, (device, sequence, live_sequences))| ReuploadActor {
             actor,
             device,

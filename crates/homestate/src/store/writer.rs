@@ -96,15 +96,15 @@ impl Writer {
         let (initial_state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
         self.item_cache.shrink_if_idle(store.get_clock().get_wall_time_ms());
         let Self { connection, item_cache, state, last_local_version, is_compaction_due, .. } = self;
+        // A read or a token may name the versions of a transaction that fails, so the next write then takes a new actor.
+        let initial_version = last_local_version.take();
         let mut transaction =
-            StoreTransaction::new(store, connection, item_cache, initial_state.clone(), *last_local_version);
+            StoreTransaction::new(store, connection, item_cache, initial_state.clone(), initial_version);
         let result = write(&mut transaction).and_then(|value| {
             transaction.prepare_commit(&initial_state, initial_change_count)?;
             let has_changed = connection.total_changes() != initial_change_count;
             if has_changed || transaction.is_connection_exposed.get() {
                 *is_compaction_due = transaction.is_compaction_due()?;
-                // A failed commit may still be on disk, so its versions must not be used again.
-                *last_local_version = None;
                 let commit = || database::run_statement(connection, "COMMIT");
                 match &store.files {
                     Some(files) => files
@@ -117,9 +117,12 @@ impl Writer {
                     files.update_spare(connection);
                 }
             }
-            (*state, *last_local_version) = (Some(transaction.state), transaction.last_local_version);
+            *state = Some(std::mem::take(&mut transaction.state));
             Ok((value, has_changed))
         });
+        if result.is_ok() || transaction.last_local_version == initial_version {
+            *last_local_version = transaction.last_local_version;
+        }
         if result.is_err()
             && let Err(error) = self.get_idle_connection()
         {

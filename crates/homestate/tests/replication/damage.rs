@@ -403,7 +403,7 @@ fn store_that_is_damaged_during_its_upload_to_a_restored_cloud_syncs_again() {
     }
     network.disconnect(connection);
     damage_text(&mut network, LAPTOP, "max=1000");
-    sync_with_retry(&mut network);
+    restored_cloud::repair_laptop(&mut network);
     network.sync_all();
     let lost = network.stores[LAPTOP].get_losses().unwrap().writes;
     for key in ["a", "b", "c"] {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use homestate_core::{DeviceId, damage::Losses, membership::sync_time};
+use homestate_core::{DeviceId, damage::Losses, membership::sync_time, view::ItemView};
 use rusqlite::Connection;
 
 use super::{
@@ -52,6 +52,10 @@ impl StoreTransaction<'_> {
             return self.restore_writes(replay, salvage, &arrivals).map(|_| RepairProgress::Waiting);
         }
         let mut log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
+        if !std::mem::take(&mut log.uncertain_sequences).is_empty() {
+            self.discard_download()?;
+            return self.write_document(former_log::DOCUMENT_NAME, &log).map(|()| RepairProgress::Reuploading);
+        }
         let fork = self.find_fork(&log, &salvage)?;
         let has_former_log = fork.is_none()
             && salvage.head.is_some()
@@ -69,6 +73,7 @@ impl StoreTransaction<'_> {
             if lost.needs_reupload() {
                 self.start_reupload(&log, &lost, fork)?;
                 log.lost_writes.append(&mut lost.damaged_writes);
+                log.uncertain_sequences = lost.uncertain_sequences;
                 return self.write_document(former_log::DOCUMENT_NAME, &log).map(|()| RepairProgress::Reuploading);
             }
             salvage.is_incomplete |=
@@ -81,6 +86,11 @@ impl StoreTransaction<'_> {
                 Ok(())
             })?;
             salvage.keys.append(&mut lost.damaged_writes);
+        }
+        for (version, key) in log.lost_writes.clone() {
+            if self.get_item(&key)?.get_version_ids().contains(&version) {
+                log.lost_writes.remove(&version);
+            }
         }
         salvage.is_incomplete |= salvage.head.is_none() || !log.lost_writes.is_empty();
         let replay = self.plan_replay(&salvage, &arrivals)?;

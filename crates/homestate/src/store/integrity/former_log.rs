@@ -54,6 +54,9 @@ pub(super) struct FormerLog {
     pub has_all_records: bool,
     /// The blocks are those of the base and then of the recent level. Otherwise any may be missing or outdated.
     pub has_all_blocks: bool,
+    /// The sequences that the current reupload passes, although it neither has them nor knows them to be superseded.
+    /// Another store may deliver them first, so they count as live, and the log is downloaded again afterwards.
+    pub uncertain_sequences: BTreeMap<ActorId, Bytes>,
     /// The live writes that neither the store nor the restored cloud had, with their keys.
     pub lost_writes: BTreeMap<Version, String>,
 }

@@ -11,14 +11,17 @@ use std::{
     ops::ControlFlow,
 };
 
+use bytes::Bytes;
 use homestate_core::{
-    DeviceId, Position, Version,
+    ActorId, DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
     membership, restore,
     view::ItemView,
+    wire::encode_positions,
 };
+use roaring::RoaringTreemap;
 use rusqlite::Connection;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -31,6 +34,7 @@ use crate::{
     store::{
         index::{self, IndexRow, KeyRange, RowFilter},
         pending,
+        state::State,
     },
 };
 
@@ -51,6 +55,8 @@ pub(super) struct LostLog {
     superseded_versions: FxHashSet<Version>,
     /// What the reupload adds to the log's sequences.
     sequences: VersionVector,
+    /// See [`FormerLog::uncertain_sequences`].
+    pub uncertain_sequences: BTreeMap<ActorId, Bytes>,
 }
 
 /// What the damaged store knew about the liveness of its writes.
@@ -197,7 +203,22 @@ impl StoreTransaction<'_> {
             superseded_ends.chain(predecessors).chain(candidates.iter().map(|(_, version, _)| *version)).collect();
         let held = self.read_sequences(sequences.iter())?;
         sequences.retain(|last| !held.contains(last));
+        let mut uncertain_sequences = BTreeMap::new();
+        for Version { actor, sequence: end } in sequences.iter() {
+            let mut uncertain = RoaringTreemap::new();
+            uncertain.insert_range(held.get_sequence(actor) + 1..=end);
+            uncertain_sequences.insert(actor, uncertain);
+        }
+        for version in liveness.positions.keys().chain(&liveness.superseded_versions) {
+            uncertain_sequences.entry(version.actor).and_modify(|uncertain| _ = uncertain.remove(version.sequence));
+        }
+        let has_damage = has_unknown_damage || !damaged_writes.is_empty();
+        uncertain_sequences.retain(|_, uncertain| has_damage && !uncertain.is_empty());
         Ok(LostLog {
+            uncertain_sequences: uncertain_sequences
+                .iter()
+                .map(|(actor, set)| (*actor, encode_positions(set)))
+                .collect(),
             sequences,
             intact_writes: candidates.into_iter().map(|(position, version, _)| (position, version)).collect(),
             damaged_writes,
@@ -220,6 +241,23 @@ impl StoreTransaction<'_> {
         };
         let authors = lost.damaged_writes.keys().filter_map(|version| log.devices.get(&version.actor).copied());
         Ok(authors.chain(unreported).collect())
+    }
+
+    /// See [`FormerLog::uncertain_sequences`].
+    pub(in crate::store) fn read_uncertain_sequences(&self) -> Result<BTreeMap<ActorId, Bytes>> {
+        Ok(self.read_document::<FormerLog>(former_log::DOCUMENT_NAME)?.unwrap_or_default().uncertain_sequences)
+    }
+
+    /// Empties what the repair has downloaded. The cloud omits the writes that a reupload's sequences cover.
+    pub(super) fn discard_download(&mut self) -> Result<()> {
+        self.flush_index()?;
+        for table in ["records", "pending", "actors", "epochs", "base_blocks", "recent_blocks", "conflict_keys"] {
+            self.connection.execute(&format!("DELETE FROM {table}"), [])?;
+        }
+        self.item_cache.clear();
+        self.state = State { is_repairing: true, commit_count: self.state.commit_count, ..State::default() };
+        self.last_local_version = None;
+        Ok(())
     }
 
     /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.

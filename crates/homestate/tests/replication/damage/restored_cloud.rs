@@ -2,6 +2,12 @@
 
 use super::*;
 
+/// One session ends to start the reupload, and one after a reupload that passed a damaged write.
+pub fn repair_laptop(network: &mut Network) {
+    assert!(matches!(network.try_sync(LAPTOP, None), Ok(()) | Err(Error::Damaged(_))));
+    sync_with_retry(network);
+}
+
 fn read_versions(store: &Store) -> BTreeMap<String, BTreeSet<Version>> {
     let items = store.list("").unwrap().items.into_iter();
     items.map(|item| (item.key, item.versions.iter().map(|live| live.version).collect())).collect()
@@ -53,7 +59,7 @@ fn a_repair_keeps_what_a_restored_cloud_lacks_whichever_page_is_damaged() {
             let damage = |bytes: &mut Vec<u8>| bytes[page_index * 4096 + 4] ^= 0xff;
             let store = laptop.salvage_to_memory(&network.build_options(), damage).unwrap();
             network.replace_store(LAPTOP, store);
-            sync_with_retry(&mut network);
+            repair_laptop(&mut network);
             if !network.stores[LAPTOP].is_repairing() && network.stores[LAPTOP].get_losses().unwrap().is_empty() {
                 assert_eq!(read_versions(&network.stores[LAPTOP]), expected);
                 assert_eq!(network.stores[LAPTOP].get_status().unwrap().unsynced_writes, 0);
@@ -62,7 +68,7 @@ fn a_repair_keeps_what_a_restored_cloud_lacks_whichever_page_is_damaged() {
             let store = phone.copy_to_memory(&network.build_options()).unwrap();
             network.replace_store(PHONE, store);
             network.sync_cloud(PHONE);
-            sync_with_retry(&mut network);
+            repair_laptop(&mut network);
             network.sync_all();
             let (actual, lost) = (read_versions(&network.stores[PHONE]), network.stores[LAPTOP].get_losses().unwrap());
             assert_eq!(read_versions(&network.stores[LAPTOP]), actual);
@@ -74,4 +80,32 @@ fn a_repair_keeps_what_a_restored_cloud_lacks_whichever_page_is_damaged() {
         }
         assert!(2 * lossless_count > page_count, "{lossless_count} of {page_count}");
     }
+}
+
+#[test]
+fn a_reupload_keeps_its_damaged_write_if_another_store_delivers_it_meanwhile() {
+    let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));
+    network.stores[LAPTOP].put("limit", "old").unwrap();
+    network.sync_all();
+    let backup = network.log.clone();
+    // These values do not compress, so each record has a page of its own.
+    let values = ["limit", "seat"].map(|key| {
+        let value = Vec::from_iter((0..3000).map(|_| random.random::<u8>()));
+        network.stores[LAPTOP].put(key, &value).unwrap();
+        network.sync_all();
+        value
+    });
+    let expected = read_items(&network.stores[PHONE]).unwrap();
+    network.restart_cloud(Some(backup));
+    let damage = |bytes: &mut Vec<u8>| {
+        let offset = bytes.windows(32).position(|window| *window == values[0][..32]).unwrap();
+        bytes[offset] ^= 0xff;
+    };
+    let options = network.build_options();
+    network.replace_store(LAPTOP, network.stores[LAPTOP].salvage_to_memory(&options, damage).unwrap());
+    assert!(matches!(network.try_sync(LAPTOP, None), Err(Error::Damaged(_))));
+    network.sync_cloud(PHONE);
+    repair_laptop(&mut network);
+    network.sync_all();
+    assert!(network.stores.iter().all(|store| read_items(store).unwrap() == expected));
 }

@@ -29,7 +29,7 @@ fn damage_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
     random.fill(&mut bytes[start..end]);
 }
 
-/// Lists the writes that `store` has seen, except the pending ones of its own device.
+/// Lists the writes that `store` has seen, except those of its own device that never had a position.
 fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
     let expand = |last: Version| (1..=last.sequence).map(move |sequence| Version { sequence, ..last });
     let mut versions = BTreeSet::from_iter(store.get_version_summary()?.visible.iter().flat_map(expand));
@@ -39,6 +39,10 @@ fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
             versions.remove(&version);
         }
     }
+    let rewound = store.read(|replica| Ok(replica.get_reupload_actors()?))?.unwrap_or_default();
+    versions.extend(
+        rewound.iter().flat_map(|entry| expand(Version { actor: entry.actor, sequence: entry.positioned_sequence })),
+    );
     Ok(versions)
 }
 

@@ -77,7 +77,8 @@ impl StoreTransaction<'_> {
                 return self.write_document(former_log::DOCUMENT_NAME, &log).map(|()| RepairProgress::Reuploading);
             }
             salvage.is_incomplete |=
-                lost.has_unknown_damage || lost.has_uncertain_conflict || !lost.damaged_writes.is_empty();
+                lost.has_unknown_damage || lost.has_uncertain_item || !lost.damaged_writes.is_empty();
+            log.lost_writes.append(&mut lost.passed_writes);
             // The replay lists the writes that their actor's sequence has not passed.
             log.lost_writes.retain(|version, _| !lost.damaged_writes.contains_key(version));
             salvage.pending.extend(lost.damaged_writes.keys().copied().chain(log.positioned.iter()));

@@ -18,6 +18,7 @@ use homestate_core::{
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
     membership, restore,
+    system::is_system_key,
     view::ItemView,
     wire::encode_positions,
 };
@@ -32,7 +33,7 @@ use super::{
 use crate::{
     Result, StoreTransaction, partial_messages,
     store::{
-        index::{self, IndexRow, KeyRange, RowFilter},
+        index::{self, IndexEntry, IndexRow, KeyRange, RowFilter},
         pending,
         state::State,
     },
@@ -42,6 +43,7 @@ use crate::{
 const REWOUND_POSITION: Position = Position::MAX / 2;
 
 /// The difference between the former log and the store's.
+#[derive(Default)]
 pub(super) struct LostLog {
     /// The intact live writes that the store lacks, in the order of the former log.
     intact_writes: BTreeSet<(Position, Version)>,
@@ -49,8 +51,10 @@ pub(super) struct LostLog {
     pub damaged_writes: BTreeMap<Version, String>,
     /// There may be others.
     pub has_unknown_damage: bool,
-    /// An item has several versions, and lost the index row that would show whether one was superseded.
-    pub has_uncertain_conflict: bool,
+    /// The intact live puts that the cloud refuses as duplicates, because another damaged store has passed them.
+    pub passed_writes: BTreeMap<Version, String>,
+    /// An item may keep a version that the former log had superseded.
+    pub has_uncertain_item: bool,
     /// Live in the store, and superseded in the former log.
     superseded_versions: FxHashSet<Version>,
     /// What the reupload adds to the log's sequences.
@@ -65,19 +69,64 @@ struct Liveness<'a> {
     rows: BTreeMap<String, IndexRow>,
     /// Of the intact writes.
     positions: FxHashMap<Version, Position>,
-    /// By an intact write.
-    superseded_versions: FxHashSet<Version>,
+    /// The intact puts and deletes that the store lacks, with their keys.
+    missing_writes: Vec<(Position, Version, String)>,
+    pending_versions: FxHashSet<Version>,
+    /// By an intact write, with that write's operation.
+    superseded_versions: FxHashMap<Version, Operation>,
     /// Superseded by a pending write, which is put back only after the reupload.
     shadowed_versions: FxHashSet<Version>,
-    /// The values that a damaged write of these keys superseded stay.
+    /// The values that a lost write of these keys superseded stay.
     damaged_keys: BTreeSet<String>,
 }
 
-impl Liveness<'_> {
+impl<'a> Liveness<'a> {
+    /// `held` covers the store's writes.
+    fn load(connection: &Connection, log: &'a FormerLog, head: Position, held: &VersionVector) -> Result<Self> {
+        let (positions, missing_writes, pending_versions, superseded_versions, shadowed_versions) = Default::default();
+        let (rows, damaged_keys) = (log.read_index(connection, head)?, log.lost_writes.values().cloned().collect());
+        let mut liveness = Self {
+            log,
+            rows,
+            positions,
+            missing_writes,
+            pending_versions,
+            superseded_versions,
+            shadowed_versions,
+            damaged_keys,
+        };
+        visit_positioned_writes(connection, log, |position, header, _| {
+            liveness.superseded_versions.extend(header.supersedes.iter().map(|version| (*version, header.operation)));
+            let is_first_copy = liveness.positions.insert(header.version, position).is_none();
+            if is_first_copy && !held.contains(header.version) && header.operation != Operation::Retire {
+                liveness.missing_writes.push((position, header.version, header.key.to_owned()));
+            }
+            Ok(())
+        })?;
+        pending::scan_salvaged(connection, |row| {
+            liveness.pending_versions.insert(row.version);
+            liveness.shadowed_versions.extend(row.decode_header()?.supersedes);
+            Ok(())
+        })?;
+        Ok(liveness)
+    }
+
+    /// Returns the writes that the index lists, and that are neither intact nor in `held`, with their keys.
+    fn list_damaged_writes(&self, held: &VersionVector) -> BTreeMap<Version, String> {
+        let is_damaged = |version: &Version| {
+            // An outdated row may list a write that was compacted since.
+            let was_compacted = self.log.has_all_records && self.log.positioned.contains(*version);
+            let is_intact = self.positions.contains_key(version) || self.pending_versions.contains(version);
+            !is_intact && !was_compacted && !held.contains(*version)
+        };
+        let entries = self.rows.iter().flat_map(|(key, row)| row.entries.iter().map(move |entry| (entry.version, key)));
+        entries.filter(|(version, _)| is_damaged(version)).map(|(version, key)| (version, key.clone())).collect()
+    }
+
     /// `position` is that in the former log, if it is known.
     fn is_superseded(&self, key: &str, version: Version, position: Option<Position>) -> bool {
         let (row, stored_position) = (self.rows.get(key), self.positions.get(&version).copied());
-        if self.superseded_versions.contains(&version) {
+        if self.superseded_versions.contains_key(&version) {
             return true;
         }
         if self.damaged_keys.contains(key)
@@ -94,6 +143,12 @@ impl Liveness<'_> {
         self.log.has_all_blocks
             || was_compacted
             || position.or(stored_position).is_some_and(|position| Some(position) < row_position)
+    }
+
+    /// Reports whether the former log retired `version` without a successor.
+    fn is_retired(&self, key: &str, version: Version) -> bool {
+        self.superseded_versions.get(&version) == Some(&Operation::Retire)
+            || (self.log.has_all_blocks && self.rows.get(key).is_none_or(|row| row.entries.is_empty()))
     }
 }
 
@@ -114,6 +169,56 @@ fn visit_positioned_writes(
 impl LostLog {
     pub fn needs_reupload(&self) -> bool {
         !self.sequences.is_empty() || !self.superseded_versions.is_empty()
+    }
+
+    /// Adds the versions in the store's `row` that the former log superseded. `is_uploaded` tells that `key` gets another.
+    fn compare_item(&mut self, liveness: &Liveness<'_>, key: &str, row: &IndexRow, fork: Position, is_uploaded: bool) {
+        let (log, mut superseded) = (liveness.log, Vec::new());
+        for entry in &row.entries {
+            let (version, shared_position) = (entry.version, entry.get_position().filter(|position| *position <= fork));
+            let was_seen = shared_position.is_some()
+                || log.positioned.contains(version)
+                || liveness.superseded_versions.contains_key(&version);
+            if was_seen && liveness.is_superseded(key, version, shared_position) {
+                superseded.push(version);
+            }
+            self.has_uncertain_item |=
+                was_seen && row.entries.len() > 1 && !log.has_all_blocks && !liveness.rows.contains_key(key);
+        }
+        // Another damaged store's reupload may have passed the successor.
+        if !is_uploaded && superseded.len() == row.entries.len() {
+            superseded.retain(|version| liveness.is_retired(key, *version));
+            self.has_uncertain_item |= superseded.len() < row.entries.len();
+        }
+        self.superseded_versions.extend(superseded);
+    }
+
+    /// The superseded writes count as seen, but a sequence passes a damaged write only for an intact one.
+    fn find_sequences(&self, liveness: &Liveness<'_>) -> VersionVector {
+        let find_superseded_end = |last: Version| {
+            let first_damaged = self.damaged_writes.range(Version { sequence: 0, ..last }..=last).next();
+            first_damaged.map_or(last, |(version, _)| Version { sequence: version.sequence - 1, ..last })
+        };
+        let superseded_ends =
+            liveness.log.positioned.iter().filter(|_| !self.has_unknown_damage).map(find_superseded_end);
+        // A write that arrived after its successor would be live on some replicas only.
+        let predecessors = liveness.superseded_versions.keys().copied();
+        superseded_ends.chain(predecessors).chain(self.intact_writes.iter().map(|(_, version)| *version)).collect()
+    }
+
+    fn set_sequences(&mut self, liveness: &Liveness<'_>, sequences: &VersionVector, held: &VersionVector) {
+        self.sequences = sequences.iter().filter(|last| !held.contains(*last)).collect();
+        for last in self.sequences.iter().filter(|_| self.has_unknown_damage || !self.damaged_writes.is_empty()) {
+            let is_uncertain = |&sequence: &u64| {
+                let version = Version { sequence, ..last };
+                !liveness.positions.contains_key(&version) && !liveness.superseded_versions.contains_key(&version)
+            };
+            let uncertain =
+                RoaringTreemap::from_iter((held.get_sequence(last.actor) + 1..=last.sequence).filter(is_uncertain));
+            if !uncertain.is_empty() {
+                self.uncertain_sequences.insert(last.actor, encode_positions(&uncertain));
+            }
+        }
     }
 }
 
@@ -140,92 +245,43 @@ impl StoreTransaction<'_> {
     }
 
     pub(super) fn read_lost_log(&mut self, log: &FormerLog, salvage: &Salvage, fork: Position) -> Result<LostLog> {
-        let (connection, held) =
-            (self.connection, self.read_sequences(log.positioned.iter().chain(salvage.pending.iter()))?);
-        let rows = log.read_index(connection, salvage.head.unwrap_or(Position::MAX))?;
-        let (mut positions, mut superseded_versions, mut candidates) =
-            (FxHashMap::default(), FxHashSet::default(), Vec::new());
-        visit_positioned_writes(connection, log, |position, header, _| {
-            superseded_versions.extend(header.supersedes.iter().copied());
-            let is_first_copy = positions.insert(header.version, position).is_none();
-            if is_first_copy && !held.contains(header.version) && header.operation != Operation::Retire {
-                candidates.push((position, header.version, header.key.to_owned()));
+        let held = self.read_sequences(log.positioned.iter().chain(salvage.pending.iter()))?;
+        let mut liveness = Liveness::load(self.connection, log, salvage.head.unwrap_or(Position::MAX), &held)?;
+        let mut lost = LostLog {
+            damaged_writes: liveness.list_damaged_writes(&held),
+            has_unknown_damage: !log.has_all_blocks && !log.has_all_records,
+            ..LostLog::default()
+        };
+        liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
+        lost.damaged_writes
+            .retain(|version, _| !salvage.pending.contains(*version) || log.positioned.contains(*version));
+        let mut uploaded_keys = BTreeSet::new();
+        for (position, version, key) in &liveness.missing_writes {
+            if !liveness.is_superseded(key, *version, None) {
+                lost.intact_writes.insert((*position, *version));
+                uploaded_keys.insert(key.as_str());
             }
-            Ok(())
-        })?;
-        let (mut pending_versions, mut shadowed_versions) = (FxHashSet::default(), FxHashSet::default());
-        pending::scan_salvaged(connection, |row| {
-            pending_versions.insert(row.version);
-            shadowed_versions.extend(row.decode_header()?.supersedes);
-            Ok(())
-        })?;
-        let mut damaged_writes = BTreeMap::new();
-        for (key, row) in &rows {
-            let versions = row.entries.iter().map(|entry| entry.version).filter(|version| !held.contains(*version));
-            let damaged =
-                versions.filter(|version| !positions.contains_key(version) && !pending_versions.contains(version));
-            damaged_writes.extend(damaged.map(|version| (version, key.clone())));
         }
-        // An outdated row may list a write that was compacted since.
-        damaged_writes.retain(|version, _| !log.has_all_records || !log.positioned.contains(*version));
-        let damaged_keys = damaged_writes.values().chain(log.lost_writes.values()).cloned().collect();
-        damaged_writes.retain(|version, _| !salvage.pending.contains(*version) || log.positioned.contains(*version));
-        let liveness = Liveness { log, rows, positions, superseded_versions, shadowed_versions, damaged_keys };
-        candidates.retain(|(_, version, key)| !liveness.is_superseded(key, *version, None));
-
-        let (mut superseded_versions, mut has_uncertain_conflict) = (FxHashSet::default(), false);
         self.flush_index()?;
-        index::scan_rows(connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, _| {
-            for entry in row.iter_visible(self.state.head.position) {
-                let (version, shared_position) =
-                    (entry.version, entry.get_position().filter(|position| *position <= fork));
-                let was_seen = shared_position.is_some()
-                    || log.positioned.contains(version)
-                    || liveness.superseded_versions.contains(&version);
-                if was_seen && liveness.is_superseded(key, version, shared_position) {
-                    superseded_versions.insert(version);
-                }
-                has_uncertain_conflict |=
-                    was_seen && row.entries.len() > 1 && !log.has_all_blocks && !liveness.rows.contains_key(key);
-            }
+        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, mut row, _| {
+            row.entries = row.iter_visible(self.state.head.position).copied().collect();
+            lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key));
             ControlFlow::Continue(())
         })?;
-        let has_unknown_damage = !log.has_all_blocks && !log.has_all_records;
-        // The superseded writes count as seen, but a sequence passes a damaged write only for an intact one.
-        let find_superseded_end = |last: Version| {
-            let first_damaged = damaged_writes.range(Version { sequence: 0, ..last }..=last).next();
-            first_damaged.map_or(last, |(version, _)| Version { sequence: version.sequence - 1, ..last })
-        };
-        let superseded_ends = log.positioned.iter().filter(|_| !has_unknown_damage).map(find_superseded_end);
-        // A write that arrived after its successor would be live on some replicas only.
-        let predecessors = liveness.superseded_versions.iter().copied();
-        let mut sequences: VersionVector =
-            superseded_ends.chain(predecessors).chain(candidates.iter().map(|(_, version, _)| *version)).collect();
-        let held = self.read_sequences(sequences.iter())?;
-        sequences.retain(|last| !held.contains(last));
-        let mut uncertain_sequences = BTreeMap::new();
-        for Version { actor, sequence: end } in sequences.iter() {
-            let mut uncertain = RoaringTreemap::new();
-            uncertain.insert_range(held.get_sequence(actor) + 1..=end);
-            uncertain_sequences.insert(actor, uncertain);
+        for (key, row) in liveness.rows.iter().filter(|(key, _)| log.has_all_blocks && !is_system_key(key)) {
+            let is_lost_put = |entry: &&IndexEntry| {
+                entry.value_bytes.is_some() && entry.get_position().is_none_or(|position| position > fork)
+            };
+            for version in row.entries.iter().filter(is_lost_put).map(|entry| entry.version) {
+                let is_older = |live: &IndexEntry| live.version != version && log.positioned.contains(live.version);
+                if held.contains(version) && self.read_index_row(key)?.entries.iter().all(is_older) {
+                    lost.passed_writes.insert(version, key.clone());
+                }
+            }
         }
-        for version in liveness.positions.keys().chain(&liveness.superseded_versions) {
-            uncertain_sequences.entry(version.actor).and_modify(|uncertain| _ = uncertain.remove(version.sequence));
-        }
-        let has_damage = has_unknown_damage || !damaged_writes.is_empty();
-        uncertain_sequences.retain(|_, uncertain| has_damage && !uncertain.is_empty());
-        Ok(LostLog {
-            uncertain_sequences: uncertain_sequences
-                .iter()
-                .map(|(actor, set)| (*actor, encode_positions(set)))
-                .collect(),
-            sequences,
-            intact_writes: candidates.into_iter().map(|(position, version, _)| (position, version)).collect(),
-            damaged_writes,
-            has_unknown_damage,
-            has_uncertain_conflict,
-            superseded_versions,
-        })
+        let sequences = lost.find_sequences(&liveness);
+        lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
+        Ok(lost)
     }
 
     /// Returns the devices that may have a damaged write of `lost`: its author, and those that have yet to report.

@@ -1,0 +1,43 @@
+# A repair dropped intact writes that a cloud restore had lost
+
+**Found by** a model auditor of restores, in 12 of 12 stores. A model tester reproduced it.
+
+**Symptom.** A store with one damaged page synced with a restored cloud, and dropped all 12 confirmed writes that the cloud
+lacked, with exit 0.
+
+**Cause.** A rebuild kept only pending writes, and downloaded the others again.
+
+**Fix.** A rebuild also keeps the records, index blocks, epochs and actors of its intact pages. If the downloaded log lacks the
+former cursor, the store rewinds to the fork, makes the lost live writes pending under their versions, and drops the versions
+that it had seen superseded. Its next session is an ordinary reupload, so the protocol is unchanged. The index decides what
+was live. Without it, the records and the remaining rows do, and an undecided version stays as a conflict.
+
+If a lost write is damaged too, the reupload would pass its sequence, and every replica would drop an intact copy as a
+duplicate. So the store first waits for that write's author and for the stores that the hold awaits.
+
+**Failed attempts**, which the simulator or the page test found:
+
+| Attempt | Result | Change |
+|---|---|---|
+| Keep the pinned manifest | Uploads with gaps were refused. That ended with this change and the next | It is discarded |
+| Leave a superseded write's sequence open | Replicas diverged | A reupload covers what its writes supersede |
+| Find the tables' roots in a scan that skipped the first page | No index ever counted as whole, and overwritten values returned | The scan skips the file's header |
+| Retire what a pending write supersedes | The item was absent until the replay | It stays until then |
+| List a damaged write as not live | It was retired if another store delivered it meanwhile | It counts as live, and the log is downloaded again |
+| Trust that a sequence in the cloud stands for its write | Two damaged stores together removed a budget | An item keeps its last version, unless the former log retired it |
+
+The simulator also found an action's entry that took its lost record for replicated, so the effect had no outcome. The entry
+writes the record again. No test but the simulator covers that change or the last row.
+
+**Tests.** `a_repair_keeps_what_a_restored_cloud_lacks_whichever_page_is_damaged`,
+`a_reupload_keeps_its_damaged_write_if_another_store_delivers_it_meanwhile` and
+`repaired_store_reports_the_commit_that_the_restore_lost`. `reupload_does_not_pass_a_damaged_write_that_an_awaited_store_has`
+guards the wait. The simulator combines damage with restores, and waives a store's report only if its repair reports a loss.
+For a report that calls itself incomplete, it adds the writes that the store had and the restored log still lacks.
+
+**Left.** A record has no checksum of its own, so all records of a damaged page are lost, with a report. If two stores both lose
+parts of a lost log, they stop waiting for each other, and the first reupload can pass a write that the second has intact.
+That write is lost, and at least one of the two reports it.
+
+**Cost.** A repair needs disk space for a second copy of the store. After a restore it holds the former index in memory, takes
+one more session, or two and a second download, and may wait for other devices.

@@ -2,11 +2,13 @@
 //!
 //! A job writes new files and installs a new manifest in memory. The next checkpoint makes the
 //! job durable and deletes the files that it replaced. Appends and reads continue throughout.
+//! A compaction that is large for the free disk space takes several such steps, with a checkpoint after each.
 
 mod compaction;
 mod deferral;
 mod indexing;
 mod policy;
+mod steps;
 mod tombstones;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -14,9 +16,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use homestate_core::restore;
 
 pub use self::policy::{is_indexing_due, is_indexing_postponable};
+use self::steps::CompactionPlan;
 use crate::{
     Result, StorageError,
     background::get_unix_time_s,
+    error::PathContext,
     format::{
         catalog::{LogState, TailFile},
         compression::Compression,
@@ -24,7 +28,6 @@ use crate::{
         manifest::Manifest,
     },
     household::{Household, open_truncated},
-    index::read_live_positions,
     reader::LogCache,
     storage::Node,
 };
@@ -48,9 +51,11 @@ impl Job {
 
 impl Node {
     pub(crate) fn maintain_household(&self, household: &Arc<Household>, job: Job) -> Result<()> {
-        let _maintenance = household.maintenance.lock();
+        let mut maintenance = household.maintenance.lock();
         let log = self.seal_tail(household)?;
-        let result = self.run_job(household, &log, job);
+        let result = self
+            .run_step(household, || self.run_job(household, &log, job))
+            .and_then(|plan| plan.map_or(Ok(()), |plan| self.finish_compaction(household, plan, &mut maintenance)));
         let mut writer = self.writer.lock();
         writer.schedule_cleanup(household);
         if job == Job::Erase && result.is_ok() {
@@ -59,6 +64,17 @@ impl Node {
         }
         self.mark_dirty();
         result.map_err(|error| self.report_error(household.id, error))
+    }
+
+    /// Deletes what `step` has written if it fails, because the next checkpoint may need that space.
+    fn run_step<T>(&self, household: &Household, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        let directory = self.get_household_directory(household);
+        let paths = directory.list_directory().with_committed_path(&directory)?;
+        step().inspect_err(|_| {
+            if let Err(error) = self.delete_other_files(household, paths.into_iter().collect()) {
+                self.report_cleanup_error(household.id, error);
+            }
+        })
     }
 
     /// Directs later appends to a new file, and returns the log that precedes it.
@@ -76,7 +92,8 @@ impl Node {
         Ok(log)
     }
 
-    fn run_job(&self, household: &Household, log: &LogState, job: Job) -> Result<()> {
+    /// Returns the compaction that remains after the first step.
+    fn run_job(&self, household: &Household, log: &LogState, job: Job) -> Result<Option<CompactionPlan>> {
         let directory = self.get_household_directory(household);
         for file in log.iter_tail_files() {
             open_truncated(&file.id.get_path(&directory), file.length)?;
@@ -91,32 +108,20 @@ impl Node {
                 indexing::index_system_keys(&mut cache, merged.as_ref().unwrap_or(log), &self.options, deferred)?;
             let new_files =
                 merged.iter().flat_map(LogState::iter_tail_files).chain(manifest.runs.last().map(|run| run.file));
-            return self.install_manifest(household, &manifest, &new_files.collect::<Vec<_>>(), log.tail.len());
+            return self
+                .install_manifest(household, &manifest, &new_files.collect::<Vec<_>>(), log.tail.len())
+                .map(|()| None);
         }
         // A policy that a store has yet to report may forbid a write of the hold, and bring back what it superseded.
         let is_held = restore::is_hold_item(&cache.get_item(restore::RESTORE_KEY)?);
-        let mut manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
-        let mut files = cache.files;
-        let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file).into_iter().collect();
-
-        let ranges =
-            if is_held { Vec::new() } else { policy::select_segments(&manifest, &self.options, job == Job::Erase) };
-        let live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
-        // The last range goes first, so that the indexes of the others stay valid.
-        for range in ranges.into_iter().rev() {
-            let segments = &manifest.segments[range.clone()];
-            let compaction = compaction::compact_segments(
-                &mut files,
-                segments,
-                &live_positions,
-                &self.options,
-                job.get_compression(),
-            )?;
-            new_files.extend(compaction.segment.as_ref().map(|segment| segment.file));
-            manifest.compaction_horizon = manifest.compaction_horizon.max(compaction.last_dropped_position);
-            manifest.segments.splice(range, compaction.segment);
-        }
-        self.install_manifest(household, &manifest, &new_files, log.tail.len())
+        let manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
+        let ranges = match is_held {
+            true => Vec::new(),
+            false => {
+                policy::select_segments(&manifest, &self.options, job == Job::Erase, self.compute_max_range_bytes()?)
+            }
+        };
+        self.start_compaction(household, manifest, ranges, cache.files, job, log.tail.len())
     }
 
     fn install_manifest(
@@ -133,6 +138,8 @@ impl Node {
             writer.unsynced_paths.insert_file(file.id.get_path(&directory), 0..file.length);
         }
         writer.unsynced_paths.insert_directory(directory);
+        *writer.job_output_bytes.entry(household.id).or_default() +=
+            new_files.iter().map(|file| file.length).sum::<u64>();
         let written = &mut household.state.lock().written;
         written.manifest = Some(manifest_file);
         written.indexed_bytes = manifest_file.length + manifest.iter_files().map(|file| file.length).sum::<u64>();

@@ -54,8 +54,13 @@ pub fn is_fragmented(record_count: u64, byte_count: u64, options: &StorageOption
     record_count >= (options.max_tail_records / 4).max(1) && byte_count / record_count < options.record_bytes as u64 / 8
 }
 
-/// Returns the ranges of segments to rewrite, in order. Each is one step of bounded size.
-pub fn select_segments(manifest: &Manifest, options: &StorageOptions, erases_all: bool) -> Vec<Range<usize>> {
+/// Returns the ranges of segments to rewrite, in order. Several segments share one only within `max_bytes` of output.
+pub fn select_segments(
+    manifest: &Manifest,
+    options: &StorageOptions,
+    erases_all: bool,
+    max_bytes: u64,
+) -> Vec<Range<usize>> {
     let segments = &manifest.segments;
     let mut is_selected: Vec<bool> = segments
         .iter()
@@ -80,7 +85,7 @@ pub fn select_segments(manifest: &Manifest, options: &StorageOptions, erases_all
         let segment_bytes = get_live_file_bytes(&segments[index]);
         range_bytes += segment_bytes;
         match ranges.last_mut() {
-            Some(range) if range.end == index && range_bytes <= options.segment_bytes as f64 => range.end += 1,
+            Some(range) if range.end == index && range_bytes <= max_bytes as f64 => range.end += 1,
             _ => {
                 ranges.push(index..index + 1);
                 range_bytes = segment_bytes;
@@ -115,6 +120,6 @@ pub fn get_allowed_bytes(live_bytes: u64, options: &StorageOptions) -> f64 {
     live_bytes as f64 * MAX_SPACE_AMPLIFICATION + options.get_small_file_bytes() as f64 / 4.0
 }
 
-fn get_live_file_bytes(segment: &Segment) -> f64 {
+pub fn get_live_file_bytes(segment: &Segment) -> f64 {
     segment.file.length as f64 * (1.0 - segment.get_superseded_share())
 }

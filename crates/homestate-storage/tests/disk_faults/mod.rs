@@ -82,6 +82,41 @@ impl Replica {
 }
 
 #[test]
+fn compaction_and_erasure_of_more_than_the_free_space_complete() {
+    for (deleted_share, age) in [(5, Duration::ZERO), (1, 7 * DAY)] {
+        let mut replica = Replica::create(256);
+        replica.set_free_bytes(100 << 10);
+        replica.delete_items((0..256).filter(|number| number % 8 < deleted_share));
+        replica.storage.checkpoint().unwrap();
+        replica.disk.set_time(replica.disk.get_time() + age);
+        replica.storage.run_maintenance().unwrap();
+        assert!(![0, 120, 248].into_iter().any(|number| has_value(&replica.disk, number)));
+        replica.assert_items(&open_storage(&replica.disk.copy_after_power_loss(0)));
+    }
+}
+
+#[test]
+fn compaction_without_room_leaves_the_free_space_and_resumes_later() {
+    for (free_bytes, is_pinned) in [(6 << 10, false), (30 << 10, false), (100 << 10, true)] {
+        let mut replica = Replica::create(256);
+        replica.delete_items((0..256).filter(|number| number % 8 < 5));
+        replica.storage.checkpoint().unwrap();
+        replica.set_free_bytes(free_bytes);
+        let export = is_pinned.then(|| replica.storage.export_shard(SHARD).unwrap());
+        _ = replica.storage.run_maintenance();
+        replica.create_other_household();
+        replica.storage.checkpoint().unwrap();
+
+        drop(export);
+        let disk = replica.disk.copy_after_kill(1);
+        let storage = open_storage(&disk);
+        storage.run_maintenance().unwrap();
+        assert!(!has_value(&disk, 0), "{free_bytes} bytes were free");
+        replica.assert_items(&storage);
+    }
+}
+
+#[test]
 fn start_deletes_the_files_that_a_crash_during_an_erasure_has_left() {
     for change_count in 0.. {
         let mut replica = Replica::create(8);

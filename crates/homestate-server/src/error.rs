@@ -76,7 +76,11 @@ impl From<homestate_consensus::Error> for NodeError {
 
 impl From<homestate_storage::StorageError> for NodeError {
     fn from(error: homestate_storage::StorageError) -> Self {
-        Self::Core(error.into())
+        match error {
+            // The replica has moved, or was replaced.
+            homestate_storage::StorageError::HouseholdRemoved(_) => Self::from_unavailable(error),
+            _ => Self::Core(error.into()),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use homestate_core::{
     wire::CloseReason,
 };
 use homestate_executor::{Executor, run_blocking};
-use homestate_storage::Storage;
+use homestate_storage::{HouseholdReader, Storage};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -83,15 +83,31 @@ impl Node {
         household: HouseholdId,
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
     ) -> NodeResult<T> {
-        self.consensus.read_barrier(household.shard, self.require_led_term(household.shard)?).await?;
+        self.query_household(household, |reader| read(reader)).await
+    }
+
+    /// As [`Self::read_household`], with the storage's own reader.
+    pub(crate) async fn query_household<T>(
+        self: &Arc<Self>,
+        household: HouseholdId,
+        read: impl FnOnce(&mut HouseholdReader<'_>) -> homestate_core::Result<T>,
+    ) -> NodeResult<T> {
+        let term = self.require_led_term(household.shard)?;
+        self.consensus.read_barrier(household.shard, term).await?;
         self.check_serving(household.shard)?;
         let mut read = Some(read);
         loop {
-            let result = self.read_replica(household, |log| {
+            let guard = self.households.query_locks.lock_household(household).await;
+            let result = self.query_replica(household, |log| {
                 let is_readable = !is_reupload_running(log)?;
                 read.take_if(|_| is_readable).map(|read| read(log)).transpose()
-            })?;
-            if let Some(result) = result {
+            });
+            drop(guard);
+            // The replica may have moved since the barrier.
+            if result.is_err() && self.get_led_term(household.shard) != Some(term) {
+                return Err(self.build_not_leader(household.shard));
+            }
+            if let Some(result) = result? {
                 return Ok(result);
             }
             // The authority finishes the reupload before it answers any request.
@@ -111,6 +127,14 @@ impl Node {
         &self,
         household: HouseholdId,
         read: impl FnOnce(&mut dyn HouseholdLog) -> homestate_core::Result<T>,
+    ) -> NodeResult<T> {
+        self.query_replica(household, |reader| read(reader))
+    }
+
+    fn query_replica<T>(
+        &self,
+        household: HouseholdId,
+        read: impl FnOnce(&mut HouseholdReader<'_>) -> homestate_core::Result<T>,
     ) -> NodeResult<T> {
         let handle = self.storage.get_household(household).ok_or_else(|| build_not_found(household))?;
         run_blocking(|| Ok(read(&mut handle.lock_for_query()?)?))

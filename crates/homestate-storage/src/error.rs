@@ -29,6 +29,8 @@ pub enum StorageError {
     HouseholdRemoved(HouseholdId),
     #[error("invalid snapshot: {0}")]
     InvalidSnapshot(String),
+    #[error("the values of an item have {0} bytes, which exceeds the limit of this read")]
+    ItemTooLarge(usize),
     #[error("it needs {required_bytes} bytes of disk space, and may use only {usable_bytes}")]
     NoSpace { required_bytes: u64, usable_bytes: u64 },
 }

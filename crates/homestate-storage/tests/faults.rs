@@ -383,3 +383,31 @@ fn export_that_is_read_again_from_its_start_finds_damage_that_followed_its_first
     fs::write(path, bytes).unwrap();
     assert!(matches!(read_stream(), Err(StorageError::Corrupt { .. })));
 }
+
+#[test]
+fn reading_every_key_of_a_large_record_reads_the_record_a_few_times() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    static READ_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let options = StorageOptions {
+        file_system: Arc::new(MemoryFileSystem::default()),
+        run_blocking: |operation| {
+            READ_COUNT.fetch_add(1, Relaxed);
+            operation();
+        },
+        ..build_manual_options()
+    };
+    let (storage, mut expected) = (Storage::open("/storage", options).unwrap(), MemoryLog::default());
+    let writes: Vec<_> = (0..1000).map(|number| Write::put(number.to_string(), generate_bytes(number, 5000))).collect();
+    let append = build_append(&mut expected, 1, std::slice::from_ref(&writes));
+    expected.apply(&append).unwrap();
+    storage.apply(SHARD, 1, HOUSEHOLD, append).unwrap();
+    let household = storage.get_household(HOUSEHOLD).unwrap();
+    for location in ["a deferred segment", "an indexed segment"] {
+        storage.run_maintenance().unwrap();
+        let (mut reader, first_count) = (household.lock().unwrap(), READ_COUNT.load(Relaxed));
+        for write in writes.iter().rev() {
+            assert_eq!(reader.get_item(&write.key), expected.get_item(&write.key));
+            assert!(READ_COUNT.load(Relaxed) - first_count < 200, "too many reads of {location}");
+        }
+    }
+}

@@ -5,7 +5,6 @@
 
 use std::{
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -18,92 +17,56 @@ use axum::{
 };
 use http_body_util::BodyExt;
 use hyper::body::{Frame, SizeHint};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, timeout, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
-use super::MAX_BODY_BYTES;
-use crate::{Error, ErrorCode, Method, OPERATIONS, Result};
+use super::{MAX_BODY_BYTES, MemoryBudget, MemoryReservation, PAGE_BYTES};
+use crate::{Error, Method, OPERATIONS, Result};
 
 /// A body of at most this size needs no reservation. It is also the size in which a response is handed to the socket.
-const SMALL_BODY_BYTES: usize = 64 << 10;
+pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A request's body is in memory as text, as parsed values and as the log entry made from them.
 const BODY_COPY_COUNT: usize = 4;
-/// A full page as items and as text.
-const PAGE_BYTES: usize = 16 << 20;
 const PAGED_OPERATIONS: [&str; 5] = ["/list", "/changes", "/conflicts", "/unsynced", "/action/list"];
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A body has this long to arrive, and one more second for each `SMALL_BODY_BYTES` that it has delivered.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
-const PERMIT_BYTES: usize = 1 << 10;
 
-/// Clones share the budget.
-#[derive(Clone)]
-pub struct MemoryBudget {
-    permits: Arc<Semaphore>,
-    max_bytes: usize,
-}
-
-impl MemoryBudget {
-    /// A request that needs more than `max_bytes` runs alone.
-    pub fn new(max_bytes: usize) -> Self {
-        Self { permits: Arc::new(Semaphore::new(max_bytes.div_ceil(PERMIT_BYTES))), max_bytes }
-    }
-
-    fn count_permits(&self, byte_count: usize) -> u32 {
-        byte_count.min(self.max_bytes).div_ceil(PERMIT_BYTES).try_into().unwrap_or(u32::MAX)
-    }
-
-    async fn reserve_bytes(&self, byte_count: usize, wait: Duration) -> Result<OwnedSemaphorePermit> {
-        let permit = timeout(wait, self.permits.clone().acquire_many_owned(self.count_permits(byte_count))).await;
-        permit.ok().and_then(|permit| permit.ok()).ok_or_else(|| {
-            let message =
-                format!("requests use all {} bytes of the memory budget; this one did not run", self.max_bytes);
-            Error::new(ErrorCode::Unavailable, message)
-        })
-    }
-}
-
-/// Middleware for authenticated requests. The handler gets a complete body.
+/// Middleware for authenticated requests. The handler gets a complete body, and a [`MemoryReservation`].
 pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, next: Next) -> Result<Response> {
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
     let path = parts.uri.path();
     let is_paged = PAGED_OPERATIONS.iter().any(|name| path.ends_with(name));
     let is_read = OPERATIONS.iter().any(|operation| operation.method == Method::Get && path.ends_with(operation.name));
+    let reservation = budget.create_reservation(path.split('/').skip_while(|segment| *segment != "households").nth(1));
     let declared_bytes = body.size_hint().exact().map(|length| length as usize);
     let mut reader = BodyReader { body, start: Instant::now(), byte_count: 0 };
     let mut bytes = Vec::new();
     let is_small = reader.read_until(SMALL_BODY_BYTES, |chunk| bytes.extend_from_slice(chunk)).await?;
-    let mut permit = None;
     if is_paged || !is_small {
         let body_bytes = if is_small { 0 } else { declared_bytes.unwrap_or(MAX_BODY_BYTES).min(MAX_BODY_BYTES) };
         let byte_count = BODY_COPY_COUNT * body_bytes + if is_paged { PAGE_BYTES } else { 0 };
-        let reservation = budget.reserve_bytes(byte_count, RESERVATION_TIMEOUT).await;
+        let result = reservation.reserve_bytes(byte_count).await;
         reader.start = Instant::now();
         // A refused body is read too. Otherwise the connection would be reset before the client has read the refusal.
-        bytes.reserve(declared_bytes.filter(|_| reservation.is_ok()).map_or(0, |_| body_bytes));
-        let store_chunk = |chunk: &[u8]| reservation.iter().for_each(|_| bytes.extend_from_slice(chunk));
+        bytes.reserve(declared_bytes.filter(|_| result.is_ok()).map_or(0, |_| body_bytes));
+        let store_chunk = |chunk: &[u8]| result.iter().for_each(|_| bytes.extend_from_slice(chunk));
         if !is_small && !reader.read_until(MAX_BODY_BYTES, store_chunk).await? {
             return Err(Error::invalid_input(format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes")));
         }
-        permit = Some(reservation?);
+        result?;
     }
 
+    parts.extensions.insert(reservation.clone());
     let response = next.run(Request::from_parts(parts, bytes.into())).await;
     let response_bytes = response.body().size_hint().exact().unwrap_or(0) as usize;
     if response_bytes <= SMALL_BODY_BYTES {
         return Ok(response);
     }
-    match &mut permit {
-        Some(permit) => {
-            drop(permit.split(permit.num_permits().saturating_sub(budget.count_permits(response_bytes) as usize)));
-        }
+    if is_read && reservation.is_empty() {
         // Waiting would keep the response in memory, and a read can be repeated.
-        None if is_read => permit = Some(budget.reserve_bytes(response_bytes, Duration::ZERO).await?),
-        None => {}
+        reservation.reserve_with_timeout(response_bytes, Duration::ZERO).await?;
     }
-    Ok(response.map(|body| Body::new(ReservedBody { body, unsent: Bytes::new(), _permit: permit })))
+    reservation.shrink_to(response_bytes);
+    Ok(response.map(|body| Body::new(ReservedBody { body, unsent: Bytes::new(), _reservation: reservation })))
 }
 
 struct BodyReader {
@@ -134,7 +97,7 @@ impl BodyReader {
 struct ReservedBody {
     body: Body,
     unsent: Bytes,
-    _permit: Option<OwnedSemaphorePermit>,
+    _reservation: MemoryReservation,
 }
 
 impl HttpBody for ReservedBody {
@@ -172,6 +135,7 @@ mod tests {
     use tower::ServiceExt;
 
     use super::*;
+    use crate::http::reservation::PERMIT_BYTES;
 
     const MIB: usize = 1 << 20;
 
@@ -179,7 +143,7 @@ mod tests {
     async fn send_request(budget: &MemoryBudget, path: &str, body: impl Into<Body>) -> Response {
         let router = Router::new()
             .route("/put", post(async |body: Body| to_bytes(body, usize::MAX).await.unwrap().len().to_string()))
-            .route("/{other}", post(async || vec![7; 5 * MIB]))
+            .route("/{*other}", post(async || vec![7; 5 * MIB]))
             .layer(from_fn_with_state(budget.clone(), limit_memory));
         router.oneshot(Request::post(path).body(body.into()).unwrap()).await.unwrap()
     }
@@ -207,6 +171,54 @@ mod tests {
             assert_eq!(read_body(response).await, vec![7; 5 * MIB]);
         }
         assert_eq!(read_body(send_request(&budget, "/put", vec![0; 8 * MIB]).await).await, "8388608");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_household_takes_at_most_half_of_the_budget() {
+        let (budget, mut unread) = (MemoryBudget::new(64 * MIB), Vec::new());
+        for path in ["/v1/households/a/list", "/v1/households/a/get"].repeat(16) {
+            unread.push(send_request(&budget, path, "").await);
+        }
+        assert_eq!(unread.iter().filter(|response| response.status() == StatusCode::OK).count(), 6);
+        assert_eq!(read_body(send_request(&budget, "/v1/households/b/list", "").await).await.len(), 5 * MIB);
+    }
+
+    /// Every page of its changes has 5 MiB.
+    #[derive(Clone)]
+    struct BackloggedBackend;
+
+    impl crate::Backend for BackloggedBackend {
+        async fn execute(&self, _: crate::Request) -> Result<crate::Response> {
+            let point = homestate_core::token::ReadPoint::new(Default::default(), Default::default());
+            let item = crate::Item::new(homestate_core::item::Item::new("key".to_owned(), Default::default()), point);
+            let items = vec![crate::Item { key: "k".repeat(5 * MIB), ..item }];
+            Ok(crate::ChangePage { items, cursor: "cursor".to_owned(), has_more: true, reset: false }.into())
+        }
+
+        async fn subscribe(&self) -> Result<futures::stream::BoxStream<'static, ()>> {
+            Ok(Box::pin(futures::stream::pending()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_unsent_page_of_a_change_stream_counts_against_the_budget() {
+        use crate::http::{CHANGE_STREAM_PATH, serve_operation};
+        let serve = |request| serve_operation(BackloggedBackend, crate::Scope::Device, CHANGE_STREAM_PATH, request);
+        let router = Router::new()
+            .route("/changes/stream", axum::routing::get(serve))
+            .layer(from_fn_with_state(MemoryBudget::new(22 * MIB), limit_memory));
+        let open_stream = || router.clone().oneshot(Request::get("/changes/stream").body(Body::empty()).unwrap());
+        // A page has two events.
+        for event_count in [0, 3] {
+            let mut unread = [open_stream().await.unwrap(), open_stream().await.unwrap()];
+            for response in &mut unread {
+                assert_eq!(response.status(), StatusCode::OK);
+                for _ in 0..event_count {
+                    response.frame().await.unwrap().unwrap();
+                }
+            }
+            assert_eq!(open_stream().await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+        }
     }
 
     #[tokio::test(start_paused = true)]

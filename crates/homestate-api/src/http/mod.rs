@@ -6,6 +6,7 @@ mod connection;
 mod keep_alive;
 mod limits;
 mod openapi;
+mod reservation;
 mod stream;
 
 use axum::{
@@ -17,10 +18,11 @@ use axum::{
 use subtle::ConstantTimeEq;
 
 pub use self::{
-    budget::{MemoryBudget, limit_memory},
+    budget::{SMALL_BODY_BYTES, limit_memory},
     connection::serve_connection,
     keep_alive::announce_close,
     openapi::build_openapi_document,
+    reservation::{MemoryBudget, MemoryReservation, PAGE_BYTES},
 };
 use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Result, Scope};
 
@@ -78,7 +80,13 @@ pub async fn serve_operation(
         if parts.method != http::Method::GET {
             return Ok(reject_method(name, &parts.method, "GET"));
         }
-        return stream::stream_changes(backend, query, &parts.headers).await;
+        return stream::stream_changes(
+            backend,
+            query,
+            &parts.headers,
+            MemoryReservation::from_extensions(&parts.extensions),
+        )
+        .await;
     }
     let descriptor = OPERATIONS
         .iter()

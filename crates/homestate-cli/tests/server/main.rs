@@ -14,4 +14,5 @@ mod measurements;
 mod operations;
 mod procedures;
 mod revocation;
+mod service_reads;
 mod sessions;

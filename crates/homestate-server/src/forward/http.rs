@@ -31,8 +31,8 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
 };
 
-use super::{LeaderSearch, Preamble, connect_to_node, wait_for_leader_change};
-use crate::{Node, NodeError, NodeResult, connection::Stream, http::FromNode};
+use super::{LeaderSearch, Preamble, body::ForwardedBody, connect_to_node, wait_for_leader_change};
+use crate::{Node, NodeError, NodeResult, connection::Stream, http::FromNode, service_api::LargeAction};
 
 /// Served only to other nodes. The body is a [`Submission`] in `postcard`.
 pub(crate) const SUBMIT_PATH: &str = "/internal/submit";
@@ -77,13 +77,27 @@ pub(crate) async fn forward_to_leader(
     }
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, homestate_api::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
-    let mut search = LeaderSearch::new(&node, household.shard);
+    let send = |parts, body| run_at_leader(&node, household, parts, body, next.clone());
+    match LargeAction::parse_request(parts.uri.path(), &body) {
+        Some(action) => action.submit_and_wait(household, parts, body, send).await,
+        None => send(parts, body).await,
+    }
+}
+
+async fn run_at_leader(
+    node: &Node,
+    household: HouseholdId,
+    parts: Parts,
+    body: Bytes,
+    next: Next,
+) -> NodeResult<Response> {
+    let mut search = LeaderSearch::new(node, household.shard);
     loop {
         let leader = search.find_next().await?;
         let response = if leader.node == node.get_id() {
             next.clone().run(Request::from_parts(parts.clone(), body.clone().into())).await
         } else {
-            let result = send_request(&node, household, leader, &parts, body.clone()).await;
+            let result = send_request(node, household, leader, &parts, body.clone()).await;
             let Some(result) = result.transpose() else { continue };
             result.into_response()
         };
@@ -164,7 +178,10 @@ pub(super) async fn send_request(
     };
     match result {
         Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
-        Ok(response) => Ok(Some(response.map(Body::new))),
+        Ok(response) => {
+            let leaders = node.consensus.watch_leader(household.shard);
+            Ok(Some(response.map(|body| Body::new(ForwardedBody::new(body, leaders, leader)))))
+        }
         Err(error) if error.is_connect() => Ok(None),
         Err(error) => Err(NodeError::Unavailable(format!("the connection to node {} failed: {error}", leader.node))),
     }

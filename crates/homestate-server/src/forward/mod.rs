@@ -3,6 +3,7 @@
 //! A forwarded connection starts with a [`Preamble`]. It then carries either the sessions of many
 //! devices, or pooled HTTP requests.
 
+mod body;
 mod http;
 mod map_version;
 mod multiplex;

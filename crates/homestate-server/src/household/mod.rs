@@ -7,6 +7,7 @@
 mod driver;
 pub mod host;
 mod node_io;
+mod query_locks;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -64,6 +65,7 @@ struct LedShard {
 #[derive(Default)]
 pub(crate) struct Households {
     shards: Mutex<FxHashMap<ShardId, LedShard>>,
+    pub query_locks: query_locks::QueryLocks,
 }
 
 impl Households {

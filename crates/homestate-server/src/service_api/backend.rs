@@ -1,15 +1,18 @@
 //! Executes the API's operations at a household's leader.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
-use homestate_api::*;
+use homestate_api::{
+    http::{MemoryReservation, PAGE_BYTES, SMALL_BODY_BYTES},
+    *,
+};
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
-    authority::is_reupload_running,
     contract::{self, ActionId, Cause},
     escrow,
     item::PreparedWrite,
+    log::HouseholdLog,
     request,
     view::ItemView,
 };
@@ -18,16 +21,32 @@ use tokio_stream::wrappers::WatchStream;
 
 use crate::{Node, NodeError};
 
-const LIST_PART_ITEMS: usize = 32;
+/// An item's values are in memory as bytes, as strings and as the response.
+const ITEM_COPY_COUNT: usize = 3;
+/// The largest item that needs no reservation, and the largest that the reservation of a page covers.
+const UNRESERVED_ITEM_BYTES: usize = SMALL_BODY_BYTES / 2;
+const PAGE_ITEM_BYTES: usize = MAX_PAGE_VALUE_BYTES / 2;
 
 #[derive(Clone)]
 pub(super) struct HouseholdBackend {
     pub node: Arc<Node>,
     pub household: HouseholdId,
+    pub reservation: MemoryReservation,
+    /// How long a submission or a status request waits for the decision, whatever its body says.
+    pub decision_timeout: Option<Duration>,
 }
 
 fn get_principal() -> Principal {
     Principal::for_cloud(Role::Member)
+}
+
+/// glibc keeps freed memory in the arena of each thread, so large reads on different threads would add up.
+fn release_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: the call takes no pointers, and locks each arena.
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 impl HouseholdBackend {
@@ -35,33 +54,28 @@ impl HouseholdBackend {
         self.node.read_household(self.household, |log| Ok(read(log))).await?
     }
 
-    /// Reads the page in parts, each of which holds the household for less time than a commit takes. Like successive
-    /// pages, the parts may be from successive snapshots.
-    async fn list_in_parts(&self, mut request: List) -> Result<ItemPage> {
-        let (limit, mut items, mut value_bytes) = (resolve_limit(request.limit)?, Vec::new(), 0);
+    /// Reads a response from one snapshot. The request has reserved `base_bytes`, which cover items of up to
+    /// `max_item_bytes`. At a larger item it reserves more, and starts again.
+    async fn read_items<T: Send>(
+        &self,
+        base_bytes: usize,
+        mut max_item_bytes: usize,
+        read: impl Fn(&mut dyn HouseholdLog) -> Result<T> + Send + Sync,
+    ) -> Result<T> {
         loop {
-            request.limit = Some(LIST_PART_ITEMS.min(limit - items.len()));
-            let read_part = |view: &mut dyn ItemView| list_items(view, &request);
-            // The barrier of the first part covers the later ones, unless a reupload has begun since.
-            let read_later_part = || {
-                self.node.read_replica(self.household, |log| Ok((!is_reupload_running(log)?).then(|| read_part(log))))
+            let query = self.node.query_household(self.household, |reader| {
+                reader.set_max_item_bytes(max_item_bytes);
+                Ok((read(reader), reader.get_oversized_item_bytes()))
+            });
+            max_item_bytes = match query.await? {
+                // The item may grow meanwhile.
+                (_, Some(item_bytes)) => item_bytes + item_bytes / 4,
+                (result, None) => return result,
             };
-            let part = match (!items.is_empty()).then(read_later_part).transpose()?.flatten() {
-                Some(part) => part?,
-                None => self.read_view(read_part).await?,
-            };
-            let versions = part.items.iter().flat_map(|item| &item.versions);
-            value_bytes += versions
-                .flat_map(|version| [&version.value, &version.value_base64])
-                .flatten()
-                .map(String::len)
-                .sum::<usize>();
-            items.extend(part.items);
-            if part.next_page.is_none() || items.len() == limit || value_bytes >= MAX_PAGE_VALUE_BYTES {
-                return Ok(ItemPage { items, ..part });
+            self.reservation.reserve_bytes(base_bytes + ITEM_COPY_COUNT * max_item_bytes).await?;
+            if max_item_bytes > PAGE_BYTES {
+                homestate_executor::run_blocking(release_freed_memory);
             }
-            request.page = part.next_page;
-            tokio::task::yield_now().await;
         }
     }
 
@@ -89,16 +103,21 @@ impl HouseholdBackend {
     }
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
-        let deadline = Instant::now() + convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        let deadline = Instant::now() + self.decision_timeout.unwrap_or(timeout);
         let request_id = request.action.request_id.clone();
-        let mut status = self.submit_contract_request(contract::Request::SubmitAction(request.action)).await?;
+        let status = self.submit_contract_request(contract::Request::SubmitAction(request.action)).await?;
         if status.state != ActionState::Held {
             return Ok(status);
         }
-        // The gate decides a held action by itself, so this only watches the log.
+        self.wait_for_decision(&request_id, deadline).await
+    }
+
+    /// The gate decides a held action by itself, so this only watches the log.
+    async fn wait_for_decision(&self, request_id: &str, deadline: Instant) -> Result<ActionStatus> {
         let mut changes = self.subscribe().await?;
         loop {
-            status = self.read_status(&request_id).await?;
+            let status = self.read_status(request_id).await?;
             if status.state != ActionState::Held || timeout_at(deadline, changes.next()).await != Ok(Some(())) {
                 return Ok(status);
             }
@@ -119,16 +138,24 @@ impl Backend for HouseholdBackend {
             Request::Delete(delete) => {
                 return Ok(Written { version: self.submit_writes(delete.into()).await?.versions[0] }.into());
             }
-            Request::List(list) => return Ok(self.list_in_parts(list).await?.into()),
-            Request::Changes(request) => {
+            Request::Get(get) => {
+                return Ok(self.read_items(0, UNRESERVED_ITEM_BYTES, |log| get_item(log, &get)).await?.into());
+            }
+            Request::List(list) => {
+                return Ok(self.read_items(PAGE_BYTES, PAGE_ITEM_BYTES, |log| list_items(log, &list)).await?.into());
+            }
+            Request::Changes(changes) => {
                 return Ok(self
-                    .node
-                    .read_household(self.household, |log| Ok(list_changes(log, &request)))
-                    .await??
+                    .read_items(PAGE_BYTES, PAGE_ITEM_BYTES, |log| list_changes(log, &changes))
+                    .await?
                     .into());
             }
             Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
+            Request::GetActionStatus(GetActionStatus { request_id }) if self.decision_timeout.is_some() => {
+                let deadline = Instant::now() + self.decision_timeout.unwrap_or_default();
+                return Ok(self.wait_for_decision(&request_id, deadline).await?.into());
+            }
             Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await {
                 Ok(status) if status.state != ActionState::Held => return Ok(status.into()),
                 Err(error) if error.code != ErrorCode::NotFound => return Err(error),

@@ -4,6 +4,7 @@
 //! Every read follows a quorum barrier. The service is a principal with the member role.
 
 mod backend;
+mod large_actions;
 
 use std::sync::Arc;
 
@@ -15,10 +16,14 @@ use axum::{
 };
 use homestate_api::{
     Error, ErrorCode, Result, Scope,
-    http::{build_openapi_document, serve_operation},
+    http::{MemoryReservation, build_openapi_document, serve_operation},
 };
 
-use self::backend::HouseholdBackend;
+pub(crate) use self::large_actions::LargeAction;
+use self::{
+    backend::HouseholdBackend,
+    large_actions::{STATUS_OPERATION, get_decision_timeout},
+};
 use crate::{Node, NodeError};
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {
@@ -47,7 +52,13 @@ async fn handle_operation(
 ) -> Result<Response> {
     let household = household.parse()?;
     node.check_household_id(household)?;
-    serve_operation(HouseholdBackend { node, household }, Scope::DeviceAndCloud, &name, request).await
+    let (reservation, decision_timeout) =
+        (MemoryReservation::from_extensions(request.extensions()), get_decision_timeout(request.headers()));
+    // The status request of a large action has the route of its submission, if this node received that.
+    let is_status = decision_timeout.is_some() && request.uri().path().ends_with(STATUS_OPERATION);
+    let name = if is_status { STATUS_OPERATION } else { &name };
+    let backend = HouseholdBackend { node, household, reservation, decision_timeout };
+    serve_operation(backend, Scope::DeviceAndCloud, name, request).await
 }
 
 impl From<NodeError> for Error {

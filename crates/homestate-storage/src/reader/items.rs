@@ -21,8 +21,15 @@ use crate::{
     index::versions::{Payload, StoredVersion, Versions, is_absent},
 };
 
+/// A lookup scans the deferred records that have its key. After this many they join the tail, whose keys are folded.
+const MAX_DEFERRED_LOOKUP_COUNT: usize = 128;
+
 impl LogCache {
     pub fn get_item(&mut self, key: &str) -> Result<Item> {
+        self.reader_state.user_lookup_count += usize::from(!is_system_key(key));
+        if self.reader_state.user_lookup_count > MAX_DEFERRED_LOOKUP_COUNT {
+            self.load_deferred_records()?;
+        }
         let (changes, mut cursor, files) = self.open_keys(KeyRange::Key(key), BlockCaching::Enabled)?;
         cursor.find_key(files, key.as_bytes())?;
         let mut versions = cursor.read_versions(files)?;
@@ -33,18 +40,39 @@ impl LogCache {
         if let Some(change) = change {
             change.apply_to(&mut versions);
         }
+        self.check_item_size(key, &versions)?;
         self.load_payloads(versions.iter_mut())?;
         Ok(build_item(key.to_owned(), versions))
     }
 
-    pub(super) fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {
-        let mut items = self.list_versions(prefix, after_key, limit, usize::MAX)?;
+    fn check_item_size(&self, key: &str, versions: &[StoredVersion]) -> Result<()> {
+        let byte_count = versions.iter().map(|stored| stored.value_length as usize).sum();
+        match self.reader_state.max_item_bytes {
+            Some(max_bytes) if byte_count > max_bytes && !is_system_key(key) => {
+                Err(StorageError::ItemTooLarge(byte_count))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends after the item that reaches `max_bytes`. Also returns whether no item follows.
+    pub(super) fn list_items(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<(Vec<Item>, bool)> {
+        let mut items = self.list_versions(prefix, after_key, limit, max_bytes)?;
+        items.iter().try_for_each(|(key, versions)| self.check_item_size(key, versions))?;
+        let byte_count: usize = items.iter().map(|(key, versions)| get_item_bytes(key, versions)).sum();
+        let is_exhausted = items.len() < limit && byte_count < max_bytes;
         if is_system_key(prefix) {
             self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
         } else {
-            self.load_page_payloads(prefix, after_key, &mut items, limit)?;
+            self.load_page_payloads(prefix, after_key, &mut items, is_exhausted)?;
         }
-        Ok(items.into_iter().map(|(key, versions)| build_item(key, versions)).collect())
+        Ok((items.into_iter().map(|(key, versions)| build_item(key, versions)).collect(), is_exhausted))
     }
 
     /// Loads the payloads of a page of user items, and of the following items if it is not the first of a sequence.
@@ -53,27 +81,29 @@ impl LogCache {
         prefix: &str,
         after_key: Option<&str>,
         items: &mut Vec<(String, Versions)>,
-        limit: usize,
+        is_exhausted: bool,
     ) -> Result<()> {
         self.read_ahead.copy_payloads(items);
         let is_sequential = after_key.is_some_and(|key| self.read_ahead.contains_key(key));
-        let Some((last_key, _)) = items.last().filter(|_| items.len() == limit) else {
+        let Some((last_key, _)) = items.last().filter(|_| !is_exhausted) else {
             self.read_ahead = ReadAhead::default();
             return self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions));
         };
         if self.read_ahead.contains_key(last_key) {
             return self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions));
         }
+        let page_length = items.len();
         let window_bytes = std::mem::take(&mut self.read_ahead).get_next_window_bytes();
         let household_bytes: u64 = self.manifest.segments.iter().map(|segment| segment.raw_bytes).sum();
         if is_sequential && household_bytes <= MAX_HOUSEHOLD_BYTES {
             let following_items = self.list_versions(prefix, Some(last_key), usize::MAX, window_bytes)?;
-            items.extend(following_items);
+            let fits_window = |(key, versions): &(String, Versions)| get_item_bytes(key, versions) <= window_bytes;
+            items.extend(following_items.into_iter().take_while(fits_window));
         }
         let missing = items.iter_mut().flat_map(|(_, versions)| versions).filter(|stored| stored.payload.is_none());
         call_blocking(self.files.run_blocking, || self.read_payloads(missing.collect(), !is_sequential))?;
         self.read_ahead = ReadAhead::new(items);
-        items.truncate(limit);
+        items.truncate(page_length);
         Ok(())
     }
 
@@ -117,8 +147,9 @@ impl LogCache {
     pub fn load_payloads<'a>(&mut self, versions: impl Iterator<Item = &'a mut StoredVersion>) -> Result<()> {
         let mut missing = Vec::new();
         for stored in versions.filter(|stored| stored.payload.is_none()) {
-            match self.payloads.get(&stored.position) {
-                Some(payload) => stored.payload = Some(Box::new(payload.clone())),
+            let cached = self.payloads.get(&stored.position).cloned();
+            match cached.or_else(|| self.reader_state.decoded_records.find_payload(stored)) {
+                Some(payload) => stored.payload = Some(Box::new(payload)),
                 None => missing.push(stored),
             }
         }
@@ -140,7 +171,9 @@ impl LogCache {
         let first_position = versions[0].position;
         let mut loaded_count = 0;
         let mut is_compressed = false;
+        let mut decoded_records = std::mem::take(&mut self.reader_state.decoded_records);
         if let Some((record, files)) = self.find_record(first_position, Columns::All)? {
+            decoded_records.record_visit(record, files)?;
             let count = versions.partition_point(|stored| stored.position <= record.positions.get_last());
             let positions: Vec<_> = versions[..count].iter().map(|stored| stored.position).collect();
             let has_value = versions[..count].iter().any(|stored| stored.value_length > 0);
@@ -177,6 +210,7 @@ impl LogCache {
                 }
             }
         }
+        self.reader_state.decoded_records = decoded_records;
         if loaded_count == 0 {
             let cause = format_args!("no record holds the live write at position {first_position}");
             return Err(StorageError::build_corrupt(self.files.get_directory(), cause));

@@ -8,7 +8,7 @@ use homestate_core::{
 use homestate_fs::Location;
 use rustc_hash::FxHashMap;
 
-use super::{overlay::Overlay, read_ahead::ReadAhead};
+use super::{decoded_records::DecodedRecords, overlay::Overlay, read_ahead::ReadAhead};
 use crate::{
     Result,
     format::{
@@ -35,6 +35,15 @@ pub enum Columns {
     All,
 }
 
+/// The part of a cache that lasts for one reader.
+#[derive(Default)]
+pub(super) struct ReaderState {
+    /// A read of a user item with more bytes of values fails.
+    pub max_item_bytes: Option<usize>,
+    pub user_lookup_count: usize,
+    pub decoded_records: DecodedRecords,
+}
+
 pub struct LogCache {
     pub files: FileSet,
     pub manifest_file: Option<FileExtent>,
@@ -57,6 +66,7 @@ pub struct LogCache {
 
     /// Whether a user key was read, and whether any were deferred then. The reader resets it.
     pub(super) user_key_read: Option<bool>,
+    pub(super) reader_state: ReaderState,
     pub(super) read_ahead: ReadAhead,
     pub(super) system_overlay: Overlay,
     pub(super) user_overlay: Overlay,
@@ -88,6 +98,7 @@ impl LogCache {
             tail_raw_bytes: 0,
             tail_read_cursor: (0, FILE_HEADER_BYTES, 0),
             user_key_read: None,
+            reader_state: ReaderState::default(),
             read_ahead: ReadAhead::default(),
             system_overlay: Overlay::default(),
             user_overlay: Overlay::default(),

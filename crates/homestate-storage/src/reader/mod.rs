@@ -1,5 +1,6 @@
 //! Reads one household through the core's storage traits.
 
+mod decoded_records;
 mod deferred;
 mod items;
 mod liveness;
@@ -16,6 +17,7 @@ use homestate_core::{
     batch::Operation,
     item::Item,
     knowledge::EpochHistory,
+    limits::MAX_PAGE_VALUE_BYTES,
     log::{ActorEntry, HouseholdLog, LiveWrite, LogSource},
     record::Record,
     token::SelectorSet,
@@ -87,7 +89,7 @@ impl HouseholdHandle {
     fn lock_cache(&self, kind: CacheKind) -> Result<HouseholdReader<'_>> {
         let cache = &self.household.caches[kind as usize];
         let slot = cache.try_lock().unwrap_or_else(|| call_blocking(self.node.options.run_blocking, || cache.lock()));
-        let mut reader = HouseholdReader { handle: self, kind, slot };
+        let mut reader = HouseholdReader { handle: self, kind, slot, oversized_item_bytes: None };
         if let Err(error) = self.refresh_cache(kind, &mut reader.slot) {
             reader.slot.log = None;
             return Err(self.node.report_error(self.get_id(), error));
@@ -133,15 +135,30 @@ pub struct HouseholdReader<'a> {
     handle: &'a HouseholdHandle,
     kind: CacheKind,
     slot: MutexGuard<'a, CacheSlot>,
+    oversized_item_bytes: Option<usize>,
 }
 
 impl Drop for HouseholdReader<'_> {
     fn drop(&mut self) {
+        if let Some(log) = &mut self.slot.log {
+            log.reader_state = Default::default();
+            log.trim_transient();
+        }
         self.handle.node.cache_budget.release_slot(&self.handle.household, self.kind, &mut self.slot);
     }
 }
 
 impl HouseholdReader<'_> {
+    /// Makes each read of a user item whose values exceed `max_bytes` together fail before it loads them.
+    pub fn set_max_item_bytes(&mut self, max_bytes: usize) {
+        self.slot.log.iter_mut().for_each(|log| log.reader_state.max_item_bytes = Some(max_bytes));
+    }
+
+    /// Returns the size of the item that has exceeded [`Self::set_max_item_bytes`].
+    pub fn get_oversized_item_bytes(&self) -> Option<usize> {
+        self.oversized_item_bytes
+    }
+
     fn read<T>(&mut self, operation: impl FnOnce(&mut LogCache) -> Result<T>) -> homestate_core::Result<T> {
         let log = self.slot.log.as_mut().expect("lock loads the cache before it returns a reader");
         log.trim_transient();
@@ -151,6 +168,10 @@ impl HouseholdReader<'_> {
             if has_deferred {
                 node.signals.queue_job(household, Job::Index);
             }
+        }
+        if let Err(error @ StorageError::ItemTooLarge(byte_count)) = result {
+            self.oversized_item_bytes = Some(byte_count);
+            return Err(error.into());
         }
         result.map_err(|error| node.report_error(household.id, error).into())
     }
@@ -178,7 +199,16 @@ impl ItemView for HouseholdReader<'_> {
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> homestate_core::Result<Vec<Item>> {
-        self.read(|log| log.list_items(prefix, after_key, limit))
+        self.read(|log| Ok(log.list_items(prefix, after_key, limit, usize::MAX)?.0))
+    }
+
+    fn fetch_items(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        limit: usize,
+    ) -> homestate_core::Result<(Vec<Item>, bool)> {
+        self.read(|log| log.list_items(prefix, after_key, limit, MAX_PAGE_VALUE_BYTES))
     }
 
     fn scan_changes(

@@ -1,0 +1,228 @@
+//! The cloud service's reads: their consistency, and the threads and the memory that they take.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use futures::future::join_all;
+use homestate_core::HouseholdId;
+use homestate_server::{NodeId, launcher::ClusterOptions};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::fixture::{Cluster, wait_until};
+
+/// Only ends a test that would otherwise hang.
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+/// One household's API on one node.
+#[derive(Clone, Copy)]
+struct Service<'a> {
+    cluster: &'a Cluster,
+    node: NodeId,
+    household: HouseholdId,
+}
+
+impl<'a> Service<'a> {
+    /// Creates a household, and uses its leader.
+    async fn create(cluster: &'a Cluster) -> Self {
+        let household = cluster.create_household().await;
+        Self { cluster, node: cluster.inspect_household(household).await.leader, household }
+    }
+
+    async fn send_request(&self, method: &str, operation: &str, body: &str) -> TcpStream {
+        let token = self.cluster.processes.get_directory().read_service_token().unwrap();
+        let mut stream = TcpStream::connect(&self.cluster.get_node(self.node).http_address).await.unwrap();
+        let request = format!(
+            "{method} /v1/households/{}/{operation} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\
+             Authorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{body}",
+            self.household,
+            body.len()
+        );
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream
+    }
+
+    /// Repeats the request while its status is 503.
+    async fn call(&self, operation: &str, body: Value) -> Value {
+        let mut response = (0, String::new());
+        wait_until("the node is available", async || {
+            response = read_response(self.send_request("POST", operation, &body.to_string()).await).await;
+            response.0 != 503
+        })
+        .await;
+        assert_eq!(response.0, 200, "{}", response.1);
+        serde_json::from_str(&response.1).unwrap()
+    }
+
+    /// Creates a household in the same shard, whose next read blocks until a writer opens the returned FIFO.
+    async fn create_blocked_household(self) -> (Self, PathBuf) {
+        let household = self.cluster.create_household().await;
+        self.cluster.connect(self.node, household, 1).await.put("key", "stored value").await.unwrap();
+        let data_directory = self.cluster.processes.get_directory().get_data_directory(self.node);
+        let list_paths = |directory| fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        let find_log = || {
+            list_paths(data_directory.join("storage/households"))
+                .flat_map(list_paths)
+                .find(|path| fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains("stored value")))
+        };
+        let is_committed = || {
+            let catalog = fs::read(data_directory.join("storage/catalog")).unwrap();
+            catalog.windows(8).any(|window| window == household.suffix.to_le_bytes())
+        };
+        wait_until("the value is in a file", async || find_log().is_some() && is_committed()).await;
+        let (path, fifo_path) = (find_log().unwrap(), data_directory.join("fifo"));
+        assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+        fs::hard_link(&fifo_path, fifo_path.with_extension("link")).unwrap();
+        fs::rename(fifo_path.with_extension("link"), path).unwrap();
+        (Self { household, ..self }, fifo_path)
+    }
+}
+
+/// Returns the status code and the body.
+async fn read_response(mut stream: TcpStream) -> (u16, String) {
+    let mut response = String::new();
+    timeout(TIMEOUT, stream.read_to_string(&mut response)).await.expect("the response ends").unwrap();
+    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
+}
+
+/// Leaves the body unread.
+async fn read_status(stream: &mut TcpStream) -> u16 {
+    let mut start = [0; 12];
+    timeout(TIMEOUT, stream.read_exact(&mut start)).await.expect("the response begins").unwrap();
+    String::from_utf8_lossy(&start[9..]).parse().unwrap()
+}
+
+#[tokio::test]
+async fn page_of_a_list_shows_whole_transactions() {
+    let cluster = Cluster::start().await;
+    let service = Service::create(&cluster).await;
+    let write_all = async |round: u32| {
+        let writes = (0..200).map(|index| json!({ "key": format!("rule/{index:03}"), "value": round.to_string() }));
+        service.call("write", json!({ "writes": Vec::from_iter(writes), "request_id": round.to_string() })).await;
+    };
+    write_all(0).await;
+    let check_pages = join_all((0..4).map(async |_| {
+        loop {
+            let page = service.call("list", json!({})).await;
+            let values: Vec<_> = (0..200).map(|index| &page["items"][index]["versions"][0]["value"]).collect();
+            assert!(values.iter().all(|value| value.is_string() && *value == values[0]), "{values:?}");
+        }
+    }));
+    tokio::select! {
+        _ = check_pages => {}
+        () = async { for round in 1..60 { write_all(round).await } } => {}
+    }
+}
+
+#[tokio::test]
+async fn page_of_a_list_ends_after_4_mib_of_values() {
+    let cluster = Cluster::start().await;
+    let service = Service::create(&cluster).await;
+    let writes = (0..64).map(|index| json!({ "key": format!("{index:02}"), "value": "x".repeat(120_000) }));
+    service.call("write", json!({ "writes": Vec::from_iter(writes), "request_id": "1" })).await;
+    let first = service.call("list", json!({})).await;
+    let second = service.call("list", json!({ "page": first["next_page"] })).await;
+    assert_eq!([first, second].map(|page| page["items"].as_array().unwrap().len()), [35, 29]);
+}
+
+#[tokio::test]
+async fn forwarded_stream_ends_when_its_paused_leader_is_replaced() {
+    let cluster = Cluster::start().await;
+    let service = Service::create(&cluster).await;
+    let mut stream = Service { node: service.node % 3 + 1, ..service }.send_request("GET", "changes/stream", "").await;
+    assert_eq!(read_status(&mut stream).await, 200);
+    cluster.processes.signal_node(cluster.inspect_household(service.household).await.leader, libc::SIGSTOP).unwrap();
+    let has_ended = timeout(TIMEOUT, stream.read_to_end(&mut Vec::new())).await.is_ok();
+    assert!(has_ended);
+}
+
+#[tokio::test]
+async fn reads_that_wait_for_one_household_leave_threads_for_another() {
+    let cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let other = Service::create(&cluster).await;
+    let (blocked, _) = other.create_blocked_household().await;
+    // Tokio has 512 threads for blocking work.
+    for _ in 0..16 {
+        let _streams = join_all((0..40).map(|_| blocked.send_request("GET", "get?key=key", ""))).await;
+        sleep(Duration::from_millis(300)).await;
+    }
+    assert_eq!(other.call("list", json!({})).await["items"], json!([]));
+}
+
+#[tokio::test]
+async fn reads_are_repeated_at_the_next_leader_when_their_replica_moves() {
+    let cluster = Cluster::start_with(|options| {
+        *options = ClusterOptions::for_loopback(4, None).unwrap();
+        (options.shard_count, options.worker_thread_count) = (Some(1), Some(2));
+    })
+    .await;
+    let other = Service::create(&cluster).await;
+    let (blocked, fifo_path) = other.create_blocked_household().await;
+    let move_replica = async {
+        let (code, output) = cluster.run_command(&format!("cluster drain-node --node {}", blocked.node)).await;
+        assert_eq!(code, 0, "{output}");
+        let has_moved = async || cluster.list_keys(other.node, other.household).await.is_none();
+        wait_until("the replica has moved", has_moved).await;
+        fs::File::options().read(true).write(true).open(fifo_path).unwrap()
+    };
+    let (pages, _fifo) = tokio::join!(join_all((0..4).map(|_| blocked.call("list", json!({})))), move_replica);
+    assert!(pages.iter().all(|page| page["items"][0]["key"] == "key"), "{pages:?}");
+}
+
+#[tokio::test]
+async fn item_with_many_versions_is_read_whole_and_within_the_memory_budget() {
+    let cluster = Cluster::start_with(|options| options.worker_thread_count = Some(16)).await;
+    let service = Service::create(&cluster).await;
+    let cursor = service.call("changes", json!({})).await["cursor"].clone();
+    let token = service.call("get", json!({ "key": "key" })).await["token"].clone();
+    for index in 0..48 {
+        let (value, id) = (format!("{index:04}").repeat(250_000), index.to_string());
+        service.call("put", json!({ "key": "key", "value": value, "replaces": token, "request_id": id })).await;
+    }
+    let mut streams = join_all((0..24).map(|_| service.send_request("GET", "get?key=key", ""))).await;
+    join_all(streams.iter_mut().map(read_status)).await;
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(service.node))).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+    assert!(peak.trim().parse::<u64>().unwrap() < 640 << 10, "the peak is {peak} KiB");
+    drop(streams);
+
+    let count_versions = |item: &Value| item["versions"].as_array().unwrap().len();
+    assert_eq!(count_versions(&service.call("get", json!({ "key": "key" })).await), 48);
+    assert_eq!(count_versions(&service.call("list", json!({})).await["items"][0]), 48);
+    assert_eq!(count_versions(&service.call("changes", json!({ "after": cursor })).await["items"][0]), 48);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_actions_wait_for_their_decisions_without_memory() {
+    let (cluster, root) =
+        (Cluster::start_with(|options| options.shard_count = Some(1)).await, tempfile::tempdir().unwrap());
+    let other = Service::create(&cluster).await;
+    let (nodes, mut submissions) = ([other.node, other.node % 3 + 1], Vec::new());
+    for (index, node) in nodes.repeat(2).into_iter().enumerate() {
+        let service = Service { node, ..Service::create(&cluster).await };
+        let invite = cluster.admin.create_invite(service.household, "gisela", homestate::Role::Owner).await.unwrap();
+        let guard = std::sync::Arc::new(homestate::action::MemoryGuard::default());
+        let options = homestate::Options { guard, request_timeout: TIMEOUT, ..Default::default() };
+        let path = root.path().join(index.to_string());
+        let phone = homestate::Device::join(path, "phone", &invite, options).await.unwrap().get_device_id();
+        let action = json!({ "request_id": "1", "kind": "send_mail", "fresh_from": [phone] });
+        // This body reserves half of the budget.
+        let body = json!({ "action": action, "timeout_s": 3600 }).to_string() + &" ".repeat(32 << 20);
+        submissions.push((service, service.send_request("POST", "action/submit", &body).await));
+        wait_until("the action is held", async || {
+            read_response(service.send_request("GET", "action/status?request_id=1", "").await).await.0 == 200
+        })
+        .await;
+    }
+    for node in nodes {
+        Service { node, ..other }.call("list", json!({})).await;
+    }
+    for (service, stream) in submissions {
+        let expected = service.call("action/cancel", json!({ "request_id": "1" })).await;
+        let actual: Value = serde_json::from_str(&read_response(stream).await.1).unwrap();
+        assert_eq!((&actual["state"], &actual["reason"]), (&expected["state"], &json!("cancelled")));
+    }
+}

@@ -11,7 +11,9 @@ use super::{
     shared_scan::SharedScan,
 };
 use crate::{
-    DeviceId, Error, Principal, Result, contract, escrow,
+    DeviceId, Error, Principal, Result,
+    batch::Batch,
+    contract, escrow,
     item::PreparedWrite,
     membership,
     quota::{self, Limit},
@@ -211,6 +213,7 @@ impl<'a> Evaluator<'a> {
             return Ok(());
         }
         check_sequences(&mut self.overlay, &batch)?;
+        let unknown_actions = self.list_unknown_actions(&batch)?;
         session.record_upload(&batch);
         let (rules, copied_versions) = (&self.household.marker_rules, &mut session.copied_versions);
         let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, rules, batch.clone(), copied_versions)? else {
@@ -221,6 +224,7 @@ impl<'a> Evaluator<'a> {
         if system_keys.is_empty() {
             return Ok(());
         }
+        self.charge_lost_commits(&session.principal, &unknown_actions)?;
         // A release that precedes a spend is for that spend, so it must not be granted again first.
         let postpones_grants =
             session.inbox.front().is_some_and(is_spend) && system_keys.iter().any(|key| escrow::is_escrow_key(key));
@@ -231,6 +235,30 @@ impl<'a> Evaluator<'a> {
             }
             contract::handle_event(context, contract::Event::SystemWrites(system_keys))
         })
+    }
+
+    /// Returns the actions whose record `batch` writes and whose gated charge a restore may have lost.
+    fn list_unknown_actions(&mut self, batch: &Batch) -> Result<Vec<contract::ActionId>> {
+        let mut ids = Vec::new();
+        // The end of a hold charges every commit.
+        if self.household.restore.id != Default::default() && !self.household.restore.is_held() {
+            for id in batch.iter_entries().filter_map(|entry| contract::ActionId::parse_key(entry.header.key)) {
+                if !has_gated_charge(&mut self.overlay, &id)? {
+                    ids.push(id);
+                }
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Rebuilds the ledgers if one of `ids` is a gated spend. A peer may deliver it for a store that never reports.
+    fn charge_lost_commits(&mut self, principal: &Principal, ids: &[contract::ActionId]) -> Result<()> {
+        for id in ids {
+            if has_gated_charge(&mut self.overlay, id)? {
+                return self.run_step(principal, escrow::rebuild_ledgers);
+            }
+        }
+        Ok(())
     }
 
     fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
@@ -334,6 +362,12 @@ impl<'a> Evaluator<'a> {
             growth.check_request(transaction, start_position, restriction).map(|()| output)
         })
     }
+}
+
+fn has_gated_charge(view: &mut dyn ItemView, id: &contract::ActionId) -> Result<bool> {
+    let record = contract::get_record(view, id)?;
+    let commit = record.as_ref().and_then(|record| record.get_commit());
+    Ok(commit.is_some_and(|commit| commit.class == contract::Consistency::Gated && commit.charge.is_some()))
 }
 
 fn is_spend(message: &Message) -> bool {

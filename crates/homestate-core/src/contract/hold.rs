@@ -98,6 +98,13 @@ impl HoldIndex {
         self.0.iter().find(|(known, _)| known == id).map(|(_, entry)| *entry)
     }
 
+    /// Returns the expired actions that wait for their submitter, which include the unclaimed commits.
+    pub(super) fn list_abandoned_actions(&self, now_ms: i64) -> Vec<ActionId> {
+        let is_abandoned =
+            |entry: &IndexEntry| entry.condition == Condition::Submitter && now_ms >= entry.expires_at_ms;
+        self.0.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| id.clone()).collect()
+    }
+
     pub(super) fn has_room_for(&self, id: &ActionId) -> bool {
         self.0.len() < MAX_HELD_ACTIONS || self.get_entry(id).is_some()
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Submission,
+    ActionId, ContentHash, Submission,
     record::find_records,
     summary::{ActionHash, get_summarized_record, hash_request_id},
 };
@@ -30,8 +30,14 @@ impl system::SystemValue for Fingerprint {}
 
 impl Fingerprint {
     pub fn new(submission: &Submission) -> Self {
-        let content_hash = std::array::from_fn(|index| submission.content_hash[index]);
-        Self { request_hash: hash_request_id(&submission.request_id), content_hash }
+        Self::from_hash(&submission.request_id, &submission.content_hash)
+    }
+
+    pub(super) fn from_hash(request_id: &str, content_hash: &ContentHash) -> Self {
+        Self {
+            request_hash: hash_request_id(request_id),
+            content_hash: std::array::from_fn(|index| content_hash[index]),
+        }
     }
 
     /// Stands for the cancellation of an action that was never sent. No request id has a NUL.

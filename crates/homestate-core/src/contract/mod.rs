@@ -124,6 +124,10 @@ pub(crate) fn begin_request(context: &mut Context<'_>, request: Request) -> Resu
         request => return answer_request(context, request).map(Answer::Ready),
     };
     let input = GateInput::new(context, submission, attempt)?;
+    // An expired commit must free its money and its idempotency key first, and an inactive household has no timer.
+    for id in HoldIndex::load(context.transaction)?.list_abandoned_actions(context.now_ms) {
+        resume::resume_action(context, &id)?;
+    }
     Answer::evaluate(context, input, expects_status)
 }
 

@@ -130,6 +130,10 @@ impl Policy {
         Ok(())
     }
 
+    pub(super) fn get_kind(&self, kind: &str) -> Option<&KindPolicy> {
+        self.kinds.get(kind).or_else(|| self.kinds.get(ANY_KIND))
+    }
+
     /// Removes and returns the terms of `kind`.
     pub fn take_kind(&mut self, kind: &str) -> Option<KindPolicy> {
         self.kinds.remove(kind).or_else(|| self.kinds.remove(ANY_KIND))
@@ -184,6 +188,7 @@ pub(super) fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Opt
 
 pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
     policy.validate()?;
+    super::sync_wait::extend_waits(context, &policy)?;
     system::write_value(context.transaction, POLICY_KEY, &StoredPolicy { set_at_ms: context.now_ms, policy })
 }
 

@@ -118,6 +118,12 @@ impl ActionRecord {
         Ok(())
     }
 
+    /// Reports whether the gate decided the action before the last cloud restore that `view` shows.
+    pub fn precedes_restore(&self, view: &mut dyn ItemView) -> Result<bool> {
+        let start_time_ms = crate::restore::get_state(view)?.start_time_ms;
+        Ok(self.decided_at_ms.is_some_and(|time_ms| time_ms < start_time_ms))
+    }
+
     pub fn is_held(&self) -> bool {
         matches!(self.decision, Decision::Held(_))
     }

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, ContentHash, Reason, checks::build_expiry_cause, get_record_or_hold,
-    hold::HoldIndex, resume::refuse_action,
+    ActionId, ActionRecord, Cause, ContentHash, Policy, Reason, checks::build_expiry_cause, get_policy,
+    get_record_or_hold, hold::HoldIndex, resume::refuse_action,
 };
 use crate::{
     DeviceId, Result,
@@ -224,6 +224,23 @@ pub(super) fn update_sync_waits(
         Subject::Action(action) => refuse_waiting_action(context, action, build_expiry_cause()),
         Subject::WriteOff { budget, holder } => escrow::write_off_share(context, &budget, holder),
         Subject::Restore | Subject::LostWrites => Ok(()),
+    })
+}
+
+/// Makes each waiting action also await the `fresh_from` members that `next_policy` adds to its kind.
+pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> Result<()> {
+    let (policy, enrolled) = (get_policy(context.transaction)?, list_devices(context.transaction)?);
+    update_sync_waits(context, |_, waits| {
+        for wait in &mut waits.open {
+            let Subject::Action(action) = &wait.subject else { continue };
+            wait.devices.extend(select_devices(&enrolled, |record| {
+                let is_named = |policy: &Policy| {
+                    policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))
+                };
+                record.device != action.id.device && is_named(next_policy) && !is_named(&policy)
+            }));
+        }
+        Ok(())
     })
 }
 

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ContentHash,
+    ActionId, ContentHash, Fingerprint,
     action::{compute_hash, validate_name},
     check_write_permission,
     content_hash::shorten_hash,
@@ -49,6 +49,13 @@ impl WriteId {
     pub fn new(request_id: String, content: &impl Serialize) -> Result<Self> {
         validate_name("request_id", &request_id)?;
         Ok(Self { request_id, content_hash: compute_hash(content)? })
+    }
+
+    /// Identifies a transfer of escrow among those of its device. Also returns its entry for the rollback guard.
+    pub fn for_transfer(transfer_id: &str, terms: &impl Serialize) -> Result<(Self, Fingerprint)> {
+        let (request_id, content_hash) = (format!("\0transfer/{transfer_id}"), compute_hash(terms)?);
+        let fingerprint = Fingerprint::from_hash(&request_id, &content_hash);
+        Ok((Self { request_id, content_hash }, fingerprint))
     }
 
     /// Identifies a report among those of the action `id`. No caller's request id has a control character.

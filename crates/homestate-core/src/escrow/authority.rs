@@ -174,9 +174,9 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
         let recallable: u64 = connected.filter_map(|&device| Some(ledger.get_active_account(device)?.share)).sum();
         let unreachable = ledger.get_outstanding().saturating_sub(recallable);
         let obtainable = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(unreachable);
-        let has_capacity = index.is_some() || ledger.reservations.len() < MAX_RESERVATIONS;
-        if spend.amount > available && spend.amount <= obtainable && now_ms < deadline_ms && has_capacity {
-            if index.is_none() {
+        if spend.amount > available && spend.amount <= obtainable && now_ms < deadline_ms {
+            // Without room the action waits for the other recalls, and its timeout starts with its own.
+            if index.is_none() && ledger.reservations.len() < MAX_RESERVATIONS {
                 ledger.reservations.push(Reservation { action: action.clone(), amount: spend.amount, deadline_ms });
             }
             return Ok(Debit::Recalling { timeout_ms: deadline_ms.abs_diff(now_ms) });

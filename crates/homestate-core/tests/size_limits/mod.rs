@@ -154,7 +154,9 @@ fn held_actions_that_become_due_together_may_exceed_an_entry() {
         cloud.send_contract_request(OPERATOR, contract::Request::SubmitAction(action)).unwrap();
         assert_eq!(cloud.get_action_state(&group.to_string(), DeviceId::CLOUD), ActionState::Held);
     }
-    cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(PHONE) });
+    let wait_ids = contract::list_sync_wait_ids(&mut cloud.log, DeviceId(PHONE)).unwrap();
+    let holder = homestate_core::escrow::HolderId(PHONE);
+    cloud.send_contract_request(PHONE, contract::Request::Settle { holder, wait_ids }).unwrap();
     for group in 0..5 {
         assert_eq!(cloud.get_action_state(&group.to_string(), DeviceId::CLOUD), ActionState::Committed);
     }

@@ -87,9 +87,11 @@ pub(super) fn build_request(
     let host = url.host().unwrap_or_default();
     // The draft's value is a quoted string. Release 0.1.0 sent it bare, and a retry must not look like a new key.
     let key = if dispatch.is_from_version_1 { id.clone() } else { format!("\"{id}\"") };
-    let request = Request::post(url.path_and_query().map_or("/", |target| target.as_str()))
+    let query = url.query().map(|query| format!("?{query}")).unwrap_or_default();
+    let request = Request::post(format!("{}{query}", url.path()))
         .header(HOST, url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}")))
         .header(CONTENT_TYPE, "application/json")
+        .header("accept-encoding", "identity")
         .header("idempotency-key", key)
         .header("webhook-id", &id)
         .header("webhook-timestamp", timestamp_s)

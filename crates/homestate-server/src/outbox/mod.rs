@@ -136,6 +136,19 @@ impl Outbox {
         });
     }
 
+    /// Calls [`Self::dispatch_effects`] unless `stored`, the result of reading the household's outbox, shows it empty.
+    fn dispatch_stored_effects(
+        self: &Arc<Self>,
+        authority: Arc<dyn OutboxAuthority>,
+        household: HouseholdId,
+        stored: Result<homestate_core::contract::Outbox>,
+    ) {
+        let stored = stored.inspect_err(|error| tracing::warn!(%household, %error, "cannot read the outbox"));
+        if !stored.is_ok_and(|entries| entries.is_empty()) {
+            self.dispatch_effects(authority, household);
+        }
+    }
+
     fn spawn_effect(
         self: &Arc<Self>,
         authority: Arc<dyn OutboxAuthority>,

@@ -97,11 +97,9 @@ pub(crate) fn observe_append(node: &Arc<Node>, household: HouseholdId, append: &
 }
 
 fn dispatch_stored_effects(node: &Arc<Node>, household: HouseholdId) {
-    match node.with_log(household, |log| contract::get_outbox(log)) {
-        Ok(outbox) if outbox.is_empty() => {}
-        Ok(_) => dispatch_effects(node, household),
-        Err(error) => tracing::warn!(%household, %error, "cannot read the outbox"),
-    }
+    let stored = node.with_log(household, |log| contract::get_outbox(log));
+    let _runtime = node.runtime.enter();
+    node.outbox.dispatch_stored_effects(Arc::new(NodeAuthority(node.clone())), household, stored.map_err(Into::into));
 }
 
 /// Called when a household becomes active. A node with no target has nothing to send and does not

@@ -19,15 +19,17 @@ struct OutcomeProbe {
     outcome: Option<IgnoredAny>,
 }
 
-/// `body` is `None` if it was cut off or too long. Only the target's explicit word is `failed`.
+/// `body` is `None` if it was cut off, too long or compressed. Only the target's explicit word is `failed`.
 pub(super) fn interpret_response(status: StatusCode, retry_after: Option<Duration>, body: Option<&[u8]>) -> Delivery {
+    let body = body.map(|body| body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body));
     // `serde` would also read an array as these structs.
     let object = body.filter(|body| body.trim_ascii_start().starts_with(b"{")).unwrap_or(b"{}");
     let result = match serde_json::from_slice(object) {
         Ok(Report { outcome, charged, result }) => {
             EffectResult { outcome: outcome.unwrap_or(Outcome::Succeeded), charged, result }
         }
-        Err(_) if serde_json::from_slice(object).is_ok_and(|probe: OutcomeProbe| probe.outcome.is_some()) => {
+        // An object that does not parse may have an outcome too.
+        Err(_) if !serde_json::from_slice(object).is_ok_and(|probe: OutcomeProbe| probe.outcome.is_none()) => {
             Outcome::Unknown.into()
         }
         Err(_) => Outcome::Succeeded.into(),

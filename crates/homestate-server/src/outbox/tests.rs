@@ -45,6 +45,10 @@ async fn only_an_explicit_failure_is_refunded() {
         ((200, r#"["failed", null, null]"#), Outcome::Succeeded, AMOUNT),
         ((200, r#"{"outcome": "not_run"}"#), Outcome::Unknown, AMOUNT),
         ((200, r#"{"outcome": "FAILED"}"#), Outcome::Unknown, AMOUNT),
+        ((200, "\u{feff}{\"outcome\": \"failed\"}"), Outcome::Failed, 0),
+        ((200, r#"{"outcome": "failed", "result": NaN}"#), Outcome::Unknown, AMOUNT),
+        ((200, r#"{"outcome": "fai"#), Outcome::Unknown, AMOUNT),
+        ((200, "OK"), Outcome::Succeeded, AMOUNT),
         ((307, ""), Outcome::Unknown, AMOUNT),
         ((0, ""), Outcome::Unknown, AMOUNT),
     ];
@@ -148,4 +152,29 @@ async fn unencrypted_url_of_another_host_is_rejected() {
     config.url = "http://receiver.invalid/effects".into();
     let error = Outbox::new(&[("book".to_owned(), config)].into()).err().unwrap();
     assert!(format!("{error:#}").contains("must use https"), "{error:#}");
+}
+
+#[tokio::test]
+async fn url_with_a_query_and_no_path_is_posted_to_and_an_encoded_body_is_unknown() {
+    for (encoding, expected) in [("identity", Outcome::Succeeded), ("gzip", Outcome::Unknown)] {
+        let (mut receiver, household) = (Receiver::start(&[], None).await, Household::create());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        receiver.config.url = format!("http://{}?code=1", listener.local_addr().unwrap());
+        let respond = move |uri: hyper::Uri| async move {
+            assert_eq!(uri, "/?code=1");
+            ([("content-encoding", encoding)], "body")
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(respond)).into_future());
+        run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
+        assert_eq!(household.get_status().outcome, Some(expected));
+    }
+}
+
+#[tokio::test]
+async fn failed_read_of_the_outbox_is_repeated() {
+    let (receiver, household) = (Receiver::start(&[], None).await, Household::create());
+    let outbox = receiver.build_outbox();
+    outbox.dispatch_stored_effects(Link::new(&household, None, None), HOUSEHOLD, Err(anyhow::anyhow!("damaged")));
+    wait_until(|| outbox.listings.lock().is_empty() && outbox.effects.lock().is_empty()).await;
+    assert_eq!(household.get_status().outcome, Some(Outcome::Succeeded));
 }

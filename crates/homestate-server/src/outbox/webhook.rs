@@ -154,6 +154,9 @@ impl Target {
             Err(error) => return Err(error.into_error().into()),
         };
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.ok().map(|body| body.to_bytes());
+        let mut encodings = head.headers.get_all(hyper::header::CONTENT_ENCODING).iter();
+        let is_encoded = encodings.any(|encoding| !encoding.as_bytes().eq_ignore_ascii_case(b"identity"));
+        let body = body.filter(|body| body.is_empty() || !is_encoded);
         let retry_after = parse_retry_after(&head.headers, SystemTime::now());
         let delivery = interpret_response(head.status, retry_after, body.as_deref());
         if !matches!(&delivery, Delivery::Final(result) if result.outcome != Outcome::Unknown) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use homestate_core::{
     Knowledge, Position, Version,
     batch::WriteHeader,
-    contract::{ActionRecord, Submission},
+    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission},
     knowledge::VersionVector,
     token::{Read, Selector},
     view::ItemView,
@@ -221,7 +221,16 @@ fn is_contested<'a>(
     changes: impl Iterator<Item = &'a Change>,
 ) -> Result<bool> {
     let device = transaction.get_store().get_principal().device;
-    let commit_position = watch.get_commit().find_position(transaction)?;
+    let mut commit_position = watch.get_commit().find_position(transaction)?;
+    if !watch.is_gated {
+        // An outcome or a report rewrites the record, and the commit is its first version.
+        let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
+        let (unpositioned, is_record) =
+            (transaction.get_knowledge()?.unpositioned, |other: &[u8]| other == key.as_bytes());
+        transaction.scan_headers(watch.position, &unpositioned, is_record, |_, position| {
+            commit_position = commit_position.min(position.unwrap_or(Position::MAX));
+        })?;
+    }
     Ok(changes.filter(|change| change.get_sort_position() > watch.position).any(|change| {
         let header = WriteHeader { key: &change.key, ..change.header.clone() };
         watch.reads.groups.iter().any(|(knowledge, reads)| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use homestate_core::{
     DeviceId,
-    contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, PreparedReport, Report},
+    contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, PreparedReport, Report, WriteId},
     escrow::{self, BudgetStatus, HolderId},
 };
 use tokio::sync::{broadcast, watch};
@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{Caller, Error, Result, Store};
 
+/// The transfer ids of earlier releases, which have no receipts.
 const TRANSFERS_DOCUMENT: &str = "transfers";
-const MAX_TRANSFER_ID_COUNT: usize = 1024;
 const MAX_TRANSFER_ID_BYTES: usize = 128;
 
 impl Store {
@@ -196,7 +196,7 @@ impl Store {
         self.transfer_share_once(None, name, recipient, amount)
     }
 
-    /// As [`Self::transfer_share`]. A repetition of one of this store's last 1,024 values of `transfer_id` moves nothing.
+    /// As [`Self::transfer_share`]. A repetition of a `transfer_id` of this device moves nothing.
     pub fn transfer_share_once(
         &self,
         transfer_id: Option<&str>,
@@ -233,17 +233,34 @@ fn record_transfer(step: &mut Step<'_, '_>, transfer_id: &str, terms: (String, D
     if !(1..=MAX_TRANSFER_ID_BYTES).contains(&transfer_id.len()) {
         return Err(Error::from_invalid_input(format!("transfer_id must be 1 to {MAX_TRANSFER_ID_BYTES} bytes")));
     }
-    let mut transfers: Vec<(String, (String, DeviceId, u64))> =
+    let build_error = || Error::from_invalid_input(format!("transfer_id {transfer_id:?} names another transfer"));
+    let transfers: Vec<(String, (String, DeviceId, u64))> =
         step.transaction.read_document(TRANSFERS_DOCUMENT)?.unwrap_or_default();
-    match transfers.iter().find(|(id, _)| id == transfer_id) {
-        Some((_, previous)) if *previous == terms => return Ok(false),
-        Some(_) => {
-            return Err(Error::from_invalid_input(format!("transfer_id {transfer_id:?} names another transfer")));
-        }
-        None => transfers.push((transfer_id.to_owned(), terms)),
+    if let Some((_, previous)) = transfers.iter().find(|(id, _)| id == transfer_id) {
+        return if *previous == terms { Ok(false) } else { Err(build_error()) };
     }
-    transfers.drain(..transfers.len().saturating_sub(MAX_TRANSFER_ID_COUNT));
-    step.transaction.write_document(TRANSFERS_DOCUMENT, &transfers).map(|()| true)
+    let ((id, fingerprint), device) = (WriteId::for_transfer(transfer_id, &terms)?, step.principal.device);
+    // Only the guard has a transfer that a restore has lost before any sync.
+    if step.holder.has_recorded(step.transaction, device, fingerprint)? {
+        return Ok(false);
+    }
+    let mut is_new = false;
+    let saved = id.save_once(step.transaction, device, |_| {
+        is_new = true;
+        Ok(Vec::new())
+    });
+    match saved {
+        Err(homestate_core::Error::InvalidInput(_)) => return Err(build_error()),
+        result => result?,
+    };
+    step.holder.drop_confirmed_commits(step.transaction)?;
+    if is_new && step.holder.is_guard_full() {
+        return Err(Error::from_invalid_input("the rollback guard is full; synchronize, then repeat the transfer"));
+    }
+    if is_new {
+        step.holder.add_commit(fingerprint);
+    }
+    Ok(is_new)
 }
 
 fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<HolderId>> {

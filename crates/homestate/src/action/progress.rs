@@ -201,7 +201,9 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
         return Ok(contract::get_record(step.transaction, &id)?.is_some());
     }
     let is_due = step.transaction.get_knowledge()?.cursor.position > record.position
-        || restore::find_due_report(step.transaction, id.device, step.process.holder)?.is_some();
+        || restore::find_due_report(step.transaction, id.device, step.process.holder)?.is_some()
+        // A restore that does not await this store may have lost the decision too.
+        || record.precedes_restore(step.transaction)?;
     if is_due {
         step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
         entry.apply(step.transaction, Event::Replicate)?;

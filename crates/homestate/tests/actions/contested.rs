@@ -131,3 +131,16 @@ fn service_action_is_watched_for_a_week_however_many_follow_it() {
     assert_eq!(count_items(&mut world), item_count, "the expired watch makes room");
     assert_eq!(get_flags(&mut world, WATCH), [false, true, true, false]);
 }
+
+#[test]
+fn report_does_not_move_a_local_commit_behind_a_later_write() {
+    let mut world = World::create();
+    let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+    assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("oven", "timer") }));
+    world.sync(PHONE);
+    world.get_store(PHONE).put("rule", "later").unwrap();
+    world.sync(PHONE);
+    world.get_store(LAPTOP).report_outcome("oven", homestate::action::Outcome::Succeeded.into()).unwrap();
+    world.sync(LAPTOP);
+    assert!(!world.get_status(LAPTOP, "oven").contested);
+}

@@ -274,3 +274,25 @@ fn busy_connection_keeps_the_copy_fresh() {
     world.restart_device(WATCH);
     assert_committed(&world.submit(WATCH, build_purchase("milk", 1)));
 }
+
+#[test]
+fn transfer_id_outlives_a_restore_and_a_copy_of_the_store() {
+    for (is_synchronized, is_copied) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::create_with_shares([0, 500, 0]);
+        world.sync(PHONE);
+        let transfer = |world: &World, index| {
+            world.get_store(index).transfer_share_once(Some("allowance"), BUDGET, get_device_id(WATCH), 100).unwrap()
+        };
+        let (backup, index) = (world.take_backup(PHONE), if is_copied { world.copy_device(PHONE) } else { PHONE });
+        transfer(&world, PHONE);
+        if is_synchronized {
+            world.sync(PHONE);
+        }
+        world.reopen_device(PHONE, Some(&backup));
+        world.sync(index);
+        transfer(&world, index);
+        world.sync(index);
+        let shares = world.get_budget().shares;
+        assert_eq!(shares.iter().find(|share| share.device == get_device_id(WATCH)).unwrap().share, 100);
+    }
+}

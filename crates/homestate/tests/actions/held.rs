@@ -225,3 +225,32 @@ fn write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost(
         [expected.clone(), expected]
     );
 }
+
+#[test]
+fn expired_unclaimed_commit_frees_its_money_before_the_next_spend_of_an_idle_household() {
+    let mut world = World::create_with_shares([0; 3]);
+    let (executor, fresh_from) = (Executor::Device, vec![get_device_id(PHONE)]);
+    world.submit_and_sync(
+        LAPTOP,
+        Action { executor, fresh_from, expires_in_s: Some(10), ..build_booking("first", 800) },
+    );
+    world.sync(PHONE);
+    assert_eq!(world.get_budget().spent, 800);
+    world.advance_time(11_000);
+    world.authority = homestate::core::authority::Authority::new(homestate::core::EpochId(1000));
+    world.send_request(homestate::core::contract::Request::SubmitAction(build_booking("second", 700))).unwrap();
+    assert_eq!(world.get_budget().spent, 700);
+}
+
+#[test]
+fn held_action_also_waits_for_a_member_that_the_policy_gains() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"book": {"fresh_from": ["gisela"]}}}"#);
+    assert_held(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::FreshFrom);
+    let policy = serde_json::from_str(r#"{"kinds": {"book": {"fresh_from": ["gisela", "kim"]}}}"#).unwrap();
+    world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_held(&world.get_status(LAPTOP, "trip"), Reason::FreshFrom);
+    [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+}

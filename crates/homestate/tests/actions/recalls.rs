@@ -140,3 +140,13 @@ fn spend_that_awaits_a_release_is_decided_although_a_reupload_ends_meanwhile() {
     world.deliver_messages();
     assert_committed(&world.get_status(LAPTOP, "trip"));
 }
+
+#[test]
+fn spends_beyond_the_table_of_recalls_wait_for_it() {
+    let mut world = World::create_with_shares([0, 0, 600]);
+    world.submit_and_sync(LAPTOP, build_booking("free pool", 400));
+    world.connect(WATCH);
+    (0..120).for_each(|index| drop(world.submit(PHONE, build_booking(&index.to_string(), 5))));
+    world.connect(PHONE);
+    assert_eq!(world.get_budget().spent, 1000);
+}

@@ -3,7 +3,7 @@
 use homestate::{
     Exchange,
     action::{Action, Executor, Outcome, Reason, Report},
-    core::membership,
+    core::{membership, request::Request, restore},
 };
 
 use crate::world::*;
@@ -65,4 +65,25 @@ fn device_that_a_peer_has_refused_spends_nothing_unless_the_cloud_accepts_it_aga
     world.restore_cloud(backup);
     world.sync(WATCH);
     assert_committed(&world.submit(WATCH, build_purchase("bread", 10)));
+}
+
+#[test]
+fn lost_commit_of_a_removed_device_is_charged_when_a_peer_delivers_it() {
+    let mut world = World::create_with_shares([0; 3]);
+    let backup = world.log.clone();
+    world.connect(PHONE);
+    world.get_store(PHONE).submit_action(build_booking("trip", 300)).unwrap();
+    world.step_device(PHONE, Vec::new());
+    let mut replies = world.take_cloud_messages(PHONE);
+    replies.retain(|message| !message.is_download());
+    world.step_device(PHONE, replies);
+    assert_committed(&world.get_status(PHONE, "trip"));
+
+    world.restore_snapshot(backup);
+    [LAPTOP, WATCH, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    (0..2).for_each(|_| world.sync_peers(WATCH, PHONE));
+    remove_device(&mut world, PHONE);
+    world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
+    [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_eq!((world.get_status(LAPTOP, "trip").charged, world.get_budget().spent), (Some(300), 300));
 }

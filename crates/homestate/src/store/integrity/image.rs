@@ -165,3 +165,17 @@ impl PageSource for Image<'_> {
         Ok((page, condition))
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_cannot_be_read_is_damaged() {
+        // Address 0 of this process is not mapped, so each read there fails with `EIO`.
+        let (file, directory) = (File::open("/proc/self/mem").unwrap(), tempfile::tempdir().unwrap());
+        assert_eq!(Errno::from_io_error(&file.read_at(&mut [0], 0).unwrap_err()), Some(Errno::IO));
+        let image = Image::open(Some(&file), &directory.path().join("wal"), None).unwrap();
+        assert_eq!(image.read_page(1).unwrap().1, Condition::Damaged);
+    }
+}

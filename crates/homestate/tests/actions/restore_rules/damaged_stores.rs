@@ -54,6 +54,8 @@ fn repaired_store_reports_the_commit_that_the_restore_lost() {
 #[test]
 fn reupload_does_not_pass_a_damaged_write_that_an_awaited_store_has() {
     let mut world = ArchivedWorld::create();
+    pay(&mut world, PHONE);
+    world.advance_archive();
     // Each record fills most of a page, because these values do not compress.
     let build_value = |seed: u64| {
         let mut value = vec![0; 3000];
@@ -72,9 +74,9 @@ fn reupload_does_not_pass_a_damaged_write_that_an_awaited_store_has() {
         let offset = bytes.windows(32).position(|window| *window == value[..32]).unwrap();
         bytes[offset] ^= 0xff;
     });
-    repair_store(&mut world, PHONE);
+    // The wait ends, and the store reports, within one session.
+    world.connect(PHONE);
     world.sync(LAPTOP);
-    repair_store(&mut world, PHONE);
     for (index, key) in [LAPTOP, PHONE].into_iter().flat_map(|index| keys.map(|key| (index, key))) {
         assert_eq!(world.get_store(index).get(key).unwrap().item.versions.len(), 1, "{key}");
     }

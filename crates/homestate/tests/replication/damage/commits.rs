@@ -184,3 +184,14 @@ fn an_outdated_lock_file_loses_no_commit() {
     laptop.open_files(&files);
     assert_eq!(read_values(laptop.get_store(), "rule"), ["never"]);
 }
+
+#[test]
+fn a_damaged_format_version_is_repaired() {
+    let mut laptop = Laptop::create();
+    laptop.get_store().put("rule", "never").unwrap();
+    let mut files = laptop.close_store();
+    files.get_mut(DATABASE).unwrap()[63] = 0x5a;
+    laptop.open_files(&files);
+    laptop.network.sync_all();
+    assert_eq!(read_values(&laptop.network.stores[PHONE], "rule"), ["never"]);
+}

@@ -306,6 +306,8 @@ impl Exchange {
         if is_repair_due && store.finish_repair(self.is_cloud(), &mut self.repair_knowledge)? {
             // A requested sync also waits for the salvaged writes.
             self.needs_sync_ping = true;
+            // The actions of a repair that had to wait have missed `Synchronized`, so a pong confirms their state.
+            self.needs_probe |= self.is_synchronized;
             self.start_actions(store);
         }
         let result = events.into_iter().try_for_each(|event| self.handle_event(store, event, step)).and(result);

@@ -73,6 +73,7 @@ impl StoreTransaction<'_> {
             if lost.needs_reupload() {
                 self.start_reupload(&log, &lost, fork)?;
                 log.lost_writes.append(&mut lost.damaged_writes);
+                log.has_uncertain_item |= lost.has_uncertain_item;
                 log.uncertain_sequences = lost.uncertain_sequences;
                 return self.write_document(former_log::DOCUMENT_NAME, &log).map(|()| RepairProgress::Reuploading);
             }
@@ -93,7 +94,7 @@ impl StoreTransaction<'_> {
                 log.lost_writes.remove(&version);
             }
         }
-        salvage.is_incomplete |= salvage.head.is_none() || !log.lost_writes.is_empty();
+        salvage.is_incomplete |= salvage.head.is_none() || log.has_uncertain_item || !log.lost_writes.is_empty();
         let replay = self.plan_replay(&salvage, &arrivals)?;
         if !replay.awaited_devices.is_empty() {
             self.replay_independent_writes(&replay)?;

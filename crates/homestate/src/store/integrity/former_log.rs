@@ -57,6 +57,8 @@ pub(super) struct FormerLog {
     /// The sequences that the current reupload passes, although it neither has them nor knows them to be superseded.
     /// Another store may deliver them first, so they count as live, and the log is downloaded again afterwards.
     pub uncertain_sequences: BTreeMap<ActorId, Bytes>,
+    /// A reupload has kept a version that this log may have superseded.
+    pub has_uncertain_item: bool,
     /// The live writes that neither the store nor the restored cloud had, with their keys.
     pub lost_writes: BTreeMap<Version, String>,
 }

@@ -173,7 +173,7 @@ impl LostLog {
 
     /// Adds the versions in the store's `row` that the former log superseded. `is_uploaded` tells that `key` gets another.
     fn compare_item(&mut self, liveness: &Liveness<'_>, key: &str, row: &IndexRow, fork: Position, is_uploaded: bool) {
-        let (log, mut superseded) = (liveness.log, Vec::new());
+        let (log, mut superseded, mut kept_count) = (liveness.log, Vec::new(), usize::from(is_uploaded));
         for entry in &row.entries {
             let (version, shared_position) = (entry.version, entry.get_position().filter(|position| *position <= fork));
             let was_seen = shared_position.is_some()
@@ -181,13 +181,18 @@ impl LostLog {
                 || liveness.superseded_versions.contains_key(&version);
             if was_seen && liveness.is_superseded(key, version, shared_position) {
                 superseded.push(version);
+            } else if was_seen {
+                kept_count += 1;
             }
-            self.has_uncertain_item |=
-                was_seen && row.entries.len() > 1 && !log.has_all_blocks && !liveness.rows.contains_key(key);
         }
-        // Another damaged store's reupload may have passed the successor.
+        let listed_count = liveness.rows.get(key).map_or(0, |row| row.entries.len());
+        self.has_uncertain_item |= !log.has_all_blocks && kept_count > listed_count.max(1);
+        // Another damaged store's reupload may have passed the successor. A summary is a successor under another key.
         if !is_uploaded && superseded.len() == row.entries.len() {
-            superseded.retain(|version| liveness.is_retired(key, *version));
+            let may_lack_summary =
+                self.has_unknown_damage || liveness.damaged_keys.first().is_some_and(|key| is_system_key(key));
+            superseded
+                .retain(|version| liveness.is_retired(key, *version) && !(may_lack_summary && is_system_key(key)));
             self.has_uncertain_item |= superseded.len() < row.entries.len();
         }
         self.superseded_versions.extend(superseded);

@@ -105,6 +105,8 @@ impl Repository {
             let has_deleted_log = !storage.list_unarchived(shard).deleted_logs.is_empty();
             let deletion_index = if has_deleted_log { 0 } else { manifest.applied_index };
             let archived = ArchivedSet { positions, deletion_index, ..ArchivedSet::default() };
+            // The stream must also continue the manifest of an earlier attempt, so it then starts with every log.
+            let archived = if is_same_session { ArchivedSet::default() } else { archived };
             target.commit_entry(ShardEntry::Change(ShardChange::RecordProgress(session, archived))).await?;
         }
         Ok(uploaded_bytes + manifest_bytes)

@@ -178,15 +178,15 @@ impl Repository {
         self.delete_objects(earlier.map(|(_, object)| object.name).collect()).await.map(drop)
     }
 
-    /// Returns the cluster's last stored state, if there is one.
-    pub async fn read_cluster_state(&self) -> Result<Option<Bytes>> {
+    /// Returns the cluster's last stored state with its version, if there is one.
+    pub async fn read_cluster_state(&self) -> Result<Option<(u64, Bytes)>> {
         let mut listed = self.list_numbers(&locate_settings()).await?.pop();
         while let Some(numbers) = listed {
             let result = self.read_object(&locate_settings().build_name(numbers)).await;
             // A running cluster deletes the object once it has written a later one.
             listed = self.list_numbers(&locate_settings()).await?.pop();
             if result.is_ok() || listed == Some(numbers) {
-                return result.map(Some);
+                return result.map(|state| Some((numbers[1], state)));
             }
         }
         Ok(None)
@@ -224,7 +224,7 @@ impl Repository {
         // The state is stored before each summary, except in format version 1.
         let state = self.read_cluster_state().await.and_then(|state| match (state, summary.cluster) {
             (None, Some(_)) => Err(BackupError::build_damaged(&locate_settings().0, "it has no settings")),
-            (state, _) => Ok(state),
+            (state, _) => Ok(state.map(|(_, state)| state)),
         });
         summary.cluster_state = gaps.tolerate_result(state)?.flatten().unwrap_or(summary.cluster_state);
         Ok((summary, gaps.descriptions))

@@ -112,7 +112,11 @@ impl Collector {
                         Some(IncrementEnd::Consecutive { commit_times, .. }) => {
                             *commit_times = take_commit_times(id, reader.position);
                         }
-                        Some(IncrementEnd::Compacted(_)) => drop(take_commit_times(id, reader.position)),
+                        Some(IncrementEnd::Compacted(_)) => {
+                            let (after, commit_times) = (reader.start, take_commit_times(id, reader.position));
+                            let end = Some(IncrementEnd::Consecutive { epochs: Vec::new(), commit_times });
+                            pieces.push(Piece { household: id, after, through: after, records: Vec::new(), end });
+                        }
                         None => flush.is_full = true,
                     }
                     section.pieces.extend(pieces);
@@ -143,6 +147,13 @@ impl Collector {
     }
 }
 
+/// Reports whether the segment of `sections` has no piece of `household`, although it had space for one.
+pub(crate) fn is_household_idle(sections: &[Section], household: HouseholdId) -> bool {
+    let mut pieces = sections.iter().flat_map(|section| &section.pieces);
+    let byte_count: usize = pieces.clone().map(|piece| count_bytes(&piece.records) + PIECE_OVERHEAD_BYTES).sum();
+    byte_count < SEGMENT_BYTES && pieces.all(|piece| piece.household != household)
+}
+
 /// Reads until the head, or until `byte_count` fills the segment.
 fn read_pieces(handle: &HouseholdHandle, reader: &mut IncrementReader, byte_count: &mut usize) -> Result<Vec<Piece>> {
     let mut pieces: Vec<Piece> = Vec::new();
@@ -163,7 +174,8 @@ fn summarize_section(
     unfinished_deletions: &HashSet<HouseholdId>,
 ) -> (u32, ArchiveSession, ArchivedSet) {
     let ends = section.pieces.iter().filter(|piece| piece.end.is_some() && !deleted_ids.contains(&piece.household));
-    let positions = ends.map(|piece| (piece.household, piece.through)).collect();
+    let positions =
+        ends.filter(|piece| piece.after < piece.through).map(|piece| (piece.household, piece.through)).collect();
     let unfinished = section.deletions.iter().filter(|(id, _)| unfinished_deletions.contains(id));
     let end_index = unfinished.map(|(_, index)| *index).min().unwrap_or(u64::MAX);
     let indexes = section.deletions.iter().map(|(_, index)| *index);

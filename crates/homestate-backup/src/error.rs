@@ -22,6 +22,12 @@ pub enum BackupError {
          another location, or restore without it by --allow-gaps"
     )]
     MissingShard(u32),
+    #[error(
+        "the backup location has no exact state of household {household} at Unix time {time_ms} ms: its archive was \
+         stopped or behind, or the commit times are lost; choose another time, such as {base_time_ms} for the \
+         preceding backup"
+    )]
+    InexactTime { household: HouseholdId, time_ms: u64, base_time_ms: u64 },
     #[error("the backup store failed: {0}")]
     ObjectStore(#[from] object_store::Error),
     #[error("the backup object {object} is missing or damaged: {cause}")]

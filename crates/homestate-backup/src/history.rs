@@ -46,6 +46,8 @@ pub(crate) struct History<'a> {
     stopped_archives: Vec<u64>,
     /// The search has passed a backup that was made without an archive here.
     has_later_copy: bool,
+    /// The oldest manifest that was finished after the time of the search.
+    pub next_manifest: Option<Manifest>,
     gaps: Gaps,
 }
 
@@ -80,6 +82,7 @@ impl Repository {
             expected_sessions,
             stopped_archives: self.list_numbers(&locate_stopped_archives()).await?.concat(),
             has_later_copy: false,
+            next_manifest: None,
             gaps: Gaps::new(options.allows_gaps),
         })
     }
@@ -134,6 +137,7 @@ impl History<'_> {
             }
             let lost_key = self.pass_sessions(&manifest);
             if manifest.finished_at_ms > until_ms {
+                self.next_manifest = Some(manifest);
                 continue;
             }
             lost_key.map(|key| self.gaps.tolerate_error(build_lost_session(self.shard, key))).transpose()?;

@@ -21,12 +21,14 @@
 //! | `stream-lengths/<stream>` | the stream's length, which covers every segment that counts as archived |
 //! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
 //! | `stopped/<archive>` | nothing: the cluster went on without that archive |
+//! | `coverage/<archive>-<time>-<random>` | the shards that the stopped archive has through that Unix time |
 //!
 //! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier data objects.
 
 mod backup;
 mod catalog;
 mod collect;
+mod coverage;
 mod error;
 mod export;
 mod history;
@@ -51,6 +53,7 @@ pub use self::{
     repository::Repository,
     restore::{RestoreReport, finish_restore, restore_from_replica},
     schedule::FlushSchedule,
+    segment::UNKNOWN_TIME_MS,
     shard::{LedShard, ShardEntry},
     stream::{StreamWriter, WriteOutcome},
 };

@@ -15,10 +15,12 @@ use homestate_core::{
     membership::directory::is_directory,
     restore::{Generation, RestoreSource},
 };
-use homestate_storage::Storage;
+use homestate_storage::{ArchiveSession, Storage};
 
 use crate::{
-    BackupError, BackupId, Repository, Result,
+    BackupError, BackupId, Repository, Result, UNKNOWN_TIME_MS,
+    collect::is_household_idle,
+    coverage::{Coverage, LateIncrement},
     error::Gaps,
     history::Base,
     image::{HouseholdImage, Part, Source, Spool},
@@ -62,6 +64,19 @@ pub(crate) struct ShardImage {
     /// For each household, a Raft index of `generation` at which it existed or was deleted, as the image has it.
     pub applied_indexes: BTreeMap<HouseholdId, u64>,
     pub gaps: Gaps,
+    pub coverage: Coverage,
+}
+
+pub(crate) struct ReplayedHousehold {
+    pub image: HouseholdImage,
+    pub gaps: Vec<String>,
+    pub coverage: Coverage,
+    /// As in the [`Base`] of the replay.
+    pub session: Option<ArchiveSession>,
+    pub is_session_open: bool,
+    pub base_time_ms: u64,
+    /// The first manifest that was finished after the replay's time.
+    pub next_manifest: Option<Manifest>,
 }
 
 struct Increment {
@@ -81,12 +96,19 @@ struct Tail {
     increments: BTreeMap<HouseholdId, Vec<Increment>>,
     /// The Raft indexes of each household's deletions.
     deletions: BTreeMap<HouseholdId, BTreeSet<u64>>,
+    coverage: Coverage,
 }
 
 impl Tail {
-    fn add_section(&mut self, section: Section, base_index: u64) -> Result<()> {
+    /// `is_idle`: the selected household had nothing to archive when `section` was read.
+    fn add_section(&mut self, section: Section, base_index: u64, is_idle: bool) -> Result<()> {
         let ReplayScope { household: selected, until_ms, .. } = self.scope;
         let is_selected = |household| selected.is_none_or(|selected| selected == household);
+        let is_late = until_ms.is_some_and(|until_ms| section.read_at_ms > until_ms);
+        if is_late && is_idle && section.read_at_ms != UNKNOWN_TIME_MS {
+            let index = self.coverage.idle_index.get_or_insert(u64::MAX);
+            *index = section.applied_index.min(*index);
+        }
         for (household, index) in section.deletions.into_iter().filter(|(_, index)| *index > base_index) {
             self.deletions.entry(household).or_default().insert(index);
         }
@@ -97,7 +119,14 @@ impl Tail {
             }
             let records = self.spool.append_value(&piece.records)?;
             parts.push(Part { after: piece.after, through: piece.through, records });
-            let is_late = until_ms.is_some_and(|until_ms| section.read_at_ms > until_ms);
+            if let Some(end) = piece.end.as_ref().filter(|_| is_late && section.applied_index > base_index) {
+                let commit_times = match end {
+                    IncrementEnd::Consecutive { commit_times, .. } => commit_times.clone(),
+                    IncrementEnd::Compacted(_) => Vec::new(),
+                };
+                let (applied_index, after, through) = (section.applied_index, parts[0].after, piece.through);
+                self.coverage.increments.push(LateIncrement { applied_index, after, through, commit_times });
+            }
             let (head, epochs, state) = match piece.end {
                 None => {
                     self.open_parts.insert(piece.household, parts);
@@ -106,7 +135,11 @@ impl Tail {
                 Some(_) if section.applied_index <= base_index => continue,
                 Some(IncrementEnd::Consecutive { epochs, commit_times }) if is_late => {
                     let earlier = commit_times.into_iter().filter(|(_, time_ms)| Some(*time_ms) <= until_ms);
-                    let Some(head) = earlier.map(|(head, _)| head).max() else { continue };
+                    let heads = earlier.map(|(head, _)| head);
+                    let Some(head) = heads.filter(|head| (parts[0].after + 1..=piece.through).contains(head)).max()
+                    else {
+                        continue;
+                    };
                     (head, epochs, None)
                 }
                 Some(IncrementEnd::Compacted(_)) if is_late => continue,
@@ -123,6 +156,13 @@ impl Tail {
     }
 
     fn extend_image(mut self, image: &mut ShardImage) -> Result<()> {
+        if let Some(household) = self.scope.household {
+            let increments = self.increments.get(&household).into_iter().flatten();
+            let last_index = increments.map(|increment| increment.applied_index).max().unwrap_or(0);
+            let deletion = self.deletions.get(&household).and_then(|indexes| indexes.range(last_index + 1..).next());
+            self.coverage.increments.retain(|late| deletion.is_none_or(|index| late.applied_index < *index));
+            image.coverage = Coverage { is_deleted: deletion.is_some(), ..self.coverage };
+        }
         let last_deletions = self.deletions.iter().filter_map(|(id, indexes)| Some((*id, *indexes.last()?)));
         image.applied_indexes.extend(last_deletions);
         for (household, mut increments) in self.increments {
@@ -195,7 +235,7 @@ impl Repository {
         options: ReplayOptions,
         until_ms: Option<u64>,
         spool_directory: &Path,
-    ) -> Result<(HouseholdImage, Gaps)> {
+    ) -> Result<ReplayedHousehold> {
         let (shard, scope) =
             (household.shard, ReplayScope { household: Some(household), until_ms, adds_fences: false });
         let (mut history, mut replayed_session) = (self.open_history(shard, options).await?, None);
@@ -208,11 +248,22 @@ impl Repository {
                 session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
             has_base = true;
             if has_unread_segments || households.iter().any(|backup| backup.id == household) {
+                let (session, is_session_open, base_time_ms) =
+                    (*session, base.is_session_open, base.manifest.finished_at_ms);
                 let mut image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
                 image.gaps.descriptions.retain(|description| !gaps.contains(description));
                 gaps.append(&mut image.gaps.descriptions);
                 if let Some(household_image) = image.households.remove(&household) {
-                    return Ok((household_image, Gaps { descriptions: gaps, ..image.gaps }));
+                    let (image, coverage, next_manifest) = (household_image, image.coverage, history.next_manifest);
+                    return Ok(ReplayedHousehold {
+                        image,
+                        gaps,
+                        coverage,
+                        session,
+                        is_session_open,
+                        base_time_ms,
+                        next_manifest,
+                    });
                 }
             }
         }
@@ -234,8 +285,9 @@ impl Repository {
         let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
         let found = self.find_stream_ranges(shard, &base, known_lengths, scope.adds_fences).await?;
         gaps.tolerate_result(found.check_complete(shard, &base))?;
-        let (open_parts, increments, deletions) = Default::default();
-        let mut tail = Tail { scope, spool: Spool::create(spool_directory)?, open_parts, increments, deletions };
+        let (open_parts, increments, deletions, coverage) = Default::default();
+        let mut tail =
+            Tail { scope, spool: Spool::create(spool_directory)?, open_parts, increments, deletions, coverage };
         // The log of a deleted household may be archived after a manifest that has the deletion.
         let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
         let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
@@ -247,9 +299,10 @@ impl Repository {
             tail.open_parts.clear();
             while let Some(result) = segments.next().await {
                 let Some(Segment::Sections(mut sections)) = gaps.tolerate_result(result)? else { continue };
+                let is_idle = scope.household.is_some_and(|household| is_household_idle(&sections, household));
                 sections.retain(|section| section.shard == shard && Some(section.session) == session);
                 for section in sections {
-                    tail = run_blocking(move || tail.add_section(section, base_index).map(|()| tail)).await?;
+                    tail = run_blocking(move || tail.add_section(section, base_index, is_idle).map(|()| tail)).await?;
                 }
             }
         }
@@ -259,6 +312,7 @@ impl Repository {
             generation: base.generation,
             applied_indexes: ids.map(|id| (id, base_index)).collect(),
             gaps,
+            coverage: Coverage::default(),
             households: base.households.into_iter().map(|backup| (backup.id, backup.into())).collect(),
             deleted_households: base.deleted_households.into_iter().collect(),
             source: if is_continuous { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot },

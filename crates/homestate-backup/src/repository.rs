@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_storage::{StorageError, decode_document, decode_versioned_document, encode_versioned_document};
 use object_store::{
-    BackoffConfig, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    BackoffConfig, ClientConfigKey, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutResult, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -26,11 +26,20 @@ const RETRY_CONFIG: RetryConfig = RetryConfig {
     max_retries: 5,
     retry_timeout: Duration::from_secs(60),
 };
+/// A request to S3 fails once the store has sent nothing for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The client counts an upload as idle time, and shows no progress of it. So an upload of more than this has a timeout
+/// that follows its size instead.
+const SMALL_UPLOAD_BYTES: usize = 16 << 10;
+/// Each attempt at such an upload has the time that it takes at one of these rates, in bytes per second.
+const UPLOAD_RATES: [usize; 3] = [128 << 10, 16 << 10, 2 << 10];
 
 /// A backup location.
 #[derive(Clone, Debug)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
+    /// For S3: a client without [`IDLE_TIMEOUT`].
+    upload_store: Option<Arc<dyn ObjectStore>>,
     directory: Option<PathBuf>,
     pub(crate) location: Arc<str>,
 }
@@ -49,12 +58,15 @@ impl Repository {
             let store = LocalFileSystem::new_with_prefix(location).map_err(|error| build_error(error.to_string()))?;
             return Ok(Self {
                 store: Arc::new(store.with_fsync(true)),
+                upload_store: None,
                 directory: Some(location.into()),
                 location: location.into(),
             });
         };
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
-        let mut builder = AmazonS3Builder::new().with_retry(RETRY_CONFIG);
+        let mut builder = AmazonS3Builder::new()
+            .with_retry(RETRY_CONFIG)
+            .with_client_options(ClientOptions::new().with_timeout_disabled());
         for (name, value) in environment.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value);
@@ -69,8 +81,33 @@ impl Repository {
         // An error means that the process has already chosen a provider.
         #[allow(deprecated, reason = "ring builds with only a C compiler")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let store = builder.with_bucket_name(bucket).build().map_err(|error| build_error(error.to_string()))?;
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None, location: location.into() })
+        let build_store = |builder: AmazonS3Builder| -> Result<Arc<dyn ObjectStore>> {
+            let store = builder.with_bucket_name(bucket).build().map_err(|error| build_error(error.to_string()))?;
+            Ok(Arc::new(PrefixStore::new(store, prefix)))
+        };
+        let timeout_key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
+        let store = build_store(builder.clone().with_config(timeout_key, format!("{}s", IDLE_TIMEOUT.as_secs())))?;
+        Ok(Self { store, upload_store: Some(build_store(builder)?), directory: None, location: location.into() })
+    }
+
+    async fn put_bytes(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<PutResult> {
+        let path = Path::from(name);
+        let Some(store) = self.upload_store.as_ref().filter(|_| bytes.len() > SMALL_UPLOAD_BYTES) else {
+            return self.store.put_opts(&path, bytes.into(), mode.into()).await;
+        };
+        for rate in UPLOAD_RATES {
+            let timeout = IDLE_TIMEOUT + Duration::from_secs((bytes.len() / rate) as u64);
+            let upload = store.put_opts(&path, bytes.clone().into(), mode.clone().into());
+            if let Ok(result) = tokio::time::timeout(timeout, upload).await {
+                return result;
+            }
+            // A store that is silent, and not only slow, gets no further attempt.
+            match self.store.head(&path).await {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(object_store::Error::Generic { store: "S3", source: format!("the upload of {name} timed out").into() })
     }
 
     /// Fails if the directory has no repository. A write would otherwise fill an empty mount point.
@@ -142,15 +179,16 @@ impl Repository {
         let bytes = encode_object(value);
         let byte_count = bytes.len() as u64;
         self.check_mounted().await?;
-        let result = self.store.put(&name.as_str().into(), bytes.into()).await?;
+        let result = self.put_bytes(&name, bytes, PutMode::Overwrite).await?;
         self.check_mounted().await?;
         Ok(DataObject::new(name, byte_count, result.e_tag))
     }
 
     /// Writes the object only if it does not exist, and reports whether it did so.
     pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+        match self.put_bytes(name, bytes, PutMode::Create).await {
+            // S3 also reports a conflict with a concurrent write, which may then fail.
+            Err(object_store::Error::AlreadyExists { .. }) if self.has_object(name).await? => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
     }
@@ -241,4 +279,61 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(operation).await.map_err(|error| homestate_core::Error::Storage(error.to_string()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+        net::{TcpListener, TcpStream},
+        time::sleep,
+    };
+
+    use super::*;
+
+    const CHUNK_BYTES: usize = 256 << 10;
+    /// At one a second, a transfer outlasts the library's default timeout.
+    const CHUNK_COUNT: usize = 32;
+
+    async fn serve_slow_request(socket: TcpStream) -> std::io::Result<()> {
+        let (mut socket, mut head, mut chunk) = (BufReader::new(socket), String::new(), vec![0; CHUNK_BYTES]);
+        while socket.read_line(&mut head).await? > 2 {}
+        let (upload_count, download_count) = if head.starts_with("PUT") { (CHUNK_COUNT, 0) } else { (0, CHUNK_COUNT) };
+        for _ in 0..upload_count {
+            sleep(Duration::from_secs(1)).await;
+            socket.read_exact(&mut chunk).await?;
+        }
+        let length = download_count * CHUNK_BYTES;
+        socket
+            .write_all(format!("HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: {length}\r\n\r\n").as_bytes())
+            .await?;
+        for _ in 0..download_count {
+            sleep(Duration::from_secs(1)).await;
+            socket.write_all(&chunk).await?;
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn slow_transfers_are_not_aborted() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve_slow_request(socket));
+            }
+        });
+        let environment = [
+            ("ENDPOINT", &*endpoint),
+            ("ALLOW_HTTP", "true"),
+            ("ACCESS_KEY_ID", "test"),
+            ("SECRET_ACCESS_KEY", "test"),
+        ];
+        let environment = environment.map(|(name, value)| (format!("AWS_{name}"), value.to_owned()));
+        let repository = Repository::open("s3://bucket/prefix", environment).unwrap();
+        let bytes = Bytes::from(vec![0; CHUNK_COUNT * CHUNK_BYTES]);
+        let (upload, download) = tokio::join!(repository.create_object("a", bytes.clone()), repository.read_bytes("b"));
+        let results = [upload, download.map(|downloaded| downloaded == bytes)];
+        assert!(matches!(results, [Ok(true), Ok(true)]), "{results:?}");
+    }
 }

@@ -18,7 +18,7 @@ use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange,
 use crate::{
     LedShard, ReplayOptions, Repository, Result, ShardEntry,
     image::HouseholdImage,
-    replay::{ReplayScope, ShardImage},
+    replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
 };
 
@@ -150,8 +150,9 @@ impl Repository {
         if storage.get_household(household).is_some() {
             report.existing_count = 1;
         } else {
-            let (image, gaps) = self.replay_household(household, options, None, target.get_spool_directory()).await?;
-            report.gaps = gaps.descriptions;
+            let ReplayedHousehold { image, gaps, .. } =
+                self.replay_household(household, options, None, target.get_spool_directory()).await?;
+            report.gaps = gaps;
             let known_generation = storage.get_shard_status(shard).highest_generation;
             let generation = self.claim_generation(target.get_cluster_id(), shard, known_generation, Some(household));
             let generation = generation.await?;

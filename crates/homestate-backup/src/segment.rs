@@ -8,6 +8,8 @@ use crate::{Result, layout::HouseholdState};
 
 /// The household's other readers wait for at most one read of this size.
 pub(crate) const READ_BYTES: usize = 256 << 10;
+/// The commit time of writes that another leader committed, or whose times were dropped.
+pub const UNKNOWN_TIME_MS: u64 = u64::MAX;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Segment {
@@ -42,7 +44,8 @@ pub(crate) struct Piece {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum IncrementEnd {
-    /// The increment has every write. `commit_times` gives some earlier heads, each with its Unix time.
+    /// The increment has every write. `commit_times` gives heads, each with the Unix time of the writes since the
+    /// previous one. An increment without writes has those of the compacted one that precedes it.
     Consecutive {
         epochs: Vec<Epoch>,
         commit_times: Vec<(Position, u64)>,

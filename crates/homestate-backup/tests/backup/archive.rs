@@ -209,9 +209,9 @@ async fn an_export_has_the_items_of_its_time_across_backups_and_compactions() {
         }
     }
     for (time_ms, items) in states {
-        assert_eq!(node.repository.export_household(HOUSEHOLD, time_ms, directory.path()).await.unwrap(), items);
+        assert_eq!(node.export_items(time_ms).await.unwrap(), items);
     }
-    let result = node.repository.export_household(HOUSEHOLD, early_ms, directory.path()).await;
+    let result = node.export_items(early_ms).await;
     assert!(matches!(result, Err(BackupError::TooEarly { .. })));
 }
 

@@ -1,6 +1,6 @@
 //! Backups: increments, pruning, ownership and damage.
 
-use std::{fs, path::Path, sync::atomic::Ordering::Relaxed};
+use std::{fs, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use homestate_backup::*;
 use homestate_core::{
@@ -277,4 +277,18 @@ fn an_invalid_location_is_refused() {
     {
         assert!(matches!(Repository::open(location, []), Err(BackupError::InvalidLocation { .. })), "{location}");
     }
+}
+
+#[tokio::test]
+async fn a_silent_store_is_another_location() {
+    let (directory, listener) = (TempDir::new().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let environment =
+        [("ENDPOINT", &*endpoint), ("ALLOW_HTTP", "true"), ("ACCESS_KEY_ID", "test"), ("SECRET_ACCESS_KEY", "test")];
+    let environment = environment.map(|(name, value)| (format!("AWS_{name}"), value.to_owned()));
+    let (repository, silent) = (open_directory(&directory), Repository::open("s3://bucket", environment).unwrap());
+    repository.acquire_ownership(1).await.unwrap();
+    // The client's own attempts take 60 s.
+    let comparison = repository.is_same_location(&silent, Duration::from_millis(100));
+    assert!(!tokio::time::timeout(Duration::from_secs(55), comparison).await.unwrap().unwrap());
 }

@@ -2,7 +2,9 @@
 
 mod archive;
 mod backups;
+mod exports;
 mod lost_objects;
+mod model;
 mod node;
 mod sessions;
 #[path = "../../../homestate-storage/tests/support/mod.rs"]

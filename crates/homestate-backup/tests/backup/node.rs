@@ -38,6 +38,7 @@ pub fn open_directory(directory: &TempDir) -> Repository {
 pub struct Node {
     directory: TempDir,
     pub cluster: ClusterId,
+    pub archive_id: u64,
     pub clock_offset_ms: u64,
     pub repository: Repository,
     pub storage: Storage,
@@ -49,6 +50,8 @@ pub struct Node {
     pub pause: std::sync::Mutex<Option<std::sync::Arc<tokio::sync::Barrier>>>,
     /// The append that began the household's generation.
     beginning: std::sync::Mutex<Option<Append>>,
+    /// Each head that this leader committed, with its time, after the head at which it started.
+    commit_times: Vec<(Position, u64)>,
     pub stream: tokio::sync::Mutex<(StreamWriter, Collector)>,
 }
 
@@ -127,6 +130,7 @@ impl Node {
         Self {
             directory,
             cluster,
+            archive_id: ARCHIVE_ID,
             clock_offset_ms,
             repository,
             storage,
@@ -134,6 +138,7 @@ impl Node {
             remaining_entry_count,
             pause,
             beginning,
+            commit_times: Vec::new(),
             stream,
         }
     }
@@ -157,6 +162,11 @@ impl Node {
     }
 
     pub fn apply_append(&mut self, append: Append) {
+        let after = append.records[0].positions.get_first() - 1;
+        if self.commit_times.last().is_none_or(|(head, _)| *head != after) {
+            self.commit_times.push((after, UNKNOWN_TIME_MS));
+        }
+        self.commit_times.push((append.records.last().unwrap().positions.get_last(), read_clock_ms()));
         assert!(self.expected.apply(&append).unwrap());
         assert!(self.storage.apply(SHARD, self.get_next_index(), HOUSEHOLD, append).unwrap());
         self.storage.run_maintenance().unwrap();
@@ -204,7 +214,8 @@ impl Node {
         let (writer, collector) = &mut *self.stream.lock().await;
         let sessions = Vec::from_iter(self.storage.get_shard_status(SHARD).session.map(|session| (SHARD, session)));
         let joined = writer.join_shards(&self.storage, &sessions).await.unwrap();
-        let mut flush = collector.collect_flush(&self.storage, &joined, read_clock_ms, |_, _| Vec::new());
+        let mut flush =
+            collector.collect_flush(&self.storage, &joined, read_clock_ms, |_, _| self.commit_times.clone());
         assert!(flush.bytes.len() < 10 << 20 && !flush.has_read_failure, "{} bytes", flush.bytes.len());
         if flush.bytes.is_empty() || writer.write_segment(&mut flush).await.unwrap() == WriteOutcome::Fenced {
             *collector = Collector::default();
@@ -228,6 +239,7 @@ impl Node {
 
     /// Acts as a restart or a new leader does.
     pub fn replace_stream(&mut self) {
+        self.commit_times.clear();
         *self.stream.get_mut() = (StreamWriter::new(self.repository.clone()), Collector::default());
     }
 
@@ -235,7 +247,7 @@ impl Node {
     pub async fn try_back_up(&self) -> Result<(BackupId, u64)> {
         self.repository.acquire_ownership(self.cluster).await?;
         let id = self.repository.allocate_backup_id(read_clock_ms()).await?;
-        let uploaded_bytes = self.repository.back_up_shard(self, id, Some(ARCHIVE_ID), false).await?;
+        let uploaded_bytes = self.repository.back_up_shard(self, id, Some(self.archive_id), false).await?;
         let summary = self.repository.complete_backup(self.cluster, id, SHARD_COUNT, Bytes::new()).await?;
         assert_eq!(summary.missed_shards, Vec::from_iter(0..SHARD));
         assert_eq!(summary.household_count, self.storage.list_households(SHARD).len() as u64);
@@ -261,7 +273,7 @@ impl Node {
     pub async fn try_restore(&self, options: ReplayOptions) -> Result<RestoreReport> {
         self.repository.take_ownership(self.cluster).await?;
         let report = self.repository.restore_shard(self, options).await?;
-        self.repository.back_up_shard(self, 0, Some(ARCHIVE_ID), false).await?;
+        self.repository.back_up_shard(self, 0, Some(self.archive_id), false).await?;
         finish_restore(self).await.map(|()| report)
     }
 
@@ -270,6 +282,11 @@ impl Node {
         let report = self.try_restore(ReplayOptions::default()).await.unwrap();
         assert_eq!(report, RestoreReport { restored_count: 1, ..RestoreReport::default() });
         self.check_restored(original)
+    }
+
+    /// Returns the position after which a restore began the household's generation.
+    pub fn get_restored_head(&self) -> Option<Position> {
+        self.beginning.lock().unwrap().as_ref().map(|append| append.records[0].positions.get_first() - 1)
     }
 
     /// Checks, after a restart, that the household is `original` followed by the beginning of a generation.

@@ -22,7 +22,7 @@ fn list_shard_files(directory: &TempDir, name: &str) -> Vec<PathBuf> {
 }
 
 impl Node {
-    async fn delete_household(&self) {
+    pub async fn delete_household(&self) {
         self.storage.delete_household(self.get_next_index(), HOUSEHOLD);
         self.archive_logs().await;
     }
@@ -34,7 +34,7 @@ impl Node {
     }
 
     /// Returns a replica with this node's current state, as the only survivor of its group.
-    fn create_survivor(&self) -> Self {
+    pub fn create_survivor(&self) -> Self {
         let mut survivor = Self::new(&self.repository);
         (survivor.cluster, survivor.expected) = (self.cluster, self.expected.clone());
         let (export, mut import) = (self.storage.export_shard(SHARD).unwrap(), survivor.storage.import_shard(SHARD));
@@ -120,7 +120,7 @@ async fn a_household_that_returned_in_a_later_session_is_exported_and_restored_f
     node.write_items(0..5, 10);
     node.archive_logs().await;
     let items = node.expected.iter_items().filter(|item| !item.is_absent() && !is_system_key(&item.key));
-    let exported = node.repository.export_household(HOUSEHOLD, read_clock_ms(), directory.path()).await.unwrap();
+    let exported = node.export_items(read_clock_ms()).await.unwrap();
     assert_eq!(exported, items.collect::<Vec<_>>());
     node.delete_household().await;
     node.back_up().await;
@@ -247,4 +247,19 @@ async fn no_write_of_a_running_archive_initializes_an_empty_mount_point() {
     node.repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.unwrap_err();
     node.repository.prune_backups(node.cluster, 1).await.unwrap_err();
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn the_stream_continues_the_first_manifest_of_a_session_whose_start_was_repeated() {
+    let directory = TempDir::new().unwrap();
+    let mut node = Node::with_household(&open_directory(&directory));
+    *node.remaining_entry_count.get_mut() = 1;
+    node.try_back_up().await.unwrap_err();
+    let backup = node.repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.unwrap().id;
+    node.write_items(0..5, 10);
+    node.back_up().await;
+    node.archive_logs().await;
+    let target = Node::new(&node.repository);
+    target.try_restore(ReplayOptions { backup: Some(backup), allows_gaps: false }).await.unwrap();
+    target.check_restored(&node.expected);
 }

@@ -45,8 +45,9 @@ pub async fn start_backup(
     repository.acquire_ownership(cluster).await?;
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
     let archive = match setting {
-        Some(setting) if is_archive => Some(setting.id),
-        Some(_) if !move_archive => None,
+        // A stop that failed after its mark is completed, and a new archive starts.
+        Some(setting) if is_archive && !repository.is_archive_stopped(setting.id).await? => Some(setting.id),
+        Some(_) if !is_archive && !move_archive => None,
         previous => {
             if let Some(previous) = previous {
                 node.stop_archive(previous).await?;
@@ -139,6 +140,7 @@ pub async fn complete_backup(
         let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
         let (household_count, missed_shards) = (summary.household_count, summary.missed_shards);
         tracing::info!(backup = plan.backup, household_count, ?missed_shards, "completed a backup");
+        node.record_backup_location(&plan.location).await;
         let setting = require_archive(&node, &plan).await?;
         if let Some(setting) = setting.filter(|setting| setting.phase == ArchivePhase::Starting) {
             node.set_archive_phase(setting, ArchivePhase::Running).await?;
@@ -173,7 +175,12 @@ pub async fn verify_shard(
         }
         // A copy of the location is expected to be behind the cluster.
         let is_archive = match node.get_archive_setting() {
-            Some(setting) => repository.has_name(&setting.location, LOCATION_COMPARISON_TIMEOUT).await,
+            Some(setting) if setting.location == body.location => true,
+            // The opening bounds the threads that a hung directory takes.
+            Some(ArchiveSetting { location, .. }) => {
+                tokio::time::timeout(LOCATION_COMPARISON_TIMEOUT, open_repository(&location)).await.is_ok()
+                    && repository.has_name(&location, LOCATION_COMPARISON_TIMEOUT).await
+            }
             None => false,
         };
         let replica = is_archive.then_some(&node.storage);

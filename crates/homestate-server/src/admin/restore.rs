@@ -202,7 +202,12 @@ pub async fn restore_external_ids(
         let reservations = futures::stream::iter(households).map(|household| async move {
             let record = node.read_replica(household, |log| membership::get_household(log))?;
             let Some(external_id) = record.and_then(|record| record.external_id) else { return Ok(None) };
-            let owner = node.reserve_external_id(&external_id, household).await?;
+            let mut owner = node.reserve_external_id(&external_id, household).await?;
+            // A directory may have missed the release by a deleted household.
+            while owner != household && !node.probe_household(owner).await? {
+                node.release_external_id(&external_id, owner).await?;
+                owner = node.reserve_external_id(&external_id, household).await?;
+            }
             NodeResult::Ok((owner != household).then_some(household))
         });
         let conflicts: Vec<_> = reservations.buffered(EXTERNAL_ID_CONCURRENCY).try_collect().await?;
@@ -257,6 +262,9 @@ pub async fn recover_shard(
             }
             None => restore_from_replica(&target).await?,
         };
+        if let Some(archive) = &archive {
+            node.recover_settings(&open_repository(&archive.location).await?, body.allow_gaps).await?;
+        }
         resume_shard(node, &target, shard, archive.as_ref()).await?;
         Ok(report.into())
     };
@@ -275,9 +283,12 @@ pub async fn export_household(
         let location =
             location.ok_or_else(|| NodeError::Conflict("the cluster has no archive; name a location".into()))?;
         let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
+        let has_deleted_log = node.storage.is_deletion_unarchived(household);
+        let current_head = if has_deleted_log { Some(u64::MAX) } else { Some(head).filter(|head| *head > 0) };
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
         let repository = open_repository(&location).await?;
-        let items = repository.export_household(household, body.time_ms, &node.config.data_directory).await?;
+        let items =
+            repository.export_household(household, body.time_ms, current_head, &node.config.data_directory).await?;
         let has_later_keys = body.with_deletions && head > 0;
         let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };
         Ok(HouseholdExport { done: true, items: items.into_iter().map(convert_item).collect(), later_keys })

@@ -3,6 +3,7 @@
 //! The cluster map says where the archive is, and each shard's replicated record says how far it has got. Only the
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
+mod commit_times;
 mod deactivation;
 mod lease;
 mod led_shard;
@@ -11,6 +12,7 @@ mod supervisor;
 mod writer;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -37,12 +39,6 @@ pub(crate) use self::{
 };
 use crate::{Node, NodeError, NodeResult};
 
-/// Bounds the commit times of one household that wait for a segment. The last one is replaced beyond it.
-const MAX_COMMIT_TIME_COUNT: usize = 64;
-
-/// Heads of one log in increasing order, each with the cluster time of its commit.
-type CommitTimes = Vec<(Position, u64)>;
-
 #[derive(Default)]
 pub(crate) struct Archive {
     /// Changes whenever a wait for the archive may have ended.
@@ -54,7 +50,7 @@ pub(crate) struct Archive {
     /// The led shards that a restore elsewhere has replaced.
     fenced_shard_count: AtomicU64,
     /// Each household's unarchived heads. `None` while no writer runs.
-    commit_times: Mutex<Option<FxHashMap<HouseholdId, CommitTimes>>>,
+    commit_times: Mutex<Option<FxHashMap<HouseholdId, commit_times::CommitTimes>>>,
     leases: lease::Leases,
     shard_locks: Mutex<FxHashMap<ShardId, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -70,15 +66,6 @@ impl Archive {
         if let (Some(current_at), Some(time)) = (self.current_at.lock().as_mut(), time) {
             *current_at = time;
         }
-    }
-
-    fn take_commit_times(&self, household: HouseholdId, head: Position) -> CommitTimes {
-        let mut table = self.commit_times.lock();
-        let Some(table) = table.as_mut() else { return Vec::new() };
-        let mut times = table.remove(&household).unwrap_or_default();
-        let later_times = times.split_off(times.partition_point(|(position, _)| *position <= head));
-        table.extend((!later_times.is_empty()).then_some((household, later_times)));
-        times
     }
 }
 
@@ -104,17 +91,6 @@ impl Node {
                 self.archive.request_flush();
             }
             let _ = progress.changed().await;
-        }
-    }
-
-    /// Records when the log reached `head`, so that an export as of a time is exact within a segment.
-    pub(crate) fn record_commit_time(&self, household: HouseholdId, head: Position) {
-        if let Some(table) = self.archive.commit_times.lock().as_mut() {
-            let times = table.entry(household).or_default();
-            if times.last().is_none_or(|(last_head, _)| *last_head < head) {
-                times.truncate(MAX_COMMIT_TIME_COUNT - 1);
-                times.extend(self.consensus.get_cluster_time_ms().map(|time_ms| (head, time_ms)));
-            }
         }
     }
 
@@ -162,8 +138,24 @@ pub(crate) async fn open_repository(location: &str) -> NodeResult<Repository> {
     let environment =
         std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     let (location, environment) = (location.to_owned(), environment.collect::<Vec<_>>());
-    let result = tokio::task::spawn_blocking(move || Repository::open(&location, environment)).await;
-    Ok(result.map_err(NodeError::from_unavailable)??)
+    Ok(run_exclusively(location.clone(), move || Repository::open(&location, environment)).await??)
+}
+
+/// Runs one `operation` at a time for each `location`. It cannot be cancelled, so a hung mount would otherwise take a
+/// thread for each call.
+async fn run_exclusively<T: Send + 'static>(
+    location: String,
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> NodeResult<T> {
+    static LOCKS: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>> = Mutex::new(BTreeMap::new());
+    LOCKS.lock().retain(|_, lock| Arc::strong_count(lock) > 1);
+    let lock = LOCKS.lock().entry(location).or_default().clone();
+    let guard = lock.lock_owned().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _guard = guard;
+        operation()
+    });
+    task.await.map_err(NodeError::from_unavailable)
 }
 
 impl From<BackupError> for NodeError {
@@ -173,8 +165,32 @@ impl From<BackupError> for NodeError {
             InvalidLocation { .. } => Self::from_invalid_input(error),
             NotFound(_) | UnknownHousehold(_) | TooEarly { .. } => Error::NotFound(error.to_string()).into(),
             Interrupted { .. } => Self::from_unavailable(error),
-            ForeignCluster(_) | Fenced { .. } | MissingShard(_) => Self::Conflict(error.to_string()),
+            ForeignCluster(_) | Fenced { .. } | MissingShard(_) | InexactTime { .. } => {
+                Self::Conflict(error.to_string())
+            }
             _ => Self::from_storage(error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn cancelled_calls_for_a_hung_location_leave_threads_for_another() {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().max_blocking_threads(2).build().unwrap();
+        let mount = Arc::new(Mutex::new(()));
+        let _hang = mount.lock();
+        runtime.block_on(async {
+            for mount in vec![mount.clone(); 8] {
+                assert!(run_exclusively("/hung".to_owned(), move || drop(mount.lock())).now_or_never().is_none());
+            }
+            let other = run_exclusively("/other".to_owned(), || ());
+            tokio::time::timeout(Duration::from_secs(60), other).await.unwrap().unwrap();
+        });
     }
 }

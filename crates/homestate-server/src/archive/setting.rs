@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use homestate_backup::ClusterId;
+use homestate_backup::{BackupError, ClusterId, Repository};
 use homestate_consensus::{Clock, ClusterChange, SystemClock};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
@@ -12,10 +12,15 @@ use tokio::time::timeout;
 use super::open_repository;
 use crate::{Node, NodeError, NodeResult, settings::BACKED_UP_RECORDS};
 
+const DIRECTIVE_RECORD: &str = BACKED_UP_RECORDS[0];
+const OUTBOX_PAUSED_RECORD: &str = BACKED_UP_RECORDS[1];
 const CLUSTER_ID_RECORD: &str = "cluster_id";
 const ARCHIVE_RECORD: &str = "archive";
 /// Followed by the id of a stopped archive whose location has no record of the stop yet.
 const UNMARKED_RECORD_PREFIX: &str = "unmarked_archive/";
+const LOCATIONS_RECORD: &str = "backup_locations";
+const STATE_VERSION_OFFSET_RECORD: &str = "cluster_state_version_offset";
+const MAX_LOCATION_COUNT: usize = 8;
 const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
 const STOP_MARK_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -23,6 +28,18 @@ const STOP_MARK_TIMEOUT: Duration = Duration::from_secs(4);
 struct ClusterIdRecord(ClusterId);
 
 impl SystemValue for ClusterIdRecord {}
+
+/// The locations of the cluster's last backups, most recent first.
+#[derive(Default, Serialize, Deserialize)]
+struct LocationsRecord(Vec<String>);
+
+impl SystemValue for LocationsRecord {}
+
+/// Keeps the stored states of a cluster map that was rolled back above the earlier ones.
+#[derive(Serialize, Deserialize)]
+struct StateVersionOffset(u64);
+
+impl SystemValue for StateVersionOffset {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ArchivePhase {
@@ -61,7 +78,45 @@ impl Node {
         let mut state =
             ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
         state.records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
-        Ok((map.version, system::encode_value(&state)?))
+        let offset =
+            map.records.get(STATE_VERSION_OFFSET_RECORD).map(|value| system::decode_value(value)).transpose()?;
+        Ok((map.version + offset.map_or(0, |StateVersionOffset(offset)| offset), system::encode_value(&state)?))
+    }
+
+    /// Adds the settings that `repository` has and a surviving cluster map may lack. A pause in either of them stays.
+    pub(crate) async fn recover_settings(&self, repository: &Repository, allows_gaps: bool) -> NodeResult<()> {
+        let stored = match repository.read_cluster_state().await {
+            Err(BackupError::Damaged { .. }) if allows_gaps => None,
+            result => result?,
+        };
+        let Some((version, state)) = stored else { return Ok(()) };
+        let ClusterState { records, .. } = system::decode_value(&state)?;
+        let directive = records.get(DIRECTIVE_RECORD).map(|value| system::decode_value(value)).transpose()?;
+        if let Some(directive) = directive.filter(|_| directive > self.get_directive()) {
+            self.set_setting(DIRECTIVE_RECORD, &directive).await?;
+        }
+        let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
+        if is_paused == Some(true) && !self.is_outbox_paused_by_operator() {
+            self.set_setting(OUTBOX_PAUSED_RECORD, &true).await?;
+        }
+        if version > self.encode_cluster_state()?.0 {
+            self.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_backup_locations(&self) -> Vec<String> {
+        self.get_setting::<LocationsRecord>(LOCATIONS_RECORD).unwrap_or_default().0
+    }
+
+    /// Makes the cluster answer pings at `location`. A backup also runs while the metadata group has no leader.
+    pub(crate) async fn record_backup_location(&self, location: &str) {
+        let mut locations = self.list_backup_locations();
+        if locations.iter().all(|other| other != location) {
+            locations.insert(0, location.to_owned());
+            locations.truncate(MAX_LOCATION_COUNT);
+            let _ = timeout(METADATA_TIMEOUT, self.set_setting(LOCATIONS_RECORD, &LocationsRecord(locations))).await;
+        }
     }
 
     /// Returns the cluster's id, which is drawn at its first use.
@@ -142,9 +197,11 @@ impl Node {
     }
 
     /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
-    /// Otherwise [`Self::mark_stopped_archives`] writes it later.
+    /// Otherwise [`Self::mark_stopped_archive`] writes it later.
     pub(crate) async fn stop_archive(&self, setting: ArchiveSetting) -> NodeResult<bool> {
-        let is_marked = write_stop_mark(&setting).await;
+        // The mark precedes the stop, so it is written only if the metadata group can commit that.
+        self.consensus.change_cluster(ClusterChange::Read).await?;
+        let is_marked = timeout(STOP_MARK_TIMEOUT, write_stop_mark(&setting)).await == Ok(true);
         if !is_marked {
             self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), &setting).await?;
         }
@@ -152,17 +209,20 @@ impl Node {
         self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
     }
 
-    /// Tries each location that lacks the record of its archive's stop. A restore would take that archive for complete.
-    pub(super) async fn mark_stopped_archives(&self) {
+    /// Returns the keys of the stopped archives whose locations lack a record of that.
+    pub(super) fn list_unmarked_archives(&self) -> Vec<String> {
         let map = self.consensus.get_cluster_map();
-        for key in map.records.keys().filter(|key| key.starts_with(UNMARKED_RECORD_PREFIX)) {
-            if let Some(setting) = self.get_setting::<ArchiveSetting>(key)
-                && write_stop_mark(&setting).await
-            {
-                tracing::info!(id = setting.id, location = setting.location, "recorded the archive's stop");
-                // After a failure the mark is written again.
-                let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key: key.clone(), value: None }).await;
-            }
+        map.records.keys().filter(|key| key.starts_with(UNMARKED_RECORD_PREFIX)).cloned().collect()
+    }
+
+    /// Tries to record the stop of the archive under `key`. A restore would take that archive for complete.
+    pub(super) async fn mark_stopped_archive(&self, key: String) {
+        if let Some(setting) = self.get_setting::<ArchiveSetting>(&key)
+            && write_stop_mark(&setting).await
+        {
+            tracing::info!(id = setting.id, location = setting.location, "recorded the archive's stop");
+            // After a failure the mark is written again.
+            let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await;
         }
     }
 }
@@ -171,5 +231,5 @@ impl Node {
 async fn write_stop_mark(setting: &ArchiveSetting) -> bool {
     let mark =
         async { NodeResult::Ok(open_repository(&setting.location).await?.mark_archive_stopped(setting.id).await?) };
-    matches!(timeout(STOP_MARK_TIMEOUT, mark).await, Ok(Ok(())))
+    mark.await.is_ok()
 }

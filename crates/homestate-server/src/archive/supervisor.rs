@@ -1,6 +1,6 @@
 //! Keeps the node's writer, and the sessions of the shards that it leads, in line with the cluster's setting.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ShardChange, ShardPhase};
@@ -27,12 +27,15 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
     // The tasks of a set end when it is dropped.
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
-    let _marker = AbortOnDropHandle::new(tokio::spawn(retry_stop_marks(node.clone())));
+    let (mut markers, mut ping_responders, mut writer_setting) = (HashMap::new(), HashMap::new(), None);
     let mut backup_active_at = Instant::now();
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
         if writer_id != active.as_ref().map(|setting| setting.id) || writer.try_join_next().is_some() {
+            if let Some(previous) = std::mem::replace(&mut writer_setting, active.clone()) {
+                record_coverage(&node, previous);
+            }
             writer.shutdown().await;
             starter.shutdown().await;
             writer_id = active.as_ref().map(|setting| setting.id);
@@ -43,9 +46,12 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
                 writer.spawn(run_writer(node.clone(), setting.clone()));
                 writer.spawn(archive_settings(node.clone(), setting.location.clone()));
                 writer.spawn(deactivate_idle_stores(node.clone()));
-                writer.spawn(answer_pings(node.clone(), setting.location.clone()));
             }
         }
+        update_tasks(&mut markers, node.list_unmarked_archives(), |key| retry_stop_mark(node.clone(), key));
+        let mut locations = node.list_backup_locations();
+        locations.extend(setting.as_ref().map(|setting| setting.location.clone()));
+        update_tasks(&mut ping_responders, locations, |location| answer_pings(node.clone(), location));
         if node.backup_tasks.has_running_task() {
             backup_active_at = Instant::now();
         }
@@ -81,12 +87,36 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     }
 }
 
-/// Records each stop of an archive once its location is reachable again, while this node leads shard 0.
-async fn retry_stop_marks(node: Arc<Node>) {
+/// Runs one task for each of `keys`, so that a location that hangs delays no other and is never asked twice at once.
+fn update_tasks<F: Future<Output = ()> + Send + 'static>(
+    tasks: &mut HashMap<String, AbortOnDropHandle<()>>,
+    keys: Vec<String>,
+    build_task: impl Fn(String) -> F,
+) {
+    tasks.retain(|key, _| keys.contains(key));
+    for key in keys {
+        tasks.entry(key).or_insert_with_key(|key| AbortOnDropHandle::new(tokio::spawn(build_task(key.clone()))));
+    }
+}
+
+/// Tells the location of an archive that ends how far this node's writer has got, so that earlier exports succeed.
+fn record_coverage(node: &Node, ArchiveSetting { id, location, .. }: ArchiveSetting) {
+    let current_at = *node.archive.current_at.lock();
+    let (Some(now_ms), Some(current_at)) = (node.consensus.get_cluster_time_ms(), current_at) else { return };
+    let until_ms = now_ms.saturating_sub(current_at.elapsed().as_millis() as u64 + 1);
+    let mut shards: Vec<_> = node.consensus.watch_led_shards().borrow().keys().copied().collect();
+    shards.retain(|shard| node.is_shard_archived(*shard));
+    tokio::spawn(async move {
+        NodeResult::Ok(open_repository(&location).await?.write_coverage(id, shards, until_ms).await?)
+    });
+}
+
+/// Records the stop of the archive under `key` once its location is reachable again, while this node leads shard 0.
+async fn retry_stop_mark(node: Arc<Node>, key: String) {
     loop {
         tokio::time::sleep(STOP_MARK_RETRY_INTERVAL).await;
         if node.get_led_term(0).is_some() {
-            node.mark_stopped_archives().await;
+            node.mark_stopped_archive(key.clone()).await;
         }
     }
 }
@@ -110,7 +140,8 @@ async fn archive_settings(node: Arc<Node>, location: String) {
             NodeResult::Ok(state)
         };
         // The writer reports an unreachable store.
-        stored_state = if is_running && node.get_led_term(0).is_some() { store.await.ok() } else { None };
+        let is_leader = node.get_led_term(0).is_some() && node.check_serving(0).is_ok();
+        stored_state = if is_running && is_leader { store.await.ok() } else { None };
         let _ = tokio::time::timeout(RETRY_INTERVAL, maps.changed()).await;
     }
 }

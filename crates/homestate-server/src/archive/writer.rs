@@ -194,7 +194,7 @@ impl Writer {
         if let Some(table) = node.archive.commit_times.lock().as_mut() {
             table.retain(|household, times| {
                 let archived_position = node.storage.get_archive_progress(*household).get_position();
-                led.contains_key(&household.shard) && times.last().is_some_and(|(head, _)| *head > archived_position)
+                led.contains_key(&household.shard) && times.get_last_head() > Some(archived_position)
             });
         }
         if self.stream.as_ref().is_some_and(|stream| stream.has_new_member(&sessions)) {
@@ -215,7 +215,7 @@ impl Writer {
         let mut collector = std::mem::take(&mut self.collector);
         let collection = tokio::task::spawn_blocking(move || {
             let get_time_ms = || node.consensus.get_cluster_time_ms().unwrap_or(u64::MAX);
-            let take_commit_times = |household, head| node.archive.take_commit_times(household, head);
+            let take_commit_times = |household, head| node.take_commit_times(household, head);
             (collector.collect_flush(&node.storage, &joined, get_time_ms, take_commit_times), collector)
         });
         let flush;

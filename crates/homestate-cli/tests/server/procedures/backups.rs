@@ -1,6 +1,7 @@
 //! The procedures of `docs/backup.md`.
 
 mod incomplete_archives;
+mod location_faults;
 
 use std::{
     fs,

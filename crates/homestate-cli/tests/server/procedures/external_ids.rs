@@ -134,3 +134,25 @@ async fn external_id_names_one_household_while_shards_are_stalled_and_afterwards
         assert_eq!(create_concurrently(&cluster, &[1, 2, 3], &external_id).await, household);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_household_takes_its_external_id_from_a_deleted_one() {
+    let ((mut cluster, stalled_shards), location) = (start_cluster().await, backups::Location::create());
+    let mut external_id = "customer".to_owned();
+    while stalled_shards.contains(&create_customer(&cluster, &external_id).await.shard) {
+        external_id.push('x');
+    }
+    let first = create_customer(&cluster, &external_id).await;
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    expect_success(&format!("household delete --household {first} --yes"), cluster.get_path()).await;
+    let second = create_customer(&cluster, &external_id).await;
+    // The restart ends the releases that wait for the stalled directories.
+    (3..=6).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=6).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+
+    location.back_up(&cluster).await;
+    expect_success(&format!("household delete --household {second} --yes"), cluster.get_path()).await;
+    expect_success(&format!("cluster restore --household {second}"), cluster.get_path()).await;
+    assert_eq!(create_customer(&cluster, &external_id).await, second);
+}

@@ -1,0 +1,55 @@
+//! An export is exact for its time, or it fails.
+
+use homestate_backup::*;
+use homestate_core::{item::Item, system::is_system_key};
+use tempfile::TempDir;
+
+use crate::{archive::start_archive, node::*, support::*};
+
+impl Node {
+    pub fn list_user_items(&self) -> Vec<Item> {
+        self.expected.iter_items().filter(|item| !item.is_absent() && !is_system_key(&item.key)).collect()
+    }
+
+    pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {
+        let head = self.storage.get_household(HOUSEHOLD).map(|household| household.get_head().position);
+        let head = head.or(self.storage.is_deletion_unarchived(HOUSEHOLD).then_some(u64::MAX));
+        self.repository.export_household(HOUSEHOLD, time_ms, head, self.get_spool_directory()).await
+    }
+}
+
+#[tokio::test]
+async fn an_export_fails_between_writes_whose_commit_times_are_lost() {
+    for is_compacted in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let mut node = start_archive(&directory).await;
+        node.write_items(0..5, 10);
+        let time_ms = read_clock_ms();
+        node.write_items(0..5, 10);
+        if is_compacted {
+            node.compact_household()
+        } else {
+            node.replace_stream()
+        }
+        node.archive_logs().await;
+        assert!(node.export_items(time_ms).await.unwrap_err().to_string().contains("exact"));
+        assert_eq!(node.export_items(read_clock_ms()).await.unwrap(), node.list_user_items());
+    }
+}
+
+#[tokio::test]
+async fn an_export_for_a_time_without_an_archive_fails_unless_the_household_is_unchanged() {
+    for is_changed in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let mut node = start_archive(&directory).await;
+        node.repository.mark_archive_stopped(ARCHIVE_ID).await.unwrap();
+        if is_changed {
+            node.write_items(0..5, 10);
+        }
+        let time_ms = read_clock_ms();
+        assert_eq!(node.export_items(time_ms).await.is_err(), is_changed);
+        node.repository.back_up_shard(&node, time_ms, Some(ARCHIVE_ID + 1), false).await.unwrap();
+        node.write_items(0..5, 10);
+        assert_eq!(node.export_items(time_ms).await.is_err(), is_changed);
+    }
+}

@@ -1,0 +1,133 @@
+//! Locations that are damaged, silent, rolled back or shared, and settings that only the location has.
+
+use homestate_server::admin::AdminClient;
+
+use super::*;
+
+async fn start_single_shard() -> Cluster {
+    Cluster::start_with(|options| options.shard_count = Some(1)).await
+}
+
+fn damage_objects(location: &Location, prefix: &str) {
+    list_files(&location.path.join("homestate-v2").join(prefix))
+        .iter()
+        .for_each(|path| fs::write(path, "damaged").unwrap());
+}
+
+async fn wait_for_success(cluster: &Cluster, arguments: &str) {
+    wait_until(arguments, async || cluster.run_command(arguments).await.0 == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_owner_record_blocks_no_backup_or_restore_and_admits_no_other_cluster() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    for _ in 0..2 {
+        location.back_up(&cluster).await;
+        damage_objects(&location, "owners");
+    }
+    erase_cluster(&mut cluster).await;
+    expect_refusal(&format!("cluster backup {}", location.option), cluster.get_path(), "another cluster").await;
+    expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_or_lost_settings_are_a_gap() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    for is_lost in [false, true] {
+        damage_objects(&location, "settings");
+        if is_lost {
+            fs::remove_dir_all(location.path.join("homestate-v2/settings")).unwrap();
+        }
+        for command in ["verify-backup", "restore"] {
+            expect_refusal(&format!("cluster {command} {}", location.option), cluster.get_path(), "settings").await;
+        }
+    }
+    expect_success(&format!("cluster restore {} --allow-gaps", location.option), cluster.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_compares_the_archive_with_the_shard_under_any_name() {
+    let (cluster, location, root) = (start_single_shard().await, Location::create(), TempDir::new().unwrap());
+    // The nodes keep writing to the link's first target, so none of them repairs the copy.
+    let (link, copy) = (root.path().join("link"), root.path().join("copy"));
+    std::os::unix::fs::symlink(&location.path, &link).unwrap();
+    expect_success(&format!("cluster backup --location {}", link.display()), cluster.get_path()).await;
+    let copy_location = || std::process::Command::new("cp").arg("-aT").args([&location.path, &copy]).status().unwrap();
+    wait_until("the location is copied", async || copy_location().success()).await;
+    join_device(&cluster.admin, cluster.create_household().await, &root.path().join("device")).await;
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&copy, &link).unwrap();
+    for name in ["link/", "copy/../link"] {
+        let arguments = format!("cluster verify-backup --location {}/{name}", root.path().display());
+        expect_refusal(&arguments, cluster.get_path(), "missing or damaged").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_without_its_first_backup_sends_no_webhook() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let mut requests = start_receiver(&mut cluster).await;
+    location.back_up(&cluster).await;
+    let blocker = location.path.join("homestate-v2/shards/1");
+    fs::write(&blocker, "").unwrap();
+    expect_success("cluster add-shards --total 2", cluster.get_path()).await;
+    let mut household = cluster.create_household().await;
+    while household.shard != 1 {
+        household = cluster.create_household().await;
+    }
+    let token = cluster.processes.get_directory().read_service_token().unwrap();
+    let service = AdminClient::new(vec![(1, cluster.get_node(1).http_address.clone())], &token, None).unwrap();
+    let body = json!({"action": {"request_id": "pending", "kind": "book", "executor": "cloud"}, "timeout_s": 1});
+    wait_until("the action says why it waits", async || {
+        assert!(requests.try_recv().is_err(), "the shard sent the webhook");
+        let path = format!("/v1/households/{household}/action/submit");
+        service.call::<Value>(Method::POST, &path, &body).await.unwrap().to_string().contains("awaiting_archive")
+    })
+    .await;
+    fs::remove_file(blocker).unwrap();
+    assert_eq!(requests.recv().await.unwrap(), "pending");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_keeps_the_archived_settings_that_the_survivor_missed() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    cluster.processes.kill_node(3).unwrap();
+    for command in ["revoke-escrow", "pause-outbox", &format!("backup {}", location.option)] {
+        wait_for_success(&cluster, &format!("cluster {command}")).await;
+    }
+    erase_disks(&mut cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+    expect_success("cluster restore --stalled-shards", cluster.get_path()).await;
+    wait_until("both settings apply", async || {
+        cluster.admin.get_cluster_status().await.is_ok_and(|status| status.escrow_revoked && status.outbox_paused)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_without_a_quorum_leaves_no_mark() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    cluster.admin.call_node::<Value>(3, Method::DELETE, "/v1/admin/archive", &()).await.unwrap_err();
+    assert!(!location.path.join("homestate-v2/stopped").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_answers_pings_at_a_second_location() {
+    let (cluster, locations) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    for location in &locations {
+        location.back_up(&cluster).await;
+    }
+    // The owner record is a header, the cluster's id as a variable-length integer, and a checksum.
+    let (root, owner_name) = (locations[1].path.join("homestate-v2"), "owners/0000000000000001");
+    let record = fs::read(root.join(owner_name)).unwrap();
+    let id = record[8..record.len() - 4].iter().rfold(0, |id, byte| id << 7 | u64::from(byte & 0x7f));
+    let ping = root.join(format!("pings/{id:016x}"));
+    fs::create_dir_all(root.join("pings")).and_then(|()| fs::write(&ping, "")).unwrap();
+    wait_until("the cluster deletes the ping", async || !ping.exists()).await;
+}

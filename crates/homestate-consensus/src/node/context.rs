@@ -169,6 +169,10 @@ impl Context {
         !self.is_resigning && !self.health.is_disk_full && !self.map.has_different_settings(self.node)
     }
 
+    pub fn has_full_disk(&self, node: NodeId) -> bool {
+        if node == self.node { self.health.is_disk_full } else { self.peers.get_header(node).extension.is_disk_full }
+    }
+
     pub fn reply(&mut self, request_id: RequestId, result: Result<Reply>) {
         self.outputs.push(Output::Reply { request_id, result });
     }
@@ -235,6 +239,7 @@ impl Context {
                 is_recipient_foreign: self.foreign_peers.contains_key(&to),
                 knows_leader: !self.leaders.is_empty(),
                 has_partial_clock_step: self.clock.has_partial_step(),
+                is_disk_full: self.health.is_disk_full,
                 ..self.filter.build_extension(to)
             };
             let header = self.peers.address_header(to, Header { extension, ..header });

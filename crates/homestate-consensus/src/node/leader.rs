@@ -3,20 +3,24 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Message,
+    Message, RaftMessage, RaftMessageKind,
     adapter::{Progress, ReplicationState},
     admission::Requests,
     context::Context,
     reconfiguration::Transfer,
     replica::Replica,
 };
-use crate::{NodeId, ReplicaId, ShardId};
+use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId, options::MAX_ENTRY_BYTES};
 
 /// The unacknowledged appends to a live follower. One that is catching up has 1, so that its appends can change
 /// lanes without being reordered.
 pub(super) const LIVE_WINDOW: usize = 64;
 /// A leader steps down if its oldest request waits this long, although a quorum of nodes is reachable.
 const STALL_TIMEOUT_MS: u64 = 5_000;
+/// A large append is sent again only after the time that it takes at this rate.
+const MIN_LINK_BYTES_PER_MS: u64 = 2_000;
+/// An append of more than this many times `max_message_bytes` is large.
+const LARGE_APPEND_FACTOR: usize = 4;
 
 /// A follower that has installed a snapshot keeps the log for as long as its lag shrinks within this time.
 const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
@@ -39,6 +43,10 @@ pub(super) struct Follower {
     pub confirmed_round: u64,
     /// While entries are unacknowledged: the matched index, and when it was first observed.
     stall: Option<(u64, u64)>,
+    /// The matched index at which an append last timed out.
+    timed_out_index: Option<u64>,
+    /// The last index and the bytes of the large appends that are not acknowledged.
+    large_appends: Option<(u64, u64)>,
 }
 
 pub(super) struct Leadership {
@@ -117,6 +125,36 @@ impl Replica {
     /// Whether `id` is this leader, or a follower that is reachable, recovered and caught up.
     pub fn is_member_ready(&self, id: ReplicaId) -> bool {
         id == self.id || self.iter_followers().any(|(other, follower, _)| other == id && follower.is_live)
+    }
+
+    /// Whether `id` is ready and stores new entries. A follower that drops them still answers probes, and so is live.
+    pub fn can_member_append(&self, id: ReplicaId, context: &Context) -> bool {
+        let has_timed_out = |(other, follower, progress): (_, &Follower, Progress)| {
+            other == id && follower.timed_out_index == Some(progress.matched_index)
+        };
+        self.is_member_ready(id)
+            && !self.iter_followers().any(has_timed_out)
+            && context.peers.get_header(id.get_node()).sync_latency_ms < STALL_TIMEOUT_MS
+            && (self.shard == METADATA_SHARD || !context.has_full_disk(id.get_node()))
+    }
+
+    /// Returns whether `message` is a large append, which would delay the heartbeats on the live lane, or an append
+    /// that must not overtake one.
+    pub fn track_large_append(&mut self, message: &RaftMessage, context: &Context) -> bool {
+        let leadership = self.leadership.as_mut().filter(|_| message.kind == RaftMessageKind::Append);
+        let Some(follower) = leadership.and_then(|leadership| leadership.followers.get_mut(&message.to)) else {
+            return false;
+        };
+        let get_matched_index = || self.raft.get_progress(message.to).map(|progress| progress.matched_index);
+        follower.large_appends.take_if(|(index, _)| get_matched_index() >= Some(*index));
+        let (payload_bytes, last_index) =
+            (message.get_payload_bytes(), message.position.index + message.entries.len() as u64);
+        let (known_index, known_bytes) = follower.large_appends.unwrap_or_default();
+        if payload_bytes > LARGE_APPEND_FACTOR * context.options.max_message_bytes && last_index > known_index {
+            follower.large_appends =
+                Some((last_index, (known_bytes + payload_bytes as u64).min(MAX_ENTRY_BYTES as u64)));
+        }
+        follower.large_appends.is_some()
     }
 
     /// Payloads after this index may still be sent to a live follower.
@@ -284,9 +322,11 @@ impl Replica {
         }
         // A follower with a long WAL queue is slow, not lossy, so the timeout is longer than a failover.
         let timeout_ms = if follower.is_live { 2 } else { 1 } * context.options.peer_timeout_ms
-            + 4 * context.peers.get_header(id.get_node()).sync_latency_ms;
+            + 4 * context.peers.get_header(id.get_node()).sync_latency_ms
+            + follower.large_appends.map_or(0, |(_, byte_count)| byte_count / MIN_LINK_BYTES_PER_MS);
         let stall_ms = measure_stall_ms(&mut follower.stall, progress.matched_index, context.get_now_ms());
         if stall_ms >= timeout_ms {
+            follower.timed_out_index = Some(progress.matched_index).filter(|index| *index < last_index);
             self.suspend_follower(id);
             self.probe_follower(id, context);
             context.send(id.get_node(), Message::Query { shard: self.shard, nonce: 0 });

@@ -69,6 +69,8 @@ pub struct HeaderExtension {
     pub knows_leader: bool,
     /// After a stop of all nodes, cluster time has stepped to the earliest clock and is still behind the median.
     pub has_partial_clock_step: bool,
+    /// The sender drops the entries and snapshots of data shards.
+    pub is_disk_full: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -94,11 +94,16 @@ impl Replica {
         surplus.filter(|voter| Some(count_zone_voters(voter)) == highest_count).copied().collect()
     }
 
-    /// `targets`, followed by the other voters if this leader is the one that must leave.
-    fn list_preferred_leaders(&self, targets: &[NodeId], context: &Context) -> Vec<NodeId> {
-        let must_leave = self.list_surplus_voters(targets, context) == [self.id];
-        let others = self.membership.voters.iter().filter(|voter| must_leave && **voter != self.id);
-        targets.iter().copied().chain(others.map(|voter| voter.get_node())).collect()
+    /// The nodes of the preferred zones come first. A voter that is no target counts if it is in such a zone and cannot
+    /// leave yet, or if this leader is the one that must leave.
+    pub fn list_preferred_leaders(&self, targets: &[NodeId], context: &Context) -> Vec<NodeId> {
+        let (surplus, zones) = (self.list_surplus_voters(targets, context), context.map.get_leader_zones());
+        let is_preferred = |node: &NodeId| context.map.get_node(*node).is_some_and(|info| zones.contains(&info.zone));
+        let remaining = self.membership.voters.iter().filter(|voter| !surplus.contains(voter));
+        let others = remaining.map(|voter| voter.get_node()).filter(|node| surplus == [self.id] || is_preferred(node));
+        let mut nodes: Vec<_> = targets.iter().copied().chain(others).collect();
+        nodes.sort_by_key(|node| !is_preferred(node));
+        nodes
     }
 
     fn plan_membership_change(&self, targets: &[NodeId], context: &Context) -> Option<MembershipChange> {

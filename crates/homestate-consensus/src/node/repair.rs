@@ -13,8 +13,10 @@ use bytes::Bytes;
 use super::{Lane, Message, Node, Output, RepairChunk, RepairRequest, Task, TaskResult};
 use crate::{NodeId, ReplicaId, ShardId};
 
-/// A transfer with no progress for this long is abandoned. The sender verifies the part before its first chunk.
+/// A transfer with no progress for this long is abandoned.
 const TRANSFER_TIMEOUT_MS: u64 = 30_000;
+/// The sender verifies the whole part before its first chunk, so the timeout for that doubles with each expiry.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 6;
 const MAX_RETRY_INTERVAL_MS: u64 = 10_000;
 
 enum Phase {
@@ -52,6 +54,7 @@ struct Outgoing {
 struct Attempts {
     count: usize,
     next_ms: u64,
+    expiry_count: u32,
 }
 
 #[derive(Default)]
@@ -66,13 +69,27 @@ impl Node {
     pub(super) fn tick_repairs(&mut self) {
         let (now_ms, context) = (self.context.get_now_ms(), &mut self.context);
         let is_expired = |progress_ms: u64| now_ms - progress_ms > TRANSFER_TIMEOUT_MS;
-        for (transfer_id, _) in self.repairs.outgoing.extract_if(.., |_, outgoing| is_expired(outgoing.progress_ms)) {
+        for (transfer_id, _) in self
+            .repairs
+            .outgoing
+            .extract_if(.., |_, outgoing| !outgoing.is_task_running && is_expired(outgoing.progress_ms))
+        {
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
         }
         self.repairs.attempts.retain(|part, _| context.health.damaged_parts.contains(part));
         for transfer_id in self.repairs.incoming.keys().copied().collect::<Vec<_>>() {
             let incoming = &self.repairs.incoming[&transfer_id];
-            if is_expired(incoming.progress_ms) || !self.context.peers.is_reachable(incoming.source) {
+            let attempts = self.repairs.attempts.entry((incoming.shard, incoming.part)).or_default();
+            let has_expired = match incoming.phase {
+                Phase::Beginning | Phase::Writing { .. } => false,
+                Phase::Requesting { .. } if incoming.offset == 0 => {
+                    now_ms - incoming.progress_ms
+                        > TRANSFER_TIMEOUT_MS << attempts.expiry_count.min(MAX_TIMEOUT_DOUBLING_COUNT)
+                }
+                _ => is_expired(incoming.progress_ms),
+            };
+            attempts.expiry_count += u32::from(has_expired);
+            if has_expired || !self.context.peers.is_reachable(incoming.source) {
                 self.close_repair(transfer_id);
             } else {
                 self.advance_repair(transfer_id);
@@ -104,8 +121,7 @@ impl Node {
             }
             let source = sources[attempts.count % sources.len()];
             let interval_ms = context.options.tick_interval_ms << (attempts.count / sources.len()).min(8);
-            *attempts =
-                Attempts { count: attempts.count + 1, next_ms: now_ms + interval_ms.min(MAX_RETRY_INTERVAL_MS) };
+            (attempts.count, attempts.next_ms) = (attempts.count + 1, now_ms + interval_ms.min(MAX_RETRY_INTERVAL_MS));
             let (transfer_id, phase) = (context.generate_nonce(), Phase::Beginning);
             incoming.insert(
                 transfer_id,

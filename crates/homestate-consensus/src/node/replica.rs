@@ -296,9 +296,10 @@ impl Replica {
         }
     }
 
-    fn send_raft_message(&self, message: RaftMessage, write_sequence: u64, context: &mut Context) {
+    fn send_raft_message(&mut self, message: RaftMessage, write_sequence: u64, context: &mut Context) {
         let node = message.to.get_node();
-        let is_background = message.get_payload_bytes() > SMALL_APPEND_BYTES && self.is_catching_up(message.to);
+        let is_background = self.track_large_append(&message, context)
+            || message.get_payload_bytes() > SMALL_APPEND_BYTES && self.is_catching_up(message.to);
         if is_background && write_sequence <= context.wal.durable_sequence {
             context.send_on_lane(node, Lane::Background, Message::Raft(message));
         } else {

@@ -38,8 +38,8 @@ impl Replica {
             () => ReplicaRole::Learner,
         };
         let list_nodes = |members: &[ReplicaId]| members.iter().map(|member| member.get_node()).collect();
-        let ready = self.membership.voters.iter().filter(|voter| is_leader && self.is_member_ready(**voter));
         let targets = context.get_targets(self.shard);
+        let ready = self.membership.voters.iter().filter(|voter| is_leader && self.can_member_append(**voter, context));
         ReplicaStatus {
             shard: self.shard,
             role,
@@ -58,7 +58,8 @@ impl Replica {
                     || !self.is_membership_durable(context)),
             damaged_part_count: context.health.count_damaged_parts(self.shard),
             is_restoring: context.health.restoring_shards.contains(&self.shard),
-            is_moving_leadership: is_leader && self.select_successor(&targets, context).is_some(),
+            is_moving_leadership: is_leader
+                && self.select_successor(&self.list_preferred_leaders(&targets, context), context).is_some(),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Damaged parts and entries, and snapshots that are slower than the log's growth.
 
 use homestate_consensus::{
-    NodeId, Options, ReplicaRole, StateMachine,
-    simulation::{Disk, World},
+    ClusterMap, NodeId, Options, ReplicaRole, StateMachine,
+    simulation::{Disk, World, build_node_info, end_faults},
 };
 
 fn count_damaged_parts(world: &World) -> usize {
@@ -121,4 +121,48 @@ fn damaged_entry_that_is_retained_for_a_stopped_node_does_not_block_reclamation(
     }
     let file_count = world.machines[&2].disk.file_system.list_files("/wal".as_ref()).len();
     assert!(file_count < 40, "{file_count} files");
+}
+
+#[test]
+fn part_whose_verification_takes_minutes_is_repaired() {
+    let (mut world, [leader, ..]) = start_world(Options::default());
+    world.machines.values_mut().for_each(|machine| machine.verification_delay_ms = 100_000);
+    world.machines[&leader].disk.state_machine.mark_part_damaged(0, 1);
+    world.run_for(600_000);
+    assert_eq!(count_damaged_parts(&world), 0);
+}
+
+#[test]
+fn follower_that_cannot_append_is_not_counted_for_a_safe_stop() {
+    for is_disk_full in [true, false] {
+        let (mut world, [_, failing, other]) = start_world(Options::default());
+        world.machines[&failing].disk.state_machine.set_disk_full(is_disk_full);
+        if !is_disk_full {
+            world.machines[&failing].disk.file_system.set_full(true);
+            world.commit_entry(0, 100_000);
+        }
+        world.run_for(if is_disk_full { 500 } else { 5_500 });
+        for _ in 0..100 {
+            world.run_for(50);
+            let status = world.get_status();
+            assert!(!status.healthy && !status.nodes[other as usize - 1].safe_to_stop, "{status:?}");
+            assert!(status.nodes[failing as usize - 1].safe_to_stop, "{status:?}");
+        }
+        end_faults(&mut world);
+        world.wait_until_settled();
+    }
+}
+
+#[test]
+fn node_with_a_full_disk_occupies_no_snapshot_slot() {
+    let map = ClusterMap::new((1..=5).map(build_node_info).collect(), 1, 5).unwrap();
+    let mut world = World::new(1, map, Options { max_snapshot_count: 1, ..Options::default() });
+    world.wait_until_settled();
+    let leader = world.get_leader(0).node;
+    let (full, emptied) = (leader % 5 + 1, (leader + 1) % 5 + 1);
+    world.restart_with_disk(full, &Disk::default());
+    world.machines[&full].disk.state_machine.set_disk_full(true);
+    world.run_for(5_000);
+    world.restart_with_disk(emptied, &Disk::default());
+    world.wait_until("the rebuilt replica", 100, |world| world.get_replica(emptied, 0).is_some());
 }

@@ -1,6 +1,10 @@
 //! Leadership leaves a node whose network is slow or cut, and hints follow a failover.
 
-use homestate_consensus::{NodeId, Options, node::Request, simulation::World};
+use homestate_consensus::{
+    ClusterChange, NodeId, Options, Priority,
+    node::Request,
+    simulation::{World, build_node_info},
+};
 
 const SHARD_COUNT: u32 = 24;
 
@@ -62,4 +66,37 @@ fn every_node_learns_that_a_paused_leader_was_replaced() {
     // A peer of the paused node has dropped its hint, and looks the leader up when it needs one.
     let leader = world.get_leader(0);
     assert!(others.iter().all(|node| world.get_hint(*node, 0).is_none_or(|hint| hint == leader)));
+}
+
+#[test]
+fn large_entry_on_a_slow_link_is_sent_once_and_delays_no_other_shard() {
+    const ENTRY_BYTES: usize = 8_000_000;
+    let mut world = World::start(1, 3, SHARD_COUNT, Options::default());
+    let (expected_leaders, leader) = (list_leaders(&world), world.get_leader(0));
+    world.network.lane_bytes_per_ms = Some(5_000);
+    let large = world.propose(0, leader, ENTRY_BYTES, Priority::Bulk);
+    for shard in (1..SHARD_COUNT).cycle().take(100) {
+        world.propose(0, leader, 8, Priority::Interactive);
+        assert!(world.commit_entry(shard, 8) < 50);
+    }
+    world.wait_for_reply(large).unwrap();
+    world.run_for(3_000);
+    assert_eq!(list_leaders(&world), expected_leaders);
+    assert!(world.machines[&leader.node].sent_bytes < 3 * ENTRY_BYTES as u64);
+}
+
+#[test]
+fn preferred_zone_keeps_the_leaders_until_its_added_node_has_replicas() {
+    let mut world = World::start(1, 3, SHARD_COUNT, Options::default());
+    world.call(1, Request::ChangeCluster(ClusterChange::SetLeaderZones(vec![build_node_info(1).zone]))).unwrap();
+    world.run_for(60_000);
+    world.call(1, Request::ChangeCluster(ClusterChange::AddNode(build_node_info(4)))).unwrap();
+    for _ in 0..2 {
+        world.run_for(60_000);
+        assert!(list_leaders(&world).iter().all(|(node, _)| *node == 1), "{:?}", list_leaders(&world));
+        world.kill_node(1);
+        world.start_node(1);
+    }
+    world.start_node(4);
+    world.wait_until_settled();
 }

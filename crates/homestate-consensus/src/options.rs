@@ -46,7 +46,7 @@ pub struct Options {
 }
 
 impl Options {
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<()> {
         let reason = if self.tick_interval_ms == 0 || self.peer_timeout_ms < 3 * self.tick_interval_ms {
             "tick_interval_ms must be positive, and peer_timeout_ms at least 3 times as long"
         } else if !(1..=MAX_ENTRY_BYTES / 4).contains(&self.max_message_bytes) {

@@ -11,8 +11,9 @@ use anyhow::Result;
 use homestate_consensus::{ClusterChange, ClusterMap, NodeInfo, SettingsDigest};
 use ring::digest::{SHA256, digest};
 
-use crate::{Node, config::WebhookConfig, files};
+use crate::{Node, config::WebhookConfig, files, outbox::Outbox};
 
+const SECRET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// No other node knows where a moved node is until it has reached one of them.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,14 +33,34 @@ pub(crate) fn compute_settings_digest(webhooks: &BTreeMap<String, WebhookConfig>
 
 impl Node {
     pub(crate) fn has_different_settings(&self) -> bool {
-        self.consensus.get_cluster_map().get_settings_digest() != self.settings_digest
+        self.consensus.get_cluster_map().get_settings_digest() != *self.settings_digest.borrow()
+    }
+}
+
+/// Follows the webhook secrets' files, which change without a restart. An invalid file changes nothing, as for requests.
+pub(crate) async fn refresh_settings_digest(node: Arc<Node>) {
+    while node.outbox.has_targets() {
+        tokio::time::sleep(SECRET_POLL_INTERVAL).await;
+        let (webhooks, previous) = (&node.config.webhooks, *node.settings_digest.borrow());
+        let is_valid_change = |digest: &SettingsDigest| *digest != previous && Outbox::new(webhooks).is_ok();
+        if let Some(digest) =
+            tokio::task::block_in_place(|| compute_settings_digest(webhooks).ok().filter(is_valid_change))
+        {
+            node.settings_digest.send_replace(digest);
+        }
     }
 }
 
 /// Keeps the map's view of this node's settings current.
 pub(crate) async fn report_settings(node: Arc<Node>) {
-    let (mut maps, id, digest) = (node.consensus.watch_cluster_map(), node.get_id(), node.settings_digest);
-    while maps.wait_for(|map| map.nodes.contains_key(&id) && map.needs_settings_report(id, digest)).await.is_ok() {
+    let (mut maps, id, mut digests) =
+        (node.consensus.watch_cluster_map(), node.get_id(), node.settings_digest.subscribe());
+    loop {
+        let (map, digest) = (maps.borrow_and_update().clone(), *digests.borrow_and_update());
+        if !map.nodes.contains_key(&id) || !map.needs_settings_report(id, digest) {
+            let change = tokio::select! { change = maps.changed() => change, change = digests.changed() => change };
+            if change.is_err() { return } else { continue }
+        }
         match node.consensus.change_cluster(ClusterChange::ReportSettings(id, digest)).await {
             Ok(_) if node.has_different_settings() => {
                 tracing::warn!("[webhooks] differs from the cluster's; this node leads no shard and sends no webhook");

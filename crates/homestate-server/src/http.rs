@@ -67,12 +67,13 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
             .route_layer(from_fn_with_state(budget.clone(), limit_memory))
             .route_layer(from_fn_with_state((node.clone(), api), check_token))
     };
+    let admin_routes = admin::build_router().route_layer(from_fn_with_state(node.clone(), admin::check_change_tag));
     Router::new()
         .route("/healthz", get(check_health))
         .route("/metrics", get(metrics::serve_metrics))
         .route("/v1/admin/openapi.json", get(async || Json(admin::build_openapi_document())))
         .route("/openapi.json", service_api::build_openapi_route())
-        .merge(protect(admin::build_router(), Api::Admin).route_layer(from_fn(log_operation)))
+        .merge(protect(admin_routes, Api::Admin).route_layer(from_fn(log_operation)))
         .merge(protect(service_api::build_router(), Api::Service))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
         .layer(from_fn(homestate_api::http::announce_close))

@@ -45,5 +45,5 @@ pub use self::{
     descriptors::raise_descriptor_limit,
     error::{NodeError, NodeResult},
     node::Node,
-    server::run_server,
+    server::{check_config, run_server},
 };

@@ -36,7 +36,7 @@ pub struct Node {
     pub(crate) runtime: tokio::runtime::Handle,
     pub(crate) trust: Trust,
     /// Of the settings in `config` that must be equal on all nodes.
-    pub(crate) settings_digest: homestate_consensus::SettingsDigest,
+    pub(crate) settings_digest: watch::Sender<homestate_consensus::SettingsDigest>,
     pub(crate) consensus: Consensus,
     pub(crate) storage: Storage,
     pub(crate) disk_reserve: Arc<crate::disk_reserve::DiskReserve>,
@@ -44,6 +44,7 @@ pub struct Node {
     pub(crate) admission: Arc<Admission>,
     pub(crate) archive: crate::archive::Archive,
     pub(crate) backup_tasks: crate::admin::BackupTasks,
+    pub(crate) change_tags: crate::admin::ChangeTags,
     /// Bounds the replica digests that run at once. Each takes a thread and tens of megabytes.
     pub(crate) digest_permits: tokio::sync::Semaphore,
     pub(crate) health: crate::health::HealthState,
@@ -149,6 +150,10 @@ impl Node {
     ) -> NodeResult<T> {
         match self.storage.get_household(household) {
             Some(handle) => Ok(operation(&mut handle.lock()?)?),
+            // A creation that was queued before the deletion would succeed on an empty log.
+            None if self.storage.is_deleted(household) => {
+                Err(NodeError::Unavailable(format!("household {household} was deleted during the request")))
+            }
             None => Ok(operation(&mut MemoryLog::default())?),
         }
     }

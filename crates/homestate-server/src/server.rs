@@ -89,6 +89,20 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
     Ok(())
 }
 
+/// Applies the checks of a node's start to the values in `config`, and to the files of its webhooks.
+pub fn check_config(config: &Config) -> Result<()> {
+    config.consensus.validate()?;
+    outbox::Outbox::new(&config.webhooks)?;
+    build_initial_map(config).map(drop)
+}
+
+fn build_initial_map(config: &Config) -> Result<ClusterMap> {
+    let nodes = config.cluster.initial_nodes.iter().map(NodeAddresses::to_node_info).collect();
+    let mut map = ClusterMap::new(nodes, config.cluster.initial_shard_count, config.cluster.replication_factor)?;
+    map.revoke_nodes(config.cluster.revoked_nodes.iter().copied());
+    Ok(map)
+}
+
 /// Dropping the returned tasks closes the listeners.
 fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet<()>)> {
     let secrets = NodeSecrets::load(&config.credentials_directory, config.node.id)?;
@@ -128,10 +142,6 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         TcpListener::from_std(bind(&config.node.device_address)?)?
     };
     let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
-    let initial_nodes = config.cluster.initial_nodes.iter().map(NodeAddresses::to_node_info).collect();
-    let mut initial_map =
-        ClusterMap::new(initial_nodes, config.cluster.initial_shard_count, config.cluster.replication_factor)?;
-    initial_map.revoke_nodes(config.cluster.revoked_nodes.iter().copied());
     let consensus_config = homestate_consensus::Config {
         node: config.node.id,
         wal_directory: config.data_directory.join("wal"),
@@ -139,7 +149,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         peer_address: Some(config.node.peer_address.clone()),
         credentials: credentials.clone(),
         generation: crate::credentials::read_generation(&config.credentials_directory)?,
-        initial_map,
+        initial_map: build_initial_map(&config)?,
         options: config.consensus.clone(),
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
@@ -162,13 +172,14 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         households: Default::default(),
         archive: Default::default(),
         backup_tasks: Default::default(),
+        change_tags: Default::default(),
         digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
         health: Default::default(),
         metrics: Metrics::new(),
         outbox,
         config,
-        settings_digest,
+        settings_digest: tokio::sync::watch::Sender::new(settings_digest),
         disk_reserve,
         storage,
         session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector),
@@ -180,6 +191,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(crate::archive::supervise_archive(node.clone()));
     tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
+    tokio::spawn(announcements::refresh_settings_digest(node.clone()));
     tokio::spawn(announcements::report_settings(node.clone()));
     tokio::spawn(announcements::announce_addresses(node.clone()));
     tokio::spawn(crate::public_addresses::push_address_lists(node.clone()));

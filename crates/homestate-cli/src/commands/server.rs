@@ -20,6 +20,7 @@ pub struct Args {
 pub fn run_command(args: Args) -> Result<Output> {
     let config = Config::load(&args.config)?;
     if args.check {
+        homestate_server::check_config(&config)?;
         return Ok(Output::new(&config, config.to_toml()?));
     }
     // The Raft log, the household files and a backup directory hold every household's data unencrypted.

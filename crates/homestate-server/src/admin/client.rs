@@ -20,7 +20,9 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{COMMAND_HEADER, ClusterConfiguration, command::generate_command_header, types::*};
+use super::{
+    COMMAND_HEADER, ClusterConfiguration, change_tags::INITIAL_TAG, command::generate_command_header, types::*,
+};
 use crate::{NodeId, test_controls::TestControls};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -289,8 +291,17 @@ impl AdminClient {
             .body(Full::new(body))
             .map_err(build_document_error)?;
         let exchange = async {
-            let response = self.client.request(request).await?;
-            anyhow::Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+            let mut tag = Some(INITIAL_TAG).filter(|_| [Method::PUT, Method::DELETE].contains(request.method()));
+            loop {
+                let mut request = request.clone();
+                request.headers_mut().extend(tag.map(|tag| (header::IF_MATCH, tag)));
+                let (mut head, body) = self.client.request(request).await?.into_parts();
+                let body = body.collect().await?.to_bytes();
+                tag = head.headers.remove(header::ETAG).filter(|_| head.status == StatusCode::PRECONDITION_FAILED);
+                if tag.is_none() {
+                    return anyhow::Ok((head.status, body));
+                }
+            }
         };
         let result =
             timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow::anyhow!("no response in {limit:?}")));

@@ -31,8 +31,10 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         clock_error_ms: status.clock_error_ms,
     };
     let restoring = super::backup::check_not_restoring(node.get_archive_setting().as_ref()).is_err();
+    let has_blocked_webhooks =
+        status.nodes.iter().any(|node| node.leader_count > 0 && map.has_different_settings(node.id));
     Ok(Json(ClusterStatus {
-        healthy: status.healthy && !restoring && status.restoring_shards.is_empty(),
+        healthy: status.healthy && !has_blocked_webhooks && !restoring && status.restoring_shards.is_empty(),
         nodes: status.nodes.into_iter().map(summarize).collect(),
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,

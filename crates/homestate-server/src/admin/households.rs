@@ -133,7 +133,7 @@ pub async fn override_restore_hold(
 ) -> NodeResult<Json<Done>> {
     tracing::warn!(%household, "the operator overrides the restore hold");
     let request = Request::Restore(restore::Request::OverrideHold);
-    node.submit_request(household, Principal::for_cloud(Role::Owner), request).await?;
+    node.submit_at_leader(household, Principal::for_cloud(Role::Owner), request).await?;
     Ok(Json(Done {}))
 }
 
@@ -142,7 +142,7 @@ async fn submit_as_operator(
     household: HouseholdId,
     request: contract::Request,
 ) -> NodeResult<Json<Done>> {
-    node.submit_request(household, Principal::for_cloud(Role::Owner), Request::Contract(request)).await?;
+    node.submit_at_leader(household, Principal::for_cloud(Role::Owner), Request::Contract(request)).await?;
     Ok(Json(Done {}))
 }
 

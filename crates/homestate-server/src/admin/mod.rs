@@ -3,6 +3,7 @@
 mod backup;
 mod backup_tasks;
 mod backup_types;
+mod change_tags;
 mod client;
 mod cluster;
 mod command;
@@ -24,6 +25,7 @@ pub use hyper::Method;
 use self::routes::{Binary, Routes};
 pub(crate) use self::{
     backup_tasks::BackupTasks,
+    change_tags::{ChangeTags, check_change_tag},
     command::parse_command,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
 };

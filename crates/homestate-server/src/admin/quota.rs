@@ -41,6 +41,6 @@ pub(super) async fn set_quota(
     Path(household): Path<HouseholdId>,
     JsonBody(SetQuota { quota_bytes }): JsonBody<SetQuota>,
 ) -> NodeResult<Json<QuotaUsage>> {
-    node.submit_request(household, Principal::for_cloud(Role::Owner), Request::SetQuota { quota_bytes }).await?;
+    node.submit_at_leader(household, Principal::for_cloud(Role::Owner), Request::SetQuota { quota_bytes }).await?;
     get_quota(State(node), Path(household)).await
 }

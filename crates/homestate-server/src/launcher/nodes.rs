@@ -66,10 +66,20 @@ impl ClusterDirectory {
         let member = configuration.nodes.iter().find(|member| member.id == id);
         let node = choose_addresses(member.with_context(|| format!("node {id} is not a member of the cluster"))?)?;
         check_addresses(&node, &configuration.nodes)?;
-        let config = match self.get_config_path(id) {
-            path if path.exists() => Config { node: node.clone(), ..files::read_toml(&path)? },
-            _ => self.build_member_config(&client, &configuration, &node).await?,
-        };
+        let (mut config, path) =
+            (self.build_member_config(&client, &configuration, &node).await?, self.get_config_path(id));
+        if path.exists() {
+            // The settings that all nodes share are edited on the hosts, so this copy of them may be outdated.
+            let (local, mut webhooks): (Config, _) = (files::read_toml(&path)?, config.webhooks);
+            for (kind, webhook) in &mut webhooks {
+                if let Some(own) = local.webhooks.get(kind)
+                    && (&own.url, own.idempotency_window_s) == (&webhook.url, webhook.idempotency_window_s)
+                {
+                    *webhook = own.clone();
+                }
+            }
+            config = Config { node: config.node, webhooks, public_addresses: config.public_addresses, ..local };
+        }
         let directory = self.get_credentials_directory(id);
         let running_generation = configuration.node_generations.get(&id).copied().unwrap_or(0);
         let generation = credentials::read_generation(&directory)?.max(running_generation) + 1;

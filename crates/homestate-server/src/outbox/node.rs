@@ -68,9 +68,13 @@ impl OutboxAuthority for NodeAuthority {
         Box::pin(async move {
             let (mut led_shards, mut maps) =
                 (self.0.consensus.watch_led_shards(), self.0.consensus.watch_cluster_map());
+            let mut digests = self.0.settings_digest.subscribe();
             while self.0.is_outbox_paused() && self.is_leader(household) {
-                let change =
-                    tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change };
+                let change = tokio::select! {
+                    change = led_shards.changed() => change,
+                    change = maps.changed() => change,
+                    change = digests.changed() => change,
+                };
                 if change.is_err() {
                     return;
                 }

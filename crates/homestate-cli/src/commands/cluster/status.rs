@@ -54,10 +54,9 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
     for node in &status.nodes {
         let id = node.id;
-        lines.extend(
-            node.different_settings
-                .then(|| format!("node {id} has other [webhooks] than the cluster, and leads nothing")),
-        );
+        lines.extend(node.different_settings.then(|| {
+            format!("node {id} has other [webhooks] than the cluster, and sends none for the shards that it leads")
+        }));
         lines.extend(node.clock_error_ms.map(|error_ms| {
             format!("the clocks around node {id} are {} s from cluster time; see `confirm-clock`", error_ms / 1000)
         }));

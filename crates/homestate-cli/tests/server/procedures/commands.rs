@@ -93,7 +93,7 @@ async fn record_last_request(cluster: &Cluster, arguments: &str) -> String {
     std::fs::write(manifest_path, manifest).unwrap();
     expect_success(arguments, directory.path()).await;
     let mut text: String = std::iter::from_fn(|| chunks.try_recv().ok()).collect();
-    text.split_off(text.rfind("PUT /").max(text.rfind("POST /")).unwrap())
+    text.split_off(text.rfind("PUT /").max(text.rfind("DELETE /")).unwrap())
 }
 
 #[tokio::test]
@@ -210,4 +210,39 @@ async fn node_that_missed_added_shards_does_not_deny_their_households() {
     assert_eq!(cluster.send_http_get(4, path, Some(&token)).await.0, 503);
     let request = format_request("GET /v1/admin/households/4-00000000000000aa", &token, "");
     assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, 404);
+}
+
+#[tokio::test]
+async fn late_copy_of_a_household_command_undoes_no_later_command() {
+    let (cluster, location) = (Cluster::start().await, backups::Location::create());
+    let (directory, option) = (cluster.get_path(), format!("--household {}", cluster.create_household().await));
+    let quota_request = record_last_request(&cluster, &format!("household quota {option} --set 2000000")).await;
+    expect_success(&format!("household quota {option} --set 3000000"), directory).await;
+    location.back_up(&cluster).await;
+    let delete_request = record_last_request(&cluster, &format!("household delete {option} --yes")).await;
+    expect_success(&format!("cluster restore {option}"), directory).await;
+    for request in [quota_request, delete_request] {
+        assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, 412);
+    }
+    assert_eq!(expect_success(&format!("household quota {option}"), directory).await["quota_bytes"], 3_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn creation_beside_a_deletion_does_not_bring_the_household_back() {
+    let cluster =
+        Cluster::start_with(|options| (options.shard_count, options.worker_thread_count) = (Some(1), Some(4))).await;
+    let creation = homestate_server::admin::CreateHousehold { name: "test".to_owned(), ..Default::default() };
+    for _ in 0..200 {
+        let household = cluster.create_household().await;
+        let path = format!("/v1/admin/households/{household}");
+        let repeat_creation =
+            async |_| while cluster.admin.create_household_with_id(household, &creation).await.is_ok() {};
+        let creations = futures::future::join_all((0..12).map(&repeat_creation));
+        tokio::select! {
+            result = cluster.admin.call::<Value>(Method::DELETE, &path, &()) => drop(result.unwrap()),
+            _ = futures::future::join(creations, std::future::pending::<()>()) => {}
+        }
+        let result = cluster.admin.call::<Value>(Method::GET, &path, &()).await;
+        assert!(matches!(result, Err(homestate_server::admin::AdminError::Refused { status: 404, .. })), "{result:?}");
+    }
 }

@@ -47,3 +47,54 @@ async fn added_node_gets_the_targets_and_one_without_them_leads_nothing() {
     wait_until("every booking is delivered", async || *request_count.lock() >= commit_count).await;
     assert_eq!(*request_count.lock(), commit_count);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_restarts_after_a_secret_rotation_has_the_clusters_settings() {
+    let mut cluster = Cluster::start().await;
+    count_webhooks(&mut cluster).await;
+    let wait_for_agreement = async |cluster: &Cluster| {
+        for node in 1..=3 {
+            wait_until("the settings agree", async || cluster.read_metric(node, "different_settings").await == 0).await;
+        }
+    };
+    wait_for_agreement(&cluster).await;
+    std::fs::write(cluster.get_path().join("webhook-secret"), format!("whsec_{}", "test".repeat(8))).unwrap();
+    cluster.processes.kill_node(1).unwrap();
+    cluster.processes.start_node(1).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+    wait_for_agreement(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reissued_node_gets_the_targets_that_its_local_configuration_lacks() {
+    let mut cluster = Cluster::start().await;
+    count_webhooks(&mut cluster).await;
+    let path = cluster.processes.get_directory().get_config_path(1);
+    let expected = Config { shutdown_delay_ms: Some(7), ..Config::load(&path).unwrap() };
+    Config { webhooks: Default::default(), ..expected.clone() }.save(&path).unwrap();
+    expect_success("cluster reissue-node --node 1", cluster.get_path()).await;
+    assert_eq!(Config::load(&path).unwrap(), expected);
+}
+
+#[test]
+fn check_refuses_values_with_which_a_node_cannot_start() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::create(root.path(), ClusterOptions::for_loopback(1, None).unwrap()).unwrap();
+    let path = directory.get_config_path(1);
+    std::fs::write(path.with_file_name("webhook.secret"), format!("whsec_{}", "test".repeat(8))).unwrap();
+    let valid = std::fs::read_to_string(&path).unwrap()
+        + "[webhooks.book]\nurl = 'http://127.0.0.1:9/'\nsecret_file = 'webhook.secret'\nidempotency_window_s = 60\n";
+    for (old, new) in [
+        ("", ""),
+        ("http://", "htps://"),
+        ("webhook.secret", "missing.secret"),
+        ("idempotency_window_s = 60", "idempotency_window_s = 10"),
+        ("peer_timeout_ms = 350", "peer_timeout_ms = 200"),
+        ("replication_factor = 1", "replication_factor = 8"),
+    ] {
+        std::fs::write(&path, valid.replace(old, new)).unwrap();
+        let output =
+            std::process::Command::new(PROGRAM).args(["server", "--check", "--config"]).arg(&path).output().unwrap();
+        assert_eq!(output.status.success(), old == new, "{new}: {output:?}");
+    }
+}

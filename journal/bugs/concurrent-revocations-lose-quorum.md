@@ -8,6 +8,6 @@
 
 **Fix.** A revocation applies only if no other has been committed since its check. Otherwise the node checks again.
 
-**Test.** `concurrent_revocations_leave_every_shard_its_quorum` revoked both nodes with the previous release's binary.
+**Test.** `concurrent_revocations_leave_every_shard_its_quorum` left shards without a quorum with the previous release's binary. Its first version required exactly one revocation and failed once: in 9 of 120 runs both succeed and every shard keeps its quorum, because empty replicas move within the second check.
 
 **Cost and limits.** None measured.

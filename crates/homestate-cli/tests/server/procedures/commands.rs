@@ -176,7 +176,15 @@ async fn concurrent_revocations_leave_every_shard_its_quorum() {
     };
     wait_until("a node is revoked", async || futures::future::join_all(nodes.map(&revoke_node)).await.contains(&true))
         .await;
-    assert_eq!(client.get_configuration().await.unwrap().revoked_nodes.len(), 1);
+    // Both may succeed, if the first node's replicas have moved before the second check.
+    let revoked_nodes = client.get_configuration().await.unwrap().revoked_nodes;
+    println!("revoked nodes: {revoked_nodes:?}");
+    wait_until("every shard has a quorum of other nodes", async || {
+        let status = client.get_cluster_status().await.unwrap();
+        let down_count = status.nodes.iter().filter(|node| node.revoked && !node.up).count();
+        down_count == revoked_nodes.len() && status.stalled_shards.is_empty()
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -15,3 +15,5 @@
   script passes.
 - **Cost:** More checkpoints on a nearly full disk, where a snapshot that keeps replaced files also postpones
   compaction.
+- **Also run:** A cluster that the previous release had filled wrote again after a rolling upgrade, with 150 of 256
+  MiB free.

@@ -10,3 +10,4 @@
   before the fix.
 - **Cost:** A `get` of more than 32 KiB takes a second read barrier. An item that needs more than its household's share
   is read alone and not refused, because only its token can resolve the conflict. That one read exceeds the budget.
+- **Also run:** The script passed three times, with peaks of 570 to 686 MiB.

@@ -17,3 +17,6 @@
 - **Cost:** A replica stops following up to 256 MiB earlier, and needs a snapshot to rejoin after 10 s of that. No
   message has a new form: a refusal is a reply with the largest offset, which a sender of the previous release lets time
   out.
+- **Also run:** The script passes. A node that the previous release had filled rejoined after the upgrade, with the
+  deletion before or after that. A node with only 12 MiB free beside a foreign file refused other shards that did not
+  fit above its limit, and rejoined once that file was removed.

@@ -9,3 +9,4 @@
 - **Test:** `reads_are_repeated_at_the_next_leader_when_their_replica_moves` in the `server` tests blocks reads on a
   FIFO during a move. Its first form did not wait for the move, and so failed with the fix too. The script passes.
 - **Cost:** None.
+- **Also run:** The final test fails with status 500 on the previous release's binary.

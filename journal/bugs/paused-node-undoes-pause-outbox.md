@@ -6,8 +6,8 @@
 
 **Cause.** Changes of the cluster map were unconditional.
 
-**Fix.** A command reads the map version once, and sends it with a random id in every attempt. The metadata group applies it only if no other command has changed that setting since, and records every command even if no value changes.
+**Fix.** A command reads the map version once, and sends it with a random id in every attempt. The metadata group applies it only if no other command has changed that setting since, and records every command even if no value changes. `stop-archive` and `move-archive` commit such a command before their first step.
 
-**Test.** `late_copy_of_a_command_undoes_no_later_command` replays the recorded requests of three commands. It and `command_that_changes_no_value_still_voids_earlier_commands` got 200 from the previous release's binary.
+**Test.** `late_copy_of_a_command_undoes_no_later_command` replays the recorded requests of three commands. It, `late_copy_of_stop_archive_stops_no_later_archive` and `command_that_changes_no_value_still_voids_earlier_commands` got 200 from the previous release's binary.
 
-**Cost and limits.** Two more reads of the metadata group for each command, a new map record, and a new change in Raft protocol 3. A metadata leader of the previous release gets the change without its condition. A request without the header is ordered by its arrival.
+**Cost and limits.** Two more reads of the metadata group for each command, a new map record, and a new change in Raft protocol 3. A metadata leader of the previous release gets the change without its condition. A request without the header is ordered by its arrival. `cluster backup` sends none, so that it needs no metadata group, and its late copy can start a stopped archive again.

@@ -14,7 +14,13 @@ use axum::{
 };
 use futures::StreamExt;
 
-use crate::{Node, NodeError, NodeResult, admin::parse_command, credentials::Api, forward, http::FromNode};
+use crate::{
+    Node, NodeError, NodeResult,
+    admin::{commit_archive_command, parse_command},
+    credentials::Api,
+    forward,
+    http::FromNode,
+};
 
 struct Credential {
     node: Arc<Node>,
@@ -94,7 +100,9 @@ pub(crate) async fn recheck_token(
         forward::confirm_map(&node).await?;
     }
     credential.check_locally()?;
-    Ok(next.run(request).await)
+    let (parts, body) = request.into_parts();
+    commit_archive_command(&node, &parts).await?;
+    Ok(next.run(Request::from_parts(parts, body)).await)
 }
 
 /// The admin requests that diagnose and repair a cluster in which no group has a leader.

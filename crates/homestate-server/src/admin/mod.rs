@@ -26,7 +26,7 @@ use self::routes::{Binary, Routes};
 pub(crate) use self::{
     backup_tasks::BackupTasks,
     change_tags::{ChangeTags, check_change_tag},
-    command::parse_command,
+    command::{commit_archive_command, parse_command},
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
 };
 pub use self::{

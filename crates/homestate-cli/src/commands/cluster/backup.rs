@@ -63,7 +63,8 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
     let client = args.target.cluster.build_client()?;
     check_shared_location(&client, &args.target.location).await?;
     let request = StartBackup { location: args.target.location, full: args.full, move_archive };
-    let plan: BackupPlan = client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
+    let start_client = if move_archive { client.begin_command().await? } else { client.clone() };
+    let plan: BackupPlan = start_client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
     let single_attempt_client = client.clone().with_retry_timeout(Duration::ZERO);
@@ -176,7 +177,8 @@ pub async fn show_archive(cluster: ClusterArgs) -> Result<Output> {
 }
 
 pub async fn stop_archive(cluster: ClusterArgs) -> Result<Output> {
-    let stopped: ArchiveStopped = cluster.build_client()?.call(Method::DELETE, "/v1/admin/archive", &()).await?;
+    let client = cluster.build_client()?.begin_command().await?;
+    let stopped: ArchiveStopped = client.call(Method::DELETE, "/v1/admin/archive", &()).await?;
     let mut text = "The cluster has no archive now. The next backup starts one.\n".to_owned();
     if let Some(location) = stopped.location.as_ref().filter(|_| !stopped.marked) {
         text += &format!(

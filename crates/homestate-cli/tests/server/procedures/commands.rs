@@ -254,3 +254,13 @@ async fn creation_beside_a_deletion_does_not_bring_the_household_back() {
         assert!(matches!(result, Err(homestate_server::admin::AdminError::Refused { status: 404, .. })), "{result:?}");
     }
 }
+
+#[tokio::test]
+async fn late_copy_of_stop_archive_stops_no_later_archive() {
+    let (cluster, location) = (Cluster::start().await, backups::Location::create());
+    location.back_up(&cluster).await;
+    let request = record_last_request(&cluster, "cluster stop-archive").await;
+    location.back_up(&cluster).await;
+    assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, 409);
+    assert!(expect_success("cluster show-archive", cluster.get_path()).await["location"].is_string());
+}

@@ -32,7 +32,8 @@ writes the record again. No test but the simulator covers that change or the las
 **Tests.** `a_repair_keeps_what_a_restored_cloud_lacks_whichever_page_is_damaged`,
 `a_reupload_keeps_its_damaged_write_if_another_store_delivers_it_meanwhile` and
 `repaired_store_reports_the_commit_that_the_restore_lost`. `reupload_does_not_pass_a_damaged_write_that_an_awaited_store_has`
-guards the wait. The simulator combines damage with restores, and waives a store's report only if its repair reports a loss.
+guards the wait, and the report after it, which the first version sent only at the next ping. Each fails without its fix.
+The simulator combines damage with restores, and waives a store's report only if its repair reports a loss.
 For a report that calls itself incomplete, it adds the writes that the store had and the restored log still lacks.
 
 **Left.** A record has no checksum of its own, so all records of a damaged page are lost, with a report. If two stores both lose

@@ -11,6 +11,6 @@ same mistake let a rebuilt store sync with a cluster that a restore had replaced
 **Fix.** The removed devices and the last restore are a document, which changes in the commit that shows them and has a copy in
 `store.identity`. A rebuilt store that has no current copy accepts only the cloud. A removed peer does not start a rebuild.
 
-**Test.** `rebuilt_store_refuses_a_removed_peer_and_a_replaced_cluster`.
+**Test.** `rebuilt_store_refuses_a_removed_peer_and_a_replaced_cluster`. It fails without the fix.
 
 **Cost.** One commit at the first open of an existing store.

@@ -1,5 +1,6 @@
 //! A device on a file system that really fills: a small `tmpfs` in a mount namespace of its own.
 
+use homestate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard};
 use serde_json::json;
 
 use crate::support::*;
@@ -65,4 +66,33 @@ fn a_sync_that_fills_the_disk_keeps_and_counts_what_it_saved() {
         [reported_count.expect(report), saved_count].map(|count| count.parse::<u64>().unwrap());
     // The log also has the laptop's write and the devices' records.
     assert!((saved_count - 1..saved_count + 10).contains(&reported_count), "{output}");
+}
+
+#[test]
+fn a_store_with_unsent_writes_migrates_with_room_for_one_copy() {
+    let fixture = Fixture::start();
+    let laptop = fixture.get_device("laptop");
+    copy_directory(
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0/test-only-device").as_ref(),
+        &laptop.directory,
+    );
+    // The rows take 4 MiB.
+    let sql = "WITH RECURSIVE numbers (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM numbers WHERE n < 2000)
+               INSERT INTO old.pending
+               SELECT NULL, 1, n, 1, (SELECT header FROM old.pending), randomblob(1500) FROM numbers";
+    let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+    let options = Options { guard: std::sync::Arc::new(MemoryGuard::default()), ..Options::default() };
+    let result = Store::create_in_memory(principal, &options).unwrap().write(|transaction| {
+        let (connection, path) = (transaction.get_connection(), laptop.directory.join("store.sqlite"));
+        connection.execute("ATTACH ? AS old", [path.to_str()])?;
+        Ok(connection.execute_batch(sql)?)
+    });
+    result.unwrap();
+    // The store is copied only once the disk is large enough.
+    let empty_device = fixture.get_device("empty");
+    std::fs::create_dir_all(&empty_device.directory).unwrap();
+    let script =
+        format!(r#"mount -o remount,size=10m disk; cp {:?}/* disk/store; "$homestate" verify"#, laptop.directory);
+    let Some(output) = run_on_small_disk(&empty_device, &script) else { return };
+    assert!(output.contains("intact"), "{output}");
 }

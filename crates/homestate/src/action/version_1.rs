@@ -5,7 +5,7 @@ use homestate_core::{
     contract::{ActionRecordV1, Cause},
     token::ReadSet,
 };
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 use serde::Deserialize;
 
 use super::{
@@ -68,15 +68,15 @@ pub(crate) fn migrate_actions(
     connection: &Connection,
     write_document: impl Fn(&str, &[u8]) -> Result<()>,
 ) -> Result<()> {
-    let mut statement = connection.prepare("SELECT id, progress, submission FROM actions")?;
-    let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
-        let (id, submission): (u64, Vec<u8>) = (row.get(0)?, row.get(2)?);
-        let progress = Progress::from(postcard::from_bytes::<ProgressV1>(&row.get::<_, Vec<u8>>(1)?)?);
+    let mut statement = connection.prepare("SELECT id, progress, submission FROM actions LIMIT 1")?;
+    while let Some(row) = statement.query_row([], |row| row.try_into()).optional()? {
+        let (id, progress, submission): (u64, Vec<u8>, Vec<u8>) = row;
+        // The documents reuse its pages, so the file does not double.
+        connection.execute("DELETE FROM actions WHERE id = ?", [id])?;
+        let progress = Progress::from(postcard::from_bytes::<ProgressV1>(&progress)?);
         write_document(&progress.build_document_name(id), &postcard::to_stdvec(&progress)?)?;
         write_document(&build_document_name(CONTENT_PREFIX, id), &submission)?;
     }
-    drop(rows);
     let mut statement = connection.prepare("SELECT id, watch FROM watched_actions")?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {

@@ -83,6 +83,7 @@ impl Files {
     }
 
     fn open_store(&self) -> Result<Connection> {
+        integrity::seal_checkpointed_pages(&self.directory, &self.monitor)?;
         let path = self.directory.join(DATABASE_FILE);
         let mut first_page = integrity::read_page_at(integrity::open_existing(&path)?.as_ref(), 0)?;
         if page::check_page(&mut first_page, 1) != Condition::Damaged {
@@ -171,6 +172,8 @@ impl Files {
             original.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
             let copy = vfs::open_unchecked(path)?;
             database::configure_connection(&copy, BULK_CACHE_KIB)?;
+            // A failure discards the copy, and a journal would be as large again.
+            database::run_statement(&copy, "PRAGMA journal_mode = OFF")?;
             migration::migrate_store(&copy)?;
             super::pending::add_checksums(&copy)?;
             database::enable_wal(&copy)?;

@@ -1,6 +1,6 @@
 //! Brings a store of an earlier format version to the current one.
 //!
-//! All steps run in one SQLite transaction, so an interrupted migration leaves the old store intact.
+//! All steps run on a copy, so an interrupted migration leaves the old store intact.
 
 use homestate_net::{Credentials, Identity};
 use rusqlite::Connection;

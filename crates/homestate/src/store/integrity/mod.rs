@@ -25,6 +25,7 @@ mod salvage;
 pub(super) mod spare;
 pub(super) mod vfs;
 mod wal;
+mod wal_frames;
 mod witness;
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -33,7 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(super) use self::{
     image::{get_page_offset, open_existing, read_page_at},
     monitor::{LOCK_FILE, Monitor},
-    recovery::{discard_migrated_wal, prepare_wal},
+    recovery::{discard_migrated_wal, prepare_wal, seal_checkpointed_pages},
     salvage::rebuild_files,
     witness::Witness,
 };

@@ -10,8 +10,8 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    page::{self, Condition, Page},
     wal::WalEnd,
+    wal_frames::WalFrames,
     witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
 };
 use crate::{Error, Result};
@@ -35,8 +35,7 @@ pub struct Monitor {
     commits: Mutex<Commits>,
     /// A copy of the record's flag, readable during a sync.
     is_damaged: AtomicBool,
-    /// By frame.
-    wal_checksums: Mutex<Vec<Option<u64>>>,
+    pub(super) wal_frames: Mutex<WalFrames>,
 }
 
 impl Monitor {
@@ -57,7 +56,7 @@ impl Monitor {
             sync_to_disk: sync_to_disk.into(),
             is_damaged: confirmed.as_ref().is_some_and(|record| record.is_damaged).into(),
             commits: Mutex::new(Commits { confirmed, ..Commits::default() }),
-            wal_checksums: Mutex::default(),
+            wal_frames: Mutex::default(),
         })
     }
 
@@ -119,7 +118,11 @@ impl Monitor {
         let previous = commits.confirmed.clone().unwrap_or_default();
         let starts_wal = matches!((previous.wal, wal), (None | Some(WalStatus::Obsolete), WalStatus::Required(_)));
         let witness = witness.unwrap_or(previous.witness);
-        let record = CommitRecord { witness, wal: Some(wal), is_damaged: self.is_damaged() };
+        let wal_digest = match wal {
+            WalStatus::Required(end) => self.wal_frames.lock().compute_digest(end.frame_count),
+            WalStatus::Obsolete => 0,
+        };
+        let record = CommitRecord { witness, wal: Some(wal), wal_digest, is_damaged: self.is_damaged() };
         if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
             commits.is_file_outdated = true;
             let _ = self.rewrite_outdated_file(commits);
@@ -160,31 +163,9 @@ impl Monitor {
 
     /// Durably forgets the files, which are closed and about to be replaced.
     pub fn reset_files(&self) -> Result<()> {
-        self.wal_checksums.lock().clear();
+        *self.wal_frames.lock() = WalFrames::default();
         self.is_damaged.store(false, SeqCst);
         Ok(self.store_record(&mut self.commits.lock(), Some(Witness::default()), WalStatus::Obsolete)?)
-    }
-
-    /// `page` is `None` after a failed write.
-    pub(super) fn record_wal_page(&self, index: usize, page: Option<&Page>) {
-        let checksum = page.map(|page| page::compute_checksum(page, 0));
-        let mut checksums = self.wal_checksums.lock();
-        if checksums.len() <= index {
-            checksums.resize(index + 1, None);
-        }
-        checksums[index] = checksum;
-    }
-
-    /// The first read of a frame from an earlier process is SQLite's recovery, which checks it.
-    pub(super) fn check_wal_page(&self, index: usize, page: &mut Page) -> Condition {
-        let expected = self.wal_checksums.lock().get(index).copied().flatten();
-        match expected {
-            Some(expected) => page::check_bytes(page, 0, expected),
-            None => {
-                self.record_wal_page(index, Some(page));
-                Condition::Intact
-            }
-        }
     }
 }
 

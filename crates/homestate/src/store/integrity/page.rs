@@ -57,6 +57,11 @@ pub fn check_page(page: &mut Page, page_number: u32) -> Condition {
     check_bytes(bytes, page_number, u64::from_le_bytes(*checksum))
 }
 
+/// Reports whether `page` is unchanged since it was sealed, under any page number.
+pub(super) fn has_own_crc(page: &Page) -> bool {
+    page[USABLE_BYTES..].starts_with(&crc32fast::hash(&page[..USABLE_BYTES]).to_le_bytes())
+}
+
 /// Prepares a page for the database file.
 pub fn seal_page(page: &mut Page, page_number: u32) {
     clear_unallocated_bytes(page);

@@ -3,12 +3,14 @@
 //! The frames of a failed or rolled-back transaction pass their checksums too, and stay in the file until later commits
 //! overwrite them. A WAL may also be left over from a store that a backup has replaced.
 
-use std::path::Path;
+use std::{os::unix::fs::FileExt, path::Path};
 
 use super::{
     Monitor, cells,
-    image::{Image, PageSource, open_existing},
+    image::{Image, PageSource, get_page_offset, open_existing, read_page_at},
+    page::{self, LOCK_PAGE_NUMBER, PAGE_BYTES},
     wal::{Frame, WalEnd},
+    wal_frames::compute_page_digest,
     witness::{CommitRecord, WalStatus},
 };
 use crate::{
@@ -123,4 +125,32 @@ pub fn discard_migrated_wal(directory: &Path) -> Result<()> {
         image.wal.truncate_frames(0)?;
     }
     Ok(())
+}
+
+/// Adds their checksums to the pages that another SQLite client has [copied from the WAL](super::wal_frames), if the
+/// database file has them all and no other page fails its check.
+pub fn seal_checkpointed_pages(directory: &Path, monitor: &Monitor) -> Result<()> {
+    let CommitRecord { wal, wal_digest, .. } = monitor.get_record().unwrap_or_default();
+    let has_wal = directory.join(WAL_FILE).metadata().is_ok_and(|metadata| metadata.len() > 0);
+    if has_wal || !matches!(wal, Some(WalStatus::Required(_))) {
+        return Ok(());
+    }
+    let Some(database) = open_existing(&directory.join(DATABASE_FILE))? else { return Ok(()) };
+    let (page_count, mut page_numbers, mut digest) = (database.metadata()?.len() / PAGE_BYTES as u64, Vec::new(), 0);
+    for page_number in (1..=page_count as u32).filter(|page_number| *page_number != LOCK_PAGE_NUMBER) {
+        let page_digest =
+            compute_page_digest(&read_page_at(Some(&database), get_page_offset(page_number))?, page_number);
+        page_numbers.extend((page_digest != 0).then_some(page_number));
+        digest ^= page_digest;
+    }
+    if digest != wal_digest {
+        return Ok(());
+    }
+    for page_number in page_numbers {
+        let mut page = read_page_at(Some(&database), get_page_offset(page_number))?;
+        page::seal_page(&mut page, page_number);
+        database.write_all_at(&page, get_page_offset(page_number))?;
+    }
+    database.sync_all()?;
+    Ok(monitor.confirm_checkpoint()?)
 }

@@ -189,7 +189,7 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
             return code;
         };
         // A short read fills the rest of the buffer with zeros.
-        monitor.check_wal_page(index, unsafe { &mut *buffer.byte_add(length - PAGE_BYTES).cast::<Page>() })
+        monitor.wal_frames.lock().check_page(index, unsafe { std::slice::from_raw_parts_mut(buffer.cast(), length) })
     } else {
         let (mut page, start) = ([0; PAGE_BYTES], offset as usize % PAGE_BYTES);
         let code = read(page.as_mut_ptr().cast(), PAGE_BYTES, offset - start as u64);
@@ -221,11 +221,15 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
             SQLITE_OK => write(bytes),
             code => code,
         };
-        match (monitor, wal::find_page(offset as u64, bytes.len())) {
-            (Some(monitor), Some(index)) => {
-                monitor.record_wal_page(index, bytes.last_chunk().filter(|_| code == SQLITE_OK))
+        match (monitor, wal::find_page(offset as u64, bytes.len()), wal::find_header(offset as u64, bytes.len())) {
+            (Some(monitor), Some(index), _) => {
+                monitor.wal_frames.lock().record_page(index, bytes.last_chunk().filter(|_| code == SQLITE_OK))
             }
-            _ => *unsynced_commit = wal::parse_commit_header(offset as u64, bytes),
+            (Some(monitor), _, Some(index)) => {
+                monitor.wal_frames.lock().record_header(index, bytes);
+                *unsynced_commit = wal::parse_commit_header(index, bytes);
+            }
+            _ => *unsynced_commit = None,
         }
         unsynced_commit.take_if(|_| code != SQLITE_OK);
         return code;

@@ -60,11 +60,15 @@ impl Wal {
     }
 }
 
-/// Returns the end of a commit if `bytes`, written at `offset`, are the header of its last frame.
-pub(super) fn parse_commit_header(offset: u64, bytes: &[u8]) -> Option<WalEnd> {
+/// Returns the index of the frame whose header is the `length` bytes at `offset`.
+pub(super) fn find_header(offset: u64, length: usize) -> Option<usize> {
     let start = (offset as usize).checked_sub(HEADER_BYTES)?;
-    (bytes.len() == FRAME_HEADER_BYTES && start.is_multiple_of(FRAME_BYTES) && read_u32(bytes, 4) > 0)
-        .then(|| WalEnd { salt: read_pair(bytes, 8), frame_count: start / FRAME_BYTES + 1 })
+    (length == FRAME_HEADER_BYTES && start.is_multiple_of(FRAME_BYTES)).then_some(start / FRAME_BYTES)
+}
+
+/// Returns the end of a commit if `header`, of the frame at `index`, is that of its last frame.
+pub(super) fn parse_commit_header(index: usize, header: &[u8]) -> Option<WalEnd> {
+    (read_u32(header, 4) > 0).then(|| WalEnd { salt: read_pair(header, 8), frame_count: index + 1 })
 }
 
 /// Returns the index of the frame whose page is the end of the `length` bytes at `offset`.

@@ -20,7 +20,7 @@ use super::wal::WalEnd;
 pub(super) const COPY_FILE: &str = "store.commit";
 /// One sector, which is written whole or not at all.
 const RECORD_BYTES: usize = 512;
-/// Of [`CommitRecord::wal`], which has its own checksum because an earlier release writes zeros there.
+/// Of [`CommitRecord::wal`] and its digest, which have their own checksum because an earlier release writes zeros there.
 const WAL_STATUS_OFFSET: usize = 472;
 
 /// A summary of the last commit.
@@ -45,6 +45,8 @@ pub(super) struct CommitRecord {
     pub witness: Witness,
     /// `None` if `witness` may lag the last confirmed commit.
     pub wal: Option<WalStatus>,
+    /// See [`super::wal_frames`].
+    pub wal_digest: u64,
     /// A page has failed its check since the last repair.
     pub is_damaged: bool,
 }
@@ -69,14 +71,15 @@ impl CommitRecord {
         let mut bytes = [0; RECORD_BYTES];
         file.read_exact_at(&mut bytes, 0).ok()?;
         let (witness, is_damaged) = super::decode_checked(&bytes)?;
-        Some(Self { witness, wal: super::decode_checked(&bytes[WAL_STATUS_OFFSET..]).flatten(), is_damaged })
+        let (wal, wal_digest) = super::decode_checked(&bytes[WAL_STATUS_OFFSET..]).unwrap_or_default();
+        Some(Self { witness, wal, wal_digest, is_damaged })
     }
 
     pub fn write_file(&self, file: &File, sync_to_disk: bool) -> io::Result<()> {
         let mut bytes = super::encode_checked(&(&self.witness, self.is_damaged)).map_err(io::Error::other)?;
         assert!(bytes.len() <= WAL_STATUS_OFFSET, "a witness of at most 17 actors has {} bytes", bytes.len());
         bytes.resize(WAL_STATUS_OFFSET, 0);
-        bytes.extend(super::encode_checked(&self.wal).map_err(io::Error::other)?);
+        bytes.extend(super::encode_checked(&(self.wal, self.wal_digest)).map_err(io::Error::other)?);
         bytes.resize(RECORD_BYTES, 0);
         file.write_all_at(&bytes, 0)?;
         if sync_to_disk { file.sync_data() } else { Ok(()) }

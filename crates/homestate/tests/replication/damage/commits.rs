@@ -195,3 +195,20 @@ fn a_damaged_format_version_is_repaired() {
     laptop.network.sync_all();
     assert_eq!(read_values(&laptop.network.stores[PHONE], "rule"), ["never"]);
 }
+
+#[test]
+fn a_checkpoint_by_another_sqlite_client_is_no_damage_and_hides_none() {
+    let mut laptop = Laptop::create();
+    laptop.get_store().put("rule", "no red-eye").unwrap();
+    laptop.open_files(&laptop.copy_files());
+    laptop.get_store().put("note", "from the second process").unwrap();
+    let (directory, expected) = (write_files(&laptop.copy_files()), read_items(laptop.get_store()).unwrap());
+    assert!(rusqlite::Connection::open(directory.path().join(DATABASE)).unwrap().table_exists(None, "state").unwrap());
+    let mut files = read_files(directory.path());
+    assert!(!files.contains_key(WAL));
+    laptop.open_files(&files);
+    assert!(read_items(laptop.get_store()).unwrap() == expected && laptop.get_store().verify().unwrap().is_intact());
+    overwrite_text(&mut files, "no red-eye");
+    laptop.open_files(&files);
+    assert!(matches!(laptop.get_store().get("rule"), Err(Error::Damaged(_))));
+}

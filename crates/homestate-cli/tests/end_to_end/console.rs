@@ -107,7 +107,8 @@ impl Browser {
 
 impl Drop for Browser {
     fn drop(&mut self) {
-        self.session.fetch("DELETE", "window", Value::Null);
+        let (base_url, session_id) = self.session.base_url.rsplit_once('/').unwrap();
+        HttpClient { base_url: base_url.to_owned(), headers: Vec::new() }.fetch("DELETE", session_id, Value::Null);
     }
 }
 
@@ -251,4 +252,85 @@ fn console_shows_a_lost_cancellation_unsent_spends_and_iso_exponents() {
     browser.session.post("refresh", json!({}));
     browser.click_element("//button[. = 'Dismiss']");
     browser.wait_for_text("actions", "Nothing is held");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_runs_a_click_while_another_is_unanswered() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    for kind in ["first", "second"] {
+        laptop.submit_action(&json!({ "request_id": kind, "kind": kind }), &[]).expect_json(3);
+    }
+    let browser = Browser::open_console(&laptop);
+    browser.evaluate(
+        "(window.originalFetch = fetch.bind(window), window.fetch = (url, options) =>
+            options.body?.includes('first') ? new Promise(() => {}) : originalFetch(url, options), 0)",
+    );
+    browser.click_element("//article[.//h3 = 'first']//button");
+    browser.click_element("//article[.//h3 = 'second']//button");
+    browser.wait_for_text("actions", "It was cancelled");
+    wait_until("one button is busy", || browser.evaluate("document.querySelectorAll('[aria-busy=true]').length") == 1);
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_is_live_in_eight_tabs() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    let browser = Browser::open_console(&laptop);
+    for index in 1..8 {
+        let tab = browser.session.post("window/new", json!({ "type": "tab" }));
+        browser.session.post("window", json!({ "handle": tab["value"]["handle"] }));
+        browser.session.post("url", json!({ "url": laptop.call(&["console"])["url"] }));
+        laptop.call(&["put", "note", &format!("tab {index}")]);
+        browser.wait_for_text("unsynced", &format!("tab {index}"));
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_does_not_show_connected_while_the_daemon_is_paused_or_stopped() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&[]);
+    let signal_daemon = |signal| assert_eq!(unsafe { libc::kill(daemon.get_pid() as i32, signal) }, 0);
+    let browser = Browser::open_console(&laptop);
+    browser.wait_for_text("connection", "Connected");
+    signal_daemon(libc::SIGSTOP);
+    browser.wait_for_text("connection", "Not up to date");
+    signal_daemon(libc::SIGCONT);
+    browser.wait_for_text("connection", "Connected");
+    drop(daemon);
+    browser.wait_for_text("connection", "Not up to date");
+    browser.wait_for_text("error", "homestate console");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_a_refusal_on_a_scrolled_page_and_where_long_values_differ() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    for (device, ending) in [(&phone, "aisle"), (&laptop, "window")] {
+        let value = "x ".repeat(6_000) + ending;
+        let lines = (0..10).map(|index| json!({ "key": format!("rule/{index}"), "value": value }).to_string() + "\n");
+        device.run_with_input(&["import", "-"], lines.collect::<String>()).expect_json(0);
+    }
+    laptop.run_with_input(&["policy", "set", "-"], r#"{"writers": {"rule/": {"roles": ["owner"]}}}"#).expect_json(0);
+    let tablet = fixture.join_household(&fixture.household, "tablet", "member");
+    sync_devices(&[&phone, &laptop, &tablet]);
+    let _daemon = tablet.start_daemon(&[]);
+    let browser = Browser::open_console(&tablet);
+    browser.click_element("//article[.//code = 'rule/9']//button");
+    browser.wait_for_text("error", "as a writer");
+    assert_eq!(
+        browser.evaluate("scrollY > 0 && document.getElementById('error').getBoundingClientRect().top >= 0"),
+        true
+    );
+    ["aisle", "window"].into_iter().for_each(|ending| browser.wait_for_text("conflicts", ending));
+
+    laptop.call(&["device", "remove", &tablet.id]);
+    wait_until("the removed device has no button", || browser.evaluate("document.querySelector('button')").is_null());
 }

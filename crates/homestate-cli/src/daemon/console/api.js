@@ -2,6 +2,8 @@
 
 const TOKEN_KEY = "homestate-token";
 
+export class UnreachableError extends Error {}
+
 /** Moves the token from the URL fragment, which is never sent to a server, to this tab's storage. */
 export function loadToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -14,7 +16,9 @@ export function loadToken() {
 async function sendRequest(path, options = {}) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
   const response = await fetch(`/v1/${path}`, { ...options, headers }).catch(() => {
-    throw new Error("The daemon is not reachable. Is `homestate serve` running?");
+    throw new UnreachableError(
+      "The daemon is not reachable. Start `homestate serve`, then open the link that `homestate console` prints.",
+    );
   });
   if (response.status === 401) throw new Error("This page needs its token. Open the link that `homestate console` prints.");
   if (!response.ok) throw new Error((await response.json()).error);

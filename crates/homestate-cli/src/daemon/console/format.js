@@ -35,7 +35,8 @@ export function describeAction(action) {
     return { rank: 0, label: "Unknown", tone: "bad", text };
   }
   if (action.is_cancellation_lost) {
-    const text = "The cancellation came too late: it had already been committed, and any cost is charged.";
+    const cost = ["failed", "not_run"].includes(action.outcome) ? "but it did not take effect" : "and any cost is charged";
+    const text = `The cancellation came too late: it had already been committed, ${cost}.`;
     return { rank: 0, label: "Not cancelled", tone: "bad", text };
   }
   if (action.contested) {
@@ -67,4 +68,23 @@ export function formatValue(version, maxLength) {
   if (version.deleted) return "(deleted)";
   if (version.value === undefined) return `(${atob(version.value_base64).length} bytes of binary data)`;
   return version.value.length > maxLength ? `${version.value.slice(0, maxLength)}… (shortened)` : version.value;
+}
+
+/** As `formatValue`, with an excerpt wherever the part that it omits first differs from another of `versions`. */
+export function formatConflictValue(version, versions, maxLength) {
+  const getContent = ({ value, value_base64 }) => value ?? atob(value_base64 ?? "");
+  const [content, isBinary] = [getContent(version), version.value_base64 !== undefined];
+  const findDifference = (other) => {
+    let index = 0;
+    while (index < content.length && content[index] === other[index]) index++;
+    return index;
+  };
+  const formatExcerpt = (index) => {
+    const excerpt = content.slice(index, index + (isBinary ? 16 : 200));
+    const text = isBinary ? Array.from(excerpt, (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join(" ") : excerpt;
+    return `From ${isBinary ? "byte" : "character"} ${index + 1}, where versions differ: ${text || "(end)"}`;
+  };
+  const indexes = versions.filter((other) => !other.deleted).map(getContent).filter((other) => other !== content).map(findDifference);
+  const hiddenIndexes = new Set(indexes.filter((index) => isBinary || index >= maxLength));
+  return [...Array.from(hiddenIndexes, formatExcerpt), formatValue(version, maxLength)].join("\n\n");
 }

@@ -1,6 +1,6 @@
 // Fetches the state after each commit, and renders it.
 
-import { callOperation, followCommits, listActions, loadToken } from "./api.js";
+import { UnreachableError, callOperation, followCommits, listActions, loadToken } from "./api.js";
 import { markLostCancellations } from "./cancellations.js";
 import { guardButtons } from "./click-guard.js";
 import { render } from "./preact.js";
@@ -10,26 +10,50 @@ const MIN_REFRESH_INTERVAL_MS = 250;
 /** The connection state and the ages change without a commit. */
 const POLL_INTERVAL_MS = 5000;
 const RECONNECT_DELAY_MS = 1000;
+/** A paused daemon accepts requests and answers none. */
+const SLOW_REFRESH_MS = 5000;
+/** Names the lock of the tab that follows the commits, and the channel on which it tells the others. */
+const COMMITS_NAME = "homestate-commits";
 
 const errors = { refresh: "", click: "" };
+/** The `data-subject` of each button whose operation is running. */
+const busySubjects = new Set();
 let state = null;
-let isClickRunning = false;
 let requestRefresh = () => {};
 
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
-async function runAndRender(source, operation) {
-  errors[source] = await operation().then(() => "", (error) => error.message);
-  render(renderPage(state && { ...state, runClick }, errors.refresh || errors.click), document.body);
+function renderState() {
+  const pageState = state && { ...state, runClick, busySubjects, isOutdated: errors.refresh !== "" };
+  render(renderPage(pageState, [errors.click, errors.refresh].filter(Boolean).join("\n")), document.body);
   guardButtons(document.body);
 }
 
-async function runClick(operation) {
-  if (isClickRunning) return;
-  isClickRunning = true;
-  await runAndRender("click", operation);
-  isClickRunning = false;
+async function runClick(subject, label, operation) {
+  if (busySubjects.has(subject)) return;
+  busySubjects.add(subject);
+  errors.click = "";
+  renderState();
+  await operation().catch((error) => {
+    errors.click =
+      error instanceof UnreachableError
+        ? `The click on “${label}” got no answer and may not be saved. Repeat it if its button is still there.`
+        : `“${label}” failed: ${error.message}`;
+  });
+  busySubjects.delete(subject);
+  renderState();
   requestRefresh();
+}
+
+async function refreshState() {
+  const showError = (message) => {
+    errors.refresh = message;
+    renderState();
+  };
+  const timer = setTimeout(showError, SLOW_REFRESH_MS, "The daemon is not responding, so this page may show old data.");
+  const message = await fetchState().then(() => "", (error) => error.message);
+  clearTimeout(timer);
+  showError(message);
 }
 
 async function fetchState() {
@@ -41,21 +65,32 @@ async function fetchState() {
 }
 
 async function runRefreshLoop() {
+  let previousDurationMs = 0;
   for (;;) {
     const requested = new Promise((resolve) => (requestRefresh = resolve));
     const startedAtMs = performance.now();
-    await runAndRender("refresh", fetchState);
-    // On a large store the console takes at most a fifth of the daemon's time.
-    await sleep(Math.max(MIN_REFRESH_INTERVAL_MS, 4 * (performance.now() - startedAtMs)));
-    await Promise.race([requested, sleep(POLL_INTERVAL_MS)]);
+    await refreshState();
+    const durationMs = performance.now() - startedAtMs;
+    // A large store makes every refresh slow, and the daemon then gets time for other work. A pause makes only one slow.
+    const delayMs = Math.min(4 * durationMs, 4 * previousDurationMs, POLL_INTERVAL_MS);
+    previousDurationMs = durationMs;
+    await sleep(Math.max(MIN_REFRESH_INTERVAL_MS, delayMs));
+    if (durationMs < SLOW_REFRESH_MS) await Promise.race([requested, sleep(POLL_INTERVAL_MS)]);
   }
 }
 
+/** A browser opens only six connections to the daemon, so its tabs share one stream. */
 async function runStreamLoop() {
+  const channel = new BroadcastChannel(COMMITS_NAME);
+  channel.addEventListener("message", () => requestRefresh());
+  const announceCommit = () => {
+    channel.postMessage(null);
+    requestRefresh();
+  };
   for (;;) {
     // The refresh that follows reports the cause of a failure.
-    await followCommits(() => requestRefresh()).catch(() => {});
-    requestRefresh();
+    await navigator.locks.request(COMMITS_NAME, () => followCommits(announceCommit)).catch(() => {});
+    announceCommit();
     await sleep(RECONNECT_DELAY_MS);
   }
 }

@@ -3,7 +3,7 @@
 import { callOperation } from "./api.js";
 import { dismissLostCancellation } from "./cancellations.js";
 import { isDeliberateClick } from "./click-guard.js";
-import { describeAction, formatAge, formatAmount, formatValue } from "./format.js";
+import { describeAction, formatAge, formatAmount, formatConflictValue, formatValue } from "./format.js";
 import { Fragment, h } from "./preact.js";
 
 const MAX_ROWS = 50;
@@ -15,8 +15,9 @@ function createElement(tag, className, ...children) {
 
 /** `subject` is whatever the user must have seen for the click to mean `operation`. */
 function createButton(state, label, subject, operation) {
-  const onClick = (event) => isDeliberateClick(event) && state.runClick(operation);
-  return h("button", { "data-subject": JSON.stringify([label, subject]), onClick }, label);
+  const subjectText = JSON.stringify([label, subject]);
+  const onClick = (event) => isDeliberateClick(event) && state.runClick(subjectText, label, operation);
+  return h("button", { "data-subject": subjectText, "aria-busy": state.busySubjects.has(subjectText), onClick }, label);
 }
 
 function renderRows(rows, getKey, renderRow, emptyText, totalCount = rows.length) {
@@ -29,10 +30,18 @@ function getDeviceName(state, device) {
   return device === CLOUD_DEVICE ? "the cloud" : (state.devices.find((info) => info.device === device)?.name ?? device);
 }
 
+/** The cloud may close a removed device's connection before the device has received its own record. */
+function isDeviceRemoved({ devices, status }) {
+  const hasRemovalRecord = devices.some((info) => info.device === status.device && info.removed);
+  return hasRemovalRecord || (status.last_error ?? "").includes("this device was removed");
+}
+
 function renderConnection({ status, ...state }) {
+  const name = createElement("span", "muted", `on ${getDeviceName(state, status.device)} `);
+  if (state.isOutdated) return [name, createElement("span", "badge bad", "Not up to date")];
   const badge = createElement("span", `badge ${status.connected ? "good" : "warning"}`, status.connected ? "Connected" : "Offline");
   const cause = status.last_error ? [createElement("span", "muted", ` ${status.last_error}`)] : [];
-  return [createElement("span", "muted", `on ${getDeviceName(state, status.device)} `), badge, ...cause];
+  return [name, badge, ...cause];
 }
 
 function renderConflicts(state) {
@@ -41,8 +50,8 @@ function renderConflicts(state) {
       "div",
       "version",
       createElement("p", "muted", `${getDeviceName(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
-      createElement("pre", "", formatValue({ value, value_base64, deleted }, 10000)),
-      createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
+      createElement("pre", "", formatConflictValue({ value, value_base64, deleted }, versions, 10000)),
+      !isDeviceRemoved(state) && createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
         callOperation("write", { writes: [{ key, value, value_base64, deleted, replaces: token }] }),
       ),
     );
@@ -74,9 +83,10 @@ function renderActionButtons(state, action) {
 }
 
 function renderActions(state) {
-  const getTime = (action) => action.decided_at_ms ?? 0;
+  // A device's own decision has a position and no time.
+  const getPosition = (action) => action.decided_at_position ?? 0;
   const rows = state.actions.map((action) => ({ action, ...describeAction(action) })).filter((row) => row.label);
-  rows.sort((left, right) => left.rank - right.rank || getTime(right.action) - getTime(left.action));
+  rows.sort((left, right) => left.rank - right.rank || getPosition(right.action) - getPosition(left.action));
   const renderRow = ({ action, label, tone, text }) => {
     const currency = state.budgets.find((budget) => budget.name === action.spend?.budget)?.currency;
     const facts = [

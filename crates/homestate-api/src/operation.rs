@@ -153,6 +153,8 @@ define_operations! {
     Post "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, "Settle a committed action with its outcome.";
     Post "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, "Return money to the period that an action charged.";
     Post "effect/finish" FinishEffect -> Empty, Device, "Return the outcome of an effect received from the effect stream.";
+    Post "effect/close" CloseEffectStream -> Empty, Device, "End an effect stream once its effects are finished.";
+    Post "write/delegated" DelegatedWrite -> Written, Device, "Write with the rights of the MCP server's model.";
 }
 
 define_responses! {

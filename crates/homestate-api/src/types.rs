@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, ActionStatus, BudgetStatus, Error, Item, Outcome, Policy, Report, Result,
+    Action, ActionStatus, BudgetStatus, Error, Item, ItemWrite, Outcome, Policy, Report, Result,
     read::{build_page_error, resolve_limit},
 };
 
@@ -153,6 +153,19 @@ define_requests! {
     pub struct StreamEffects {
         pub request_id: Option<String>,
         pub kind: Option<String>,
+        /// A unique name, for `effect/close`.
+        pub stream_id: Option<String>,
+    }
+
+    pub struct CloseEffectStream {
+        pub stream_id: String,
+    }
+
+    pub struct DelegatedWrite {
+        pub write: ItemWrite,
+        /// Under these prefixes the write has the device's rights.
+        #[serde(default)]
+        pub allowed_prefixes: Vec<String>,
     }
 
     pub struct FinishEffect {

@@ -44,6 +44,7 @@ impl EffectCommand {
     /// The command's output goes to standard error, because standard output carries the result.
     async fn run_with_input(&self, action_json: &[u8]) -> Outcome {
         let program = find_only_program(&self.command);
+        let program = program.as_deref();
         if let Some(path) = program.filter(|program| program.contains('/') && !is_executable(Path::new(program))) {
             tracing::error!("cannot start the effect handler: {path} or its interpreter is not an executable file");
             return Outcome::NotRun;
@@ -79,12 +80,16 @@ impl EffectCommand {
     }
 }
 
-/// Returns the first word of `command`, if `sh` takes it literally and runs nothing else.
-fn find_only_program(command: &str) -> Option<&str> {
+/// Returns the first word of `command`, if `sh` expands at most a leading `~/` in it and runs nothing else.
+fn find_only_program(command: &str) -> Option<String> {
     let is_single = !command.replace(">&", ">").contains([';', '&', '|', '(', '`', '\n']);
-    let is_literal =
-        |word: &&str| word.chars().all(|character| character.is_alphanumeric() || "/._-+".contains(character));
-    command.split_ascii_whitespace().next().filter(|word| is_single && is_literal(word))
+    let is_literal = |word: &String| !word.contains(['$', '*', '?', '[', '{', '<', '>', '=', '!']);
+    let word = shlex::Shlex::new(command).next().filter(|word| is_single && is_literal(word))?;
+    match command.trim_ascii_start().strip_prefix('~') {
+        Some(remainder) if remainder.starts_with('/') => Some(std::env::var("HOME").ok()? + word.strip_prefix('~')?),
+        Some(_) => None,
+        None => Some(word),
+    }
 }
 
 /// Reports whether `path` is an executable file, and so is the interpreter that its `#!` line names.
@@ -137,6 +142,12 @@ mod tests {
         for (command, expected) in [
             ("/no/such/handler --flag >> /dev/null 2>&1".to_owned(), Outcome::NotRun),
             ("no-such-handler".to_owned(), Outcome::NotRun),
+            ("'/no/such handler' --flag".to_owned(), Outcome::NotRun),
+            ("/no/@such/handler".to_owned(), Outcome::NotRun),
+            (format!("\"{}\"", create_script("with space", "", 0o644)), Outcome::NotRun),
+            ("HOME=/no/such/directory true".to_owned(), Outcome::Succeeded),
+            ("/bin/s[h] -c true".to_owned(), Outcome::Succeeded),
+            ("${UNSET_VARIABLE}/bin/sh -c true".to_owned(), Outcome::Succeeded),
             (create_script("unmarked", "#!/bin/sh\n", 0o644), Outcome::NotRun),
             (create_script("orphan", "#!/no/such/interpreter\n", 0o755), Outcome::NotRun),
             (format!("sh {}", create_script("started", "no-such-command\n", 0o644)), Outcome::Unknown),

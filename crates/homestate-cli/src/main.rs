@@ -12,7 +12,7 @@ mod progress;
 mod target;
 
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     process::ExitCode,
 };
 
@@ -44,9 +44,10 @@ fn main() -> ExitCode {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
             return 1;
         }
-        eprintln!("error: {error:#}");
+        // Either output may be the one that has failed.
+        let _ = writeln!(io::stderr(), "error: {error:#}");
         if cli.json {
-            println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+            let _ = writeln!(io::stdout(), "{}", serde_json::json!({ "error": format!("{error:#}") }));
         }
         1
     }))

@@ -5,12 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
 use futures::StreamExt;
-use homestate_api::{Backend, FinishEffect, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects};
+use homestate_api::{
+    Backend, CloseEffectStream, FinishEffect, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects,
+};
 use homestate_core::{DeviceId, token::ReadToken};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     daemon::{DaemonClient, Endpoint},
@@ -19,8 +22,8 @@ use crate::{
 };
 
 /// How long a command waits for another short command to release the store.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Args, Clone)]
 pub struct DirectoryArgs {
@@ -82,6 +85,7 @@ impl Target {
 
     /// Calls `operation` while `command` is the handler of the effects that match `filter`. The
     /// command runs in this process, with its environment, even if a daemon holds the store.
+    /// It returns once every effect that it has taken is finished.
     pub async fn call_with_handler<O: Operation>(
         &self,
         operation: O,
@@ -91,32 +95,41 @@ impl Target {
         let (client, command) = match (self, command) {
             (Self::Daemon(client), Some(command)) => (client, command),
             (Self::Local(backend), Some(command)) => {
-                backend.set_effect_command(command);
-                return Ok(self.call(operation).await?);
+                backend.set_effect_command(command, filter);
+                let response = self.call(operation).await;
+                backend.stop_effects(Duration::ZERO).await;
+                return Ok(response?);
             }
             (_, None) => return Ok(self.call(operation).await?),
         };
-        let mut effects = client.stream_effects(&filter).await?;
-        let mut call = std::pin::pin!(client.call(operation));
-        let mut running = JoinSet::new();
-        let response = loop {
-            tokio::select! {
-                response = &mut call => break response,
-                effect = effects.next() => {
-                    let effect = effect.context("the daemon stopped")??;
-                    let (client, command) = (client.clone(), command.clone());
-                    running.spawn(async move {
-                        let outcome = command.run_effect(&effect.action).await;
-                        let effect_id = effect.effect_id;
-                        client.call(FinishEffect { effect_id, outcome, charged: None, result: None }).await
-                    });
-                }
-            }
+        let stream_id = format!("{:032x}", rand::random::<u128>());
+        let mut effects =
+            client.stream_effects(&StreamEffects { stream_id: Some(stream_id.clone()), ..filter }).await?;
+        let has_failed = CancellationToken::new();
+        let call = async {
+            let response = client.call(operation).await;
+            // An effect may be on its way, so the daemon ends the stream.
+            let _ = client.call(CloseEffectStream { stream_id }).await.inspect_err(|_| has_failed.cancel());
+            response
         };
-        for result in running.join_all().await {
-            result?;
-        }
-        Ok(response?)
+        let run_effects = async {
+            let mut running = JoinSet::new();
+            while let Some(Some(Ok(effect))) = has_failed.run_until_cancelled(effects.next()).await {
+                let (client, command) = (client.clone(), command.clone());
+                running.spawn(async move {
+                    let outcome = command.run_effect(&effect.action).await;
+                    let finish = FinishEffect { effect_id: effect.effect_id, outcome, charged: None, result: None };
+                    if let Err(error) = client.call(finish).await {
+                        tracing::warn!(
+                            "the outcome {outcome} of {:?} is not stored: {error}",
+                            effect.action.request_id
+                        );
+                    }
+                });
+            }
+            running.join_all().await;
+        };
+        Ok(tokio::join!(call, run_effects).0?)
     }
 
     /// Accepts a device id, or a name that exactly one enrolled device has.

@@ -8,6 +8,7 @@ pub mod authority;
 pub mod batch;
 pub mod contract;
 pub mod damage;
+pub mod delegation;
 pub mod encoding;
 pub mod error;
 pub mod escrow;

@@ -1,6 +1,6 @@
 //! The records of actions, effects and budgets, and the foreign effect handler.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use homestate_core::{
@@ -192,6 +192,11 @@ pub trait EffectHandler: Send + Sync {
 pub(crate) struct ForeignHandler(pub Arc<dyn EffectHandler>);
 
 impl homestate::action::EffectHandler for ForeignHandler {
+    /// A foreign call cannot be cancelled, so a timeout would only detach it.
+    fn get_timeout(&self) -> Duration {
+        Duration::MAX
+    }
+
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
         let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
         let payload_json = payload.map(|payload| payload.as_str().to_owned());

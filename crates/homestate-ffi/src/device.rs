@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use crate::{
     action::{ForeignHandler, parse_json_text},
     error::Result,
+    handle::{CallHandle, SharedHandle},
     process::Process,
     *,
 };
@@ -25,20 +26,16 @@ use crate::{
 pub struct Device {
     /// The process that opened the store.
     process: Process,
-    state: Mutex<State>,
-}
-
-enum State {
-    Open(homestate::Device),
-    /// The future completes when the store is released.
-    Closed(Shared<BoxFuture<'static, ()>>),
+    handle: Arc<SharedHandle>,
+    /// Set by `shut_down`. The future completes when the store is released.
+    closing: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,
 }
 
 impl Drop for Device {
     /// A forked child must not checkpoint or unlock its parent's store.
     fn drop(&mut self) {
         if !self.process.is_current() {
-            std::mem::forget(std::mem::replace(self.state.get_mut(), State::Closed(async {}.boxed().shared())));
+            std::mem::forget((self.handle.clone(), self.closing.get_mut().take()));
         }
     }
 }
@@ -50,23 +47,18 @@ fn build_options(guard_directory: Option<String>) -> Options {
     }
 }
 
-async fn close_device(device: homestate::Device) {
-    device.clone().close().await;
-    // Another thread may hold the last handle, and must not call the application when it drops it.
-    device.replace_effect_handler(None);
-}
-
 impl Device {
-    pub(crate) fn get_handle(&self) -> Result<homestate::Device> {
+    fn from_device(process: Process, device: homestate::Device) -> Self {
+        Self { process, handle: Arc::new(SharedHandle::new(device)), closing: Mutex::default() }
+    }
+
+    pub(crate) fn get_handle(&self) -> Result<CallHandle> {
         self.process.require_current()?;
-        match &*self.state.lock() {
-            State::Open(device) => Ok(device.clone()),
-            State::Closed(_) => Err(homestate::Error::DeviceClosed.into()),
-        }
+        Ok(self.handle.begin_call()?)
     }
 
     fn run_online<T>(&self, call: impl AsyncFnOnce(&homestate::Device) -> homestate::Result<T>) -> Result<T> {
-        Ok(self.process.runtime.block_on(call(&self.get_handle()?))?)
+        Ok(self.process.runtime.block_on(call(&*self.get_handle()?))?)
     }
 }
 
@@ -78,7 +70,7 @@ impl Device {
     pub fn join(directory: String, name: String, invite: String, guard_directory: Option<String>) -> Result<Self> {
         let (process, options) = (Process::get_current()?, build_options(guard_directory));
         let device = process.runtime.block_on(homestate::Device::join(directory, &name, &invite, options))?;
-        Ok(Self { process, state: Mutex::new(State::Open(device)) })
+        Ok(Self::from_device(process, device))
     }
 
     /// Opens a store without connecting.
@@ -87,7 +79,7 @@ impl Device {
         let process = Process::get_current()?;
         let _context = process.runtime.enter();
         let device = homestate::Device::open(directory, build_options(guard_directory))?;
-        Ok(Self { process, state: Mutex::new(State::Open(device)) })
+        Ok(Self::from_device(process, device))
     }
 
     /// Waits for running effects, ends the connections and releases the store. In an effect handler it
@@ -96,13 +88,10 @@ impl Device {
         if !self.process.is_current() {
             return;
         }
-        let mut state = self.state.lock();
-        let closing = match &*state {
-            State::Open(device) => self.process.runtime.spawn(close_device(device.clone())).map(drop).boxed().shared(),
-            State::Closed(closing) => closing.clone(),
-        };
-        let previous = std::mem::replace(&mut *state, State::Closed(closing.clone()));
-        drop((state, previous));
+        let handle = self.handle.clone();
+        let start_closing =
+            || self.process.runtime.spawn(async move { handle.close().await }).map(drop).boxed().shared();
+        let closing = self.closing.lock().get_or_insert_with(start_closing).clone();
         // Only the library's own threads, on which handlers run, are inside a runtime.
         if Handle::try_current().is_err() {
             self.process.runtime.block_on(closing);
@@ -156,13 +145,14 @@ impl Device {
 
     /// `token` is from `get_change_token`, `list_items` or the previous page.
     pub fn wait_for_changes(&self, token: String, timeout_ms: u64) -> Result<ChangePage> {
-        let mut subscription = self.get_handle()?.resume_subscription(token.parse()?);
-        let receive =
-            async { tokio::time::timeout(Duration::from_millis(timeout_ms), subscription.receive_changes()).await };
+        let device = self.get_handle()?;
+        let mut subscription = device.resume_subscription(token.parse()?);
+        let changes = self.handle.shutdown.run_until_cancelled(subscription.receive_changes());
+        let receive = async { tokio::time::timeout(Duration::from_millis(timeout_ms), changes).await };
         let Ok(page) = self.process.runtime.block_on(receive) else {
             return Ok(ChangePage { keys: Vec::new(), token, reset: false });
         };
-        let homestate::ChangePage { changes, token, is_reset, .. } = page?;
+        let homestate::ChangePage { changes, token, is_reset, .. } = page.ok_or(homestate::Error::DeviceClosed)??;
         let keys = changes.into_iter().map(|change| change.key).collect();
         Ok(ChangePage { keys, token: token.to_string(), reset: is_reset })
     }

@@ -6,6 +6,7 @@
 mod action;
 mod device;
 mod error;
+mod handle;
 mod item;
 mod packed;
 mod process;

@@ -240,3 +240,17 @@ fn a_second_process_is_refused_and_sigkill_frees_the_lock_and_loses_no_saved_wri
     let [a_count, b_count] = ["a/", "b/"].map(|prefix| store.list(prefix).unwrap().items.len());
     assert!(a_count == b_count && a_count >= 100 + saved_lines.count());
 }
+
+#[test]
+fn changes_are_reset_if_the_store_lacks_a_write_that_the_token_covers() {
+    let (store, directory) = create_store();
+    let backup = tempfile::tempdir().unwrap();
+    drop(store);
+    for entry in fs::read_dir(&directory).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        fs::copy(entry.path(), backup.path().join(entry.file_name())).unwrap();
+    }
+    let store = Store::open(&directory, &build_options()).unwrap();
+    store.put("rule", "unsynced").unwrap();
+    let token = store.get_change_token("").unwrap();
+    assert!(Store::open(&backup, &build_options()).unwrap().read_changes(&token, 10).unwrap().is_reset);
+}

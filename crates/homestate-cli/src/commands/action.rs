@@ -80,7 +80,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
     let status = match command {
         ActionCommand::Submit { file, offline, timeout, exec } => {
             let action: Action = read_json(&file, "action")?;
-            let filter = StreamEffects { request_id: Some(action.request_id.clone()), kind: None };
+            let filter = StreamEffects { request_id: Some(action.request_id.clone()), ..StreamEffects::default() };
             let (target, command) = (open_target()?, exec.build_command());
             if command.is_some() && lacks_executor(&target, &action).await? {
                 eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");

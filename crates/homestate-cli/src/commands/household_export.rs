@@ -38,10 +38,10 @@ pub async fn export_household(ExportArgs { target, at, with_deletions, location 
     let mut output = BufWriter::with_capacity(1 << 16, io::stdout());
     for ExportedItem { key, versions } in export.items {
         let versions = versions.into_iter().map(decode_version).collect::<Result<_>>()?;
-        homestate::Store::write_export_lines(&Item::new(key, versions), &mut output)?;
+        homestate::Store::write_undo_lines(&Item::new(key, versions), &mut output)?;
     }
     for key in export.later_keys {
-        writeln!(output, "{}", serde_json::json!({ "key": key, "deleted": true }))?;
+        writeln!(output, "{}", serde_json::json!({ "key": key, "deleted": true, "replaces_conflict": true }))?;
     }
     output.flush()?;
     Ok(Output::default())

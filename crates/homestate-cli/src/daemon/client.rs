@@ -45,7 +45,7 @@ impl DaemonClient {
 
     pub async fn call<O: Operation>(&self, operation: O) -> Result<O::Response> {
         let body = serde_json::to_vec(&operation).map_err(Error::invalid_input)?;
-        read_json(self.send_request(Method::POST, O::NAME, body.into()).await?).await
+        self.read_json(self.send_request(Method::POST, O::NAME, body.into()).await?).await
     }
 
     /// `lines` is a local file, so reading it does not block for long.
@@ -55,12 +55,12 @@ impl DaemonClient {
             let result = lines.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
             result.map(|byte_count| (byte_count > 0).then_some(chunk)).transpose()
         });
-        read_json(self.send_request(Method::POST, "import", Body::from_stream(stream::iter(chunks))).await?).await
+        self.read_json(self.send_request(Method::POST, "import", Body::from_stream(stream::iter(chunks))).await?).await
     }
 
     pub async fn export_lines(&self) -> Result<impl Stream<Item = Result<Bytes>> + Unpin + use<>> {
         let body = self.send_request(Method::GET, "export", Body::empty()).await?;
-        Ok(body.into_data_stream().map_err(build_transport_error))
+        Ok(self.read_chunks(body))
     }
 
     /// Registers the caller as an effect handler before it returns.
@@ -89,7 +89,7 @@ impl DaemonClient {
             error = self.wait_for_failed_probe() => return Err(error),
         };
         if !response.status().is_success() {
-            return Err(read_json(response.into_body()).await?);
+            return Err(self.read_json(response.into_body()).await?);
         }
         Ok(response.into_body())
     }
@@ -111,14 +111,24 @@ impl DaemonClient {
             }
         }
     }
-}
 
-async fn read_bytes(body: Incoming) -> Result<Bytes> {
-    Ok(body.collect().await.map_err(build_transport_error)?.to_bytes())
-}
+    /// The stream fails if the daemon stops responding between two chunks.
+    fn read_chunks(&self, body: Incoming) -> impl Stream<Item = Result<Bytes>> + Unpin + use<> {
+        let chunks = stream::try_unfold((self.clone(), body.into_data_stream()), |(client, mut chunks)| async move {
+            let chunk = tokio::select! {
+                biased;
+                chunk = chunks.try_next() => chunk.map_err(build_transport_error)?,
+                error = client.wait_for_failed_probe() => return Err(error),
+            };
+            Ok(chunk.map(|chunk| (chunk, (client, chunks))))
+        });
+        chunks.boxed()
+    }
 
-async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T> {
-    serde_json::from_slice(&read_bytes(body).await?).map_err(build_transport_error)
+    async fn read_json<T: DeserializeOwned>(&self, body: Incoming) -> Result<T> {
+        let bytes = self.read_chunks(body).try_collect::<Vec<Bytes>>().await?.concat();
+        serde_json::from_slice(&bytes).map_err(build_transport_error)
+    }
 }
 
 fn build_transport_error(error: impl std::error::Error + Send + Sync + 'static) -> Error {

@@ -10,7 +10,7 @@ mod transfer;
 use std::{
     net::{SocketAddr, ToSocketAddrs},
     path::Path,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,7 +26,12 @@ pub use self::{
     client::DaemonClient,
     endpoint::{Endpoint, reserve_files},
 };
-use crate::{exec::ExecArgs, local::LocalBackend, output::Output, target::Target};
+use crate::{
+    exec::ExecArgs,
+    local::LocalBackend,
+    output::Output,
+    target::{LOCK_RETRY_INTERVAL, LOCK_TIMEOUT, Target},
+};
 
 /// After SIGTERM, how long a client of the effect stream has to finish its effect.
 const EFFECT_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -78,15 +83,24 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
+/// A killed daemon's handler shares the lock of `daemon.json` from its fork until its exec.
+async fn open_backend(directory: &Path) -> Result<LocalBackend> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match &Target::open_path(directory)? {
+            Target::Local(backend) => return Ok(backend.clone()),
+            Target::Daemon(_) if Instant::now() < deadline => tokio::time::sleep(LOCK_RETRY_INTERVAL).await,
+            Target::Daemon(_) => {
+                bail!("a daemon already runs on {}; its process id is in daemon.json there", directory.display())
+            }
+        }
+    }
+}
+
 pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -> Result<Output> {
     ensure!(arguments.http.ip().is_loopback(), "--http {} is not a loopback address", arguments.http);
     let shutdown_signal = listen_for_shutdown()?;
-    let backend = match &Target::open_path(directory)? {
-        Target::Local(backend) => backend.clone().with_cloud_disabled(arguments.offline),
-        Target::Daemon(_) => {
-            bail!("a daemon already runs on {}; its process id is in daemon.json there", directory.display())
-        }
-    };
+    let backend = open_backend(directory).await?.with_cloud_disabled(arguments.offline);
     let device = backend.get_device().clone();
     let http_listener = bind_listener(arguments.http).await?;
     let peer_listener = match arguments.listen {
@@ -103,7 +117,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         token: endpoint::load_or_create_token(directory)?,
     };
     if let Some(command) = arguments.exec.build_command() {
-        backend.set_effect_command(command);
+        backend.set_effect_command(command, Default::default());
     }
     if !arguments.offline {
         device.start_background_sync();

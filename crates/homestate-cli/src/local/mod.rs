@@ -8,7 +8,9 @@ use std::{io::BufRead, path::Path, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, stream::BoxStream};
 use homestate::{Caller, Device, Options, PageRequest, StoreTransaction};
 use homestate_api::*;
-use homestate_core::{escrow::BudgetDefinition, membership::sync_time::record_sync_time, view::ItemView};
+use homestate_core::{
+    delegation::Delegation, escrow::BudgetDefinition, membership::sync_time::record_sync_time, view::ItemView,
+};
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
@@ -94,8 +96,8 @@ impl LocalBackend {
         &self.device
     }
 
-    pub fn set_effect_command(&self, command: EffectCommand) {
-        self.effects.set_command(command);
+    pub fn set_effect_command(&self, command: EffectCommand, filter: StreamEffects) {
+        self.effects.set_command(command, filter);
         self.device.set_effect_handler(self.effects.clone());
     }
 
@@ -106,10 +108,12 @@ impl LocalBackend {
     }
 
     /// Starts no further effect, and gives the clients of the effect stream `grace_period` to finish theirs.
+    /// It returns once those of this process's command have ended too.
     pub async fn stop_effects(&self, grace_period: Duration) {
         self.effects.stop_accepting();
         let _ = tokio::time::timeout(grace_period, self.device.run_effects()).await;
         self.effects.abandon_streamed_effects();
+        self.device.run_effects().await;
     }
 
     pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
@@ -138,6 +142,10 @@ impl LocalBackend {
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
             Request::FinishEffect(request) => {
                 return Ok(self.effects.finish_effect(request).await.map(|()| Empty {})?.into());
+            }
+            Request::CloseEffectStream(request) => {
+                self.effects.close_stream(&request.stream_id);
+                return Ok(Empty {}.into());
             }
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
@@ -191,9 +199,13 @@ impl LocalBackend {
     fn execute_on_store(&self, request: Request) -> Result<Response, Failure> {
         let device = &self.device;
         Ok(match request {
-            Request::Put(put) => Written { version: self.save_writes(put.into())?.versions[0] }.into(),
-            Request::Delete(delete) => Written { version: self.save_writes(delete.into())?.versions[0] }.into(),
-            Request::Write(write) => self.save_writes(write)?.into(),
+            Request::Put(put) => Written { version: self.save_writes(put.into(), None)?.versions[0] }.into(),
+            Request::Delete(delete) => Written { version: self.save_writes(delete.into(), None)?.versions[0] }.into(),
+            Request::Write(write) => self.save_writes(write, None)?.into(),
+            Request::DelegatedWrite(DelegatedWrite { write, allowed_prefixes }) => {
+                let write = Write { writes: vec![write], request_id: None };
+                Written { version: self.save_writes(write, Some(Delegation { allowed_prefixes }))?.versions[0] }.into()
+            }
             Request::ListConflicts(request) => {
                 let list = |after_key, limit| {
                     let request = PageRequest { after_key, limit: Some(limit) };
@@ -230,12 +242,13 @@ impl LocalBackend {
         })
     }
 
-    fn save_writes(&self, write: Write) -> Result<WrittenTransaction, Failure> {
+    fn save_writes(&self, write: Write, delegation: Option<Delegation>) -> Result<WrittenTransaction, Failure> {
         let convert = |DecodedWrite { key, value, replaces }| homestate::Write { key, value, replaces };
         let (id, writes) = write.decode()?;
         let (device, writes) = (self.device.get_device_id(), writes.into_iter().map(convert).collect::<Vec<_>>());
         let save = |transaction: &mut StoreTransaction<'_>| {
             self.caller.iter().for_each(|caller| transaction.set_caller(caller.clone()));
+            delegation.iter().try_for_each(|delegation| delegation.declare_for_writes(transaction))?;
             transaction.save_transaction(&writes)
         };
         let versions = self.device.write(|transaction| match id {

@@ -9,6 +9,8 @@ mod rights;
 mod session;
 mod transport;
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use clap::Args;
 use homestate_api::{Action, CancelAction, Empty, Get, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
@@ -98,14 +100,17 @@ struct BudgetParameters {
 struct Server {
     directory: DirectoryArgs,
     /// Also serializes the tool calls, each of which may open the store.
-    session: Mutex<Session>,
+    session: Arc<Mutex<Session>>,
 }
 
 pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<Output> {
     drop(Target::open(&directory)?);
     let rights = WriteRights::new(arguments.allowed_prefixes);
-    let session = Mutex::new(Session::new(rights, arguments.exec.build_command(), arguments.offline));
-    Server { directory, session }.serve(StdioTransport::start()).await?.waiting().await?;
+    let session = Arc::new(Mutex::new(Session::new(rights, arguments.exec.build_command(), arguments.offline)));
+    let result = Server { directory, session: session.clone() }.serve(StdioTransport::start()).await?.waiting().await;
+    // The SDK waits only 5 s for a running call. The lock is kept until the exit, so that no other call starts.
+    std::mem::forget(session.lock().await);
+    result?;
     Ok(Output::default())
 }
 

@@ -4,7 +4,7 @@
 //! page has had them all. Until then the read can make an action stale, but covers no required read
 //! and replaces no earlier one.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use anyhow::Result;
 use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts};
@@ -43,6 +43,8 @@ pub struct PagedRead {
     /// Is declared with the last page.
     token: Option<ReadToken>,
     is_single_key: bool,
+    /// The item tokens under the prefix from before this read, except those of the keys that it has shown.
+    absent_tokens: HashMap<String, ReadToken>,
 }
 
 impl PagedRead {
@@ -50,14 +52,16 @@ impl PagedRead {
         let item = target.call(Get { key }).await?;
         let id = Some(reads.begin_read(item.token.clone().with_coverage(Coverage::NoItems)));
         let token = Some(item.token.clone());
-        Ok(Self { id, entries: split_item(item).into(), token, is_single_key: true, next_request: None })
+        Ok(Self { id, entries: split_item(item).into(), token, is_single_key: true, ..Self::default() })
     }
 
     pub async fn start_prefix(target: &Target, reads: &mut ReadLog, prefix: String) -> Result<Self> {
         // A change cursor is a read of the prefix that returned no items.
         let changes = target.call(Changes { prefix: prefix.clone(), ..Changes::default() }).await?;
         let id = Some(reads.begin_read(changes.cursor.parse()?));
-        Ok(Self { id, next_request: Some(PageRequest::Prefix(List { prefix, ..List::default() })), ..Self::default() })
+        let absent_tokens = reads.list_item_tokens(&prefix);
+        let next_request = Some(PageRequest::Prefix(List { prefix, ..List::default() }));
+        Ok(Self { id, next_request, absent_tokens, ..Self::default() })
     }
 
     pub async fn start_conflicts(target: &Target) -> Result<Self> {
@@ -104,11 +108,19 @@ impl PagedRead {
             self.entries.pop_front_if(|entry| byte_count == 0 || byte_count + entry.byte_count <= MAX_PAGE_BYTES)
         {
             byte_count += entry.byte_count;
-            entry.token.into_iter().for_each(|token| reads.record_item_token(token));
+            if let Some(token) = entry.token {
+                self.absent_tokens.remove(token.read.get_name());
+                reads.record_item_token(token);
+            }
             documents.push(entry.document);
         }
-        if self.is_finished() {
-            self.token.take().into_iter().for_each(|token| reads.declare_read(token));
+        if self.is_finished()
+            && let Some(token) = self.token.take()
+        {
+            if !self.is_single_key {
+                reads.drop_covered_reads(token.read.get_name(), &self.absent_tokens);
+            }
+            reads.declare_read(token);
         }
         let is_whole_item = self.is_single_key && documents[0].get("part").is_none();
         if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) }

@@ -1,6 +1,6 @@
 //! The record of what the model has read in this session.
 //!
-//! A read is never dropped. It is replaced only when the model has all of a later read of its key or prefix,
+//! A read is never dropped. It is replaced only when the model has all of a later read that covers it,
 //! or when everything that changed under it is what the model itself wrote.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -40,6 +40,18 @@ impl ReadLog {
         let id = build_read_id(&token);
         self.declared.entry(id.clone()).or_insert(token);
         id
+    }
+
+    pub fn list_item_tokens(&self, prefix: &str) -> HashMap<String, ReadToken> {
+        let covered = self.item_tokens.iter().filter(|(key, _)| key.starts_with(prefix));
+        covered.map(|(key, token)| (key.clone(), token.clone())).collect()
+    }
+
+    /// Drops the reads that a finished read of `prefix` replaces. It did not show the items of `absent_tokens`, which
+    /// are from its start.
+    pub fn drop_covered_reads(&mut self, prefix: &str, absent_tokens: &HashMap<String, ReadToken>) {
+        self.declared.retain(|(name, _), _| !name.starts_with(prefix));
+        self.item_tokens.retain(|key, token| absent_tokens.get(key) != Some(token));
     }
 
     /// Notes that the model knows `item`.

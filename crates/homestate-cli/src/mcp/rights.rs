@@ -2,13 +2,18 @@
 
 use anyhow::{Result, bail, ensure};
 use homestate_api::{GetStatus, ListDevices, Policy};
-use homestate_core::{Principal, Role, contract::GRANT_PREFIX};
+use homestate_core::{
+    Principal, Role,
+    contract::GRANT_PREFIX,
+    delegation::{Delegation, validate_allowed_prefix},
+};
 
 use crate::target::Target;
 
 /// The value parser of `--allow-write`.
 pub fn parse_allowed_prefix(prefix: &str) -> Result<String> {
     ensure!(!prefix.starts_with(GRANT_PREFIX), "the MCP server never writes a grant");
+    validate_allowed_prefix(prefix)?;
     Ok(prefix.to_owned())
 }
 
@@ -25,16 +30,17 @@ impl WriteRights {
 
     /// The store checks the device's own rights too, so `--allow-write` never exceeds them.
     pub async fn check_write(&mut self, target: &Target, policy: &Policy, key: &str, is_delete: bool) -> Result<()> {
-        let is_grant =
-            key.starts_with(GRANT_PREFIX) || policy.kinds.values().any(|kind| kind.grant.as_deref() == Some(key));
-        ensure!(is_delete || !is_grant, "{key:?} is a grant, which MCP cannot put; ask an owner to put it");
-        if self.allowed_prefixes.iter().any(|prefix| key.starts_with(prefix)) || !policy.is_restricted(key) {
-            return Ok(());
-        }
-        if policy.find_write_violation(&self.get_principal(target).await?, key, is_delete).is_some() {
-            bail!("the policy's writers do not let a member write {key:?}, and no --allow-write prefix covers it");
+        let principal = self.get_principal(target).await?;
+        if let Some(violation) = self.build_delegation(&[key]).find_violation(policy, &principal, key, is_delete) {
+            bail!(violation);
         }
         Ok(())
+    }
+
+    /// Returns the rights that the cloud checks for a write of `keys`.
+    pub fn build_delegation(&self, keys: &[&str]) -> Delegation {
+        let is_used = |prefix: &&String| keys.iter().any(|key| key.starts_with(*prefix));
+        Delegation { allowed_prefixes: self.allowed_prefixes.iter().filter(is_used).cloned().collect() }
     }
 
     async fn get_principal(&mut self, target: &Target) -> Result<Principal> {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use homestate_api::*;
 use homestate_core::{
     contract::Executor,
+    delegation::Delegation,
     token::{Coverage, ReadToken},
 };
 use serde::Serialize;
@@ -109,7 +110,8 @@ impl Session {
         let is_covered = replaces.as_ref().is_none_or(|token| token.read.coverage == Coverage::AllItems);
         ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
-        let version = target.call(Write { writes: vec![write], request_id: None }).await?.versions[0];
+        let Delegation { allowed_prefixes } = self.rights.build_delegation(&[&key]);
+        let version = target.call(DelegatedWrite { write, allowed_prefixes }).await?.version;
         self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await?;
         let conflict = target.call(Get { key: key.clone() }).await?.conflict;
         Ok(json!({ "key": key, "version": version, "conflict": conflict }))
@@ -125,18 +127,18 @@ impl Session {
         let action = self.prepare_action(target, action).await?;
         let (request_id, reads) = (action.request_id.clone(), action.reads[stated_count..].to_vec());
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
-        let filter = StreamEffects { request_id: Some(request_id.clone()), kind: None };
+        let filter = StreamEffects { request_id: Some(request_id.clone()), ..StreamEffects::default() };
         let request = SubmitAction { action, offline: self.is_offline, timeout_s: None };
         let status = match target.call_with_handler(request, self.effect_command.clone(), filter).await {
             Ok(status) => status,
             // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
             Err(error) => match target.call(GetActionStatus { request_id }).await {
-                Ok(earlier) => bail!(
+                Ok(earlier) if earlier.device == target.call(GetStatus {}).await?.device => bail!(
                     "{error:#}. An action with this request_id exists; to retry it, do not take a new request_id. \
                      Its status is {}",
                     serde_json::to_string(&earlier)?
                 ),
-                Err(_) => return Err(error),
+                _ => return Err(error),
             },
         };
         self.attached_reads.insert(request_id, reads);
@@ -154,6 +156,8 @@ impl Session {
     /// Checks the action's writes, selects its executor and attaches the session's reads.
     async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<Action> {
         ensure!(!action.accept_conflicts, "accept_conflicts is not available; call resolve_conflict");
+        let has_declaration = action.reads.iter().any(|token| Delegation::is_declaration(&token.read));
+        ensure!(!has_declaration, "reads has the token of a reserved key");
         let mut policy = target.call(ShowPolicy {}).await?;
         for write in &action.writes {
             self.rights.check_write(target, &policy, &write.key, write.value.is_none()).await?;
@@ -166,7 +170,16 @@ impl Session {
         self.reads.absorb_action_writes(target).await?;
         match self.attached_reads.get(&action.request_id) {
             Some(reads) => action.reads.extend(reads.iter().cloned()),
-            None => action.reads.extend(self.reads.list_tokens(&action)),
+            None => {
+                action.reads.extend(self.reads.list_tokens(&action));
+                // Only the server declares the model's rights.
+                action.reads.retain(|token| !Delegation::is_declaration(&token.read));
+                let keys: Vec<&str> = action.writes.iter().map(|write| write.key.as_str()).collect();
+                if !keys.is_empty() {
+                    let household = target.call(GetStatus {}).await?.household;
+                    action.reads.extend(self.rights.build_delegation(&keys).build_reads(household));
+                }
+            }
         }
         Ok(action)
     }

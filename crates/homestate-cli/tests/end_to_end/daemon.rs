@@ -136,3 +136,50 @@ fn daemon_serves_the_http_api_only_to_its_own_origin() {
     let (_, document) = HttpClient::new(origin, "").fetch("GET", "openapi.json", Value::Null);
     assert!(document["paths"]["/v1/action/submit"]["post"]["requestBody"].is_object());
 }
+
+#[test]
+fn export_fails_if_the_daemon_stops_during_its_response() {
+    use std::{io::Read, process::Stdio};
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    // More than the buffers of a loopback connection hold.
+    let lines =
+        (0..64).map(|index| json!({ "key": index.to_string(), "value": "x".repeat(1 << 20) }).to_string() + "\n");
+    hub.run_with_input(&["import", "-"], lines.collect::<String>()).expect_json(0);
+    let daemon = hub.start_daemon(&["--offline"]);
+    let mut export = Process(hub.build_command(PROGRAM).arg("export").stdout(Stdio::piped()).spawn().unwrap());
+    let mut output = export.0.stdout.take().unwrap();
+    output.read_exact(&mut [0]).unwrap();
+    assert_eq!(unsafe { libc::kill(daemon.get_pid() as i32, libc::SIGSTOP) }, 0);
+    std::thread::spawn(move || std::io::copy(&mut output, &mut std::io::sink()));
+    wait_until("export has exited", || export.0.try_wait().unwrap().is_some());
+    assert_eq!(export.0.wait().unwrap().code(), Some(1));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn output_on_a_full_disk_is_an_error() {
+    let open_full_device = || std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(["completions", "bash", "--json"]).stdout(open_full_device()).stderr(open_full_device());
+    assert_eq!(command.status().unwrap().code(), Some(1));
+}
+
+#[test]
+fn an_import_repeats_no_version_of_a_conflict_and_replaces_it_only_on_request() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    for key in ["exported", "plain", "replaced"] {
+        phone.call(&["put", key, "window"]);
+        laptop.call(&["put", key, "aisle"]);
+    }
+    sync_devices(&[&phone, &laptop]);
+    let export = laptop.run(&["export"]).stdout;
+    let mut lines: Vec<&str> = export.lines().filter(|line| line.contains("exported")).collect();
+    lines.push(r#"{"key": "plain", "value": "middle"}"#);
+    lines.push(r#"{"key": "replaced", "value": "middle", "replaces_conflict": true}"#);
+    laptop.run_with_input(&["import", "-"], lines.join("\n")).expect_json(0);
+    assert_eq!(laptop.get_values("exported"), ["aisle", "window"]);
+    assert_eq!(laptop.get_values("plain"), ["middle", "window"]);
+    assert_eq!(laptop.get_values("replaced"), ["middle"]);
+}

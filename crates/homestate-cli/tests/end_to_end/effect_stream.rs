@@ -1,6 +1,6 @@
-//! The daemon's clients as effect handlers.
+//! A process takes only the effects that it runs, and finishes them.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{http::HttpClient, support::*};
 
@@ -22,5 +22,84 @@ fn a_confirmed_outcome_survives_a_kill() {
             drop(daemon);
         });
         assert_eq!(laptop.call(&["action", "status", &request_id])["outcome"], "failed");
+    }
+}
+
+fn build_action(request_id: &str) -> Value {
+    json!({ "request_id": request_id, "kind": "call", "executor": "device" })
+}
+
+#[test]
+fn submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.submit_action(&build_action("held"), &["--offline"]).expect_json(3);
+    laptop.submit_action(&build_action("own"), &["--timeout=100", "--exec", RECORDING_HANDLER]).expect_json(0);
+    laptop.run(&["action", "status", "held"]).expect_json(3);
+    wait_until("a sync has started the effect", || {
+        laptop.run(&["sync", "--timeout=3", "--exec", "cat >> effects.jsonl; sleep 4; exit 10"]);
+        fixture.read_effects() == ["own", "held"]
+            || laptop.run(&["action", "status", "held"]).stdout.contains("not_run")
+    });
+    // A permit that arrives after the timeout is not used.
+    let expected = if fixture.read_effects().len() == 2 { "failed" } else { "not_run" };
+    assert_eq!(laptop.call(&["action", "status", "held"])["outcome"], expected);
+}
+
+#[test]
+fn sync_leaves_no_effect_unknown_that_it_has_not_run() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let _daemon = hub.start_daemon(&[]);
+    hub.submit_action(&build_action("slow"), &["--offline"]).expect_json(3);
+    std::thread::scope(|scope| {
+        let sync = scope.spawn(|| hub.run(&["sync", "--timeout=2", "--exec", "cat >> effects.jsonl; sleep 6"]));
+        wait_until("the effect runs", || fixture.get_path("effects.jsonl").exists() || sync.is_finished());
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        let status = hub.submit_action(&build_action("late"), &[]).stdout;
+        assert!(status.contains("state") && !status.contains("unknown"), "{status}");
+    });
+}
+
+#[test]
+fn the_daemons_handler_uses_the_store_after_sigterm() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.submit_action(&build_action("trip"), &["--offline"]).expect_json(3);
+    // The sleep outlasts the grace period of the daemon's clients.
+    let handler = format!(
+        "until [ -e release ]; do sleep 0.02; done; kill -TERM $PPID; sleep 3; {PROGRAM} put trip booked; touch ended"
+    );
+    let _daemon = hub.start_daemon(&["--exec", &handler]);
+    std::fs::write(fixture.get_path("release"), "").unwrap();
+    wait_until("the daemon has stopped", || {
+        fixture.get_path("ended").exists()
+            && !hub.directory.join("daemon.json").exists()
+            && hub.run(&["status"]).exit_code == Some(0)
+    });
+    assert_eq!(hub.get_values("trip"), ["booked"]);
+}
+
+#[test]
+fn a_device_that_is_closed_or_has_lost_its_runtime_starts_no_effect() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    for is_closed in [true, false] {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let guard = std::sync::Arc::new(homestate::action::FileGuard::new(fixture.get_path("state/homestate/guards")));
+        let device = runtime.block_on(async {
+            let options = homestate::Options { guard, ..Default::default() };
+            let device = homestate::Device::open(&laptop.directory, options).unwrap();
+            device.set_effect_handler(std::sync::Arc::new(|_| async { homestate_api::Outcome::Succeeded.into() }));
+            if is_closed {
+                device.clone().close().await;
+            }
+            device
+        });
+        drop(runtime);
+        let action = json!({ "request_id": is_closed.to_string(), "kind": "set_timer", "executor": "device" });
+        let status = device.submit_action(serde_json::from_str(&action.to_string()).unwrap()).unwrap();
+        assert_eq!(status.reason, Some(homestate_api::Reason::NoHandler), "{status:?}");
     }
 }

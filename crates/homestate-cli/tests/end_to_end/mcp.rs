@@ -1,5 +1,6 @@
 //! `homestate mcp`, through the client of the official Rust SDK.
 
+mod delegation;
 mod raw;
 mod renewal;
 

@@ -20,6 +20,7 @@ use crate::{
     DeviceId, Error, Position, Principal, Result,
     batch::{Batch, Operation, WriteHeader},
     contract::{self, ActionId, Policy},
+    delegation::Delegation,
     membership,
     sync::get_seen,
     system::is_system_key,
@@ -39,11 +40,13 @@ struct WriterCheck<'a> {
     policy: &'a Policy,
     /// Loaded by the first restricted key. `None` for the cloud, and for a device that a restored cloud does not list yet.
     principals: FxHashMap<DeviceId, Option<Principal>>,
+    /// What the current transaction has declared.
+    delegation: Option<Delegation>,
 }
 
 impl WriterCheck<'_> {
     fn is_forbidden(&mut self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>) -> Result<bool> {
-        if !self.policy.is_restricted(header.key) {
+        if self.delegation.is_none() && !self.policy.is_restricted(header.key) {
             return Ok(false);
         }
         if let Entry::Vacant(entry) = self.principals.entry(header.device) {
@@ -51,8 +54,11 @@ impl WriterCheck<'_> {
         }
         let is_delete = header.operation == Operation::Delete;
         let principal = self.principals[&header.device].as_ref();
-        let violation =
-            principal.and_then(|principal| self.policy.find_write_violation(principal, header.key, is_delete));
+        let violation = principal.and_then(|principal| {
+            self.policy
+                .find_write_violation(principal, header.key, is_delete)
+                .or_else(|| self.delegation.as_ref()?.find_violation(self.policy, principal, header.key, is_delete))
+        });
         Ok(violation.is_some())
     }
 }
@@ -79,7 +85,7 @@ pub(super) fn ingest_batch(
         Some(policy) => policy,
         None => contract::get_policy(overlay).map(|policy| rules.policy.get_or_init(|| policy))?,
     };
-    let mut writers = WriterCheck { policy, principals: FxHashMap::default() };
+    let mut writers = WriterCheck { policy, principals: FxHashMap::default(), delegation: None };
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
     let (mut next_transaction_index, mut previous_records) = (0, BTreeMap::new());
     batch.visit_writes(|entry, value| {
@@ -87,7 +93,11 @@ pub(super) fn ingest_batch(
         if header.ends_transaction {
             next_transaction_index = entry.index + 1;
         }
+        if entry.index == transaction_index {
+            writers.delegation = None;
+        }
         if is_system_key(header.key) {
+            Delegation::add_written_key(&mut writers.delegation, header.key);
             // A reupload also brings back the reports that preceded the removal.
             if rules.removed_devices.contains(&header.device)
                 && let Some(id) = ActionId::parse_key(header.key)

@@ -9,6 +9,7 @@ use sha2::{Digest, Sha256};
 use super::{ActionWrite, JsonText, policy::get_kind_policy, version_1::hash_action, write_basis::prepare_writes};
 use crate::{
     Cursor, DeviceId, Error, Result,
+    delegation::Delegation,
     escrow::{validate_amount, validate_budget_name},
     item::PreparedWrite,
     limits::{self, MAX_NAME_BYTES, validate_size},
@@ -153,12 +154,18 @@ impl Action {
     /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
         let policy = if self.executor == Executor::Default { get_kind_policy(view, &self.kind)? } else { None };
+        let mut reads = ReadSet::from_tokens(view, &self.reads)?;
+        // The point of a declaration is the start of the log, from which every check would scan.
+        for (knowledge, _) in reads.groups.iter_mut().filter(|(_, reads)| reads.iter().all(Delegation::is_declaration))
+        {
+            *knowledge = view.get_knowledge()?;
+        }
         let submission = Submission {
             request_id: self.request_id.clone(),
             content_hash: hash_action(self)?,
             kind: self.kind.clone(),
             consistency: self.consistency,
-            reads: ReadSet::from_tokens(view, &self.reads)?,
+            reads,
             accept_conflicts: self.accept_conflicts,
             spend: self.spend.clone(),
             writes: prepare_writes(view, device, &self.writes, &self.reads)?,

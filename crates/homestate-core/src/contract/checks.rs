@@ -4,7 +4,9 @@ use super::{
     Cause, Commit, Consistency, KindPolicy, Policy, Reason, Submission, build_removal_cause, policy::find_policy,
 };
 use crate::{
-    DeviceId, Principal, Result, Version, membership,
+    DeviceId, Principal, Result, Version,
+    delegation::Delegation,
+    membership,
     request::Context,
     token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
     view::ItemView,
@@ -30,6 +32,7 @@ impl Terms {
         let household_policy = household_policy.unwrap_or_default();
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
+            .or_else(|| find_delegation_violation(&household_policy, principal, submission))
             .map(|detail| Cause::new(Reason::Policy, detail))
             .or_else(|| find_missing_reads(&policy, &submission.reads))
             .or_else(|| find_missing_spend(&policy, submission));
@@ -82,6 +85,15 @@ fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission:
     }
     let max_amount = policy.max_amount.filter(|&max_amount| spend.amount > max_amount)?;
     Some(format!("amount {} exceeds the max_amount {max_amount} of kind {kind:?}", spend.amount))
+}
+
+fn find_delegation_violation(policy: &Policy, principal: &Principal, submission: &Submission) -> Option<String> {
+    submission.writes.first()?;
+    let delegation = Delegation::from_reads(submission.reads.iter())?;
+    submission
+        .writes
+        .iter()
+        .find_map(|write| delegation.find_violation(policy, principal, &write.key, write.value.is_none()))
 }
 
 /// Without this check, a caller would avoid `budget` and `max_amount` by omitting `spend`.

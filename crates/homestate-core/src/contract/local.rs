@@ -6,7 +6,9 @@ use super::{
     record::{apply_writes, insert_record},
 };
 use crate::{
-    Principal, Result, escrow,
+    Principal, Result,
+    delegation::Delegation,
+    escrow,
     view::{ItemView, Transaction},
 };
 
@@ -133,6 +135,9 @@ pub fn commit_locally(
         let funding =
             escrow::spend_share(transaction, context.process, spend, context.latest_cloud_ms, context.is_connected)?;
         commit.charge = Some(Charge::new(spend.clone(), funding));
+    }
+    if let Some(delegation) = Delegation::from_reads(submission.reads.iter()) {
+        delegation.declare_for_writes(transaction)?;
     }
     commit.writes = apply_writes(transaction, submission.writes.iter().cloned())?;
     record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)))

@@ -4,6 +4,8 @@ import asyncio
 import os
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
@@ -156,3 +158,33 @@ def test_invalid_result_is_named_and_keeps_the_outcome(laptop: Device, result: A
     laptop.set_effect_handler(lambda effect: result)
     status = laptop.submit_action(ACTION)
     assert status.outcome is Outcome.SUCCEEDED and "the handler's result is" in (status.result_json or "")
+
+
+def test_handler_uses_the_device_while_close_waits_for_it(laptop: Device) -> None:
+    started = threading.Event()
+
+    def run_effect(effect: Effect) -> None:
+        started.set()
+        time.sleep(1)
+        laptop.put("confirmation", effect.request_id)
+
+    laptop.set_effect_handler(run_effect)
+    laptop.submit_action(ACTION, offline=True)
+    laptop.set_background_sync(True)
+    assert started.wait(TIMEOUT_S)
+    laptop.close()
+    with Device("laptop") as reopened:
+        assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
+
+
+def test_close_ends_a_watch_and_releases_the_store(laptop: Device) -> None:
+    def watch_items() -> None:
+        with pytest.raises(homestate.InvalidInputError, match="closed"):
+            list(laptop.watch())
+
+    watcher = threading.Thread(target=watch_items)
+    watcher.start()
+    time.sleep(0.05)
+    laptop.close()
+    Device("laptop").close()
+    watcher.join()

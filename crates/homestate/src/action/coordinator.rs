@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Once},
+    sync::{
+        Arc, Once,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use homestate_core::{
@@ -44,6 +47,8 @@ pub(crate) struct ActionRuntime {
     pub(super) effect_starts: Notify,
     /// Spawns the task that runs started effects.
     pub(super) effect_runner: Once,
+    /// Once set, a step sees no handler, and so starts no effect.
+    are_effects_stopped: AtomicBool,
 }
 
 pub(super) struct Coordinator {
@@ -122,7 +127,13 @@ impl ActionRuntime {
             changes,
             effect_starts: Notify::new(),
             effect_runner: Once::new(),
+            are_effects_stopped: AtomicBool::new(false),
         }
+    }
+
+    /// Only a step that already holds the lock may still start an effect.
+    pub(super) fn stop_effects(&self) {
+        self.are_effects_stopped.store(true, Ordering::SeqCst);
     }
 
     pub(super) fn is_locked(&self) -> bool {
@@ -234,7 +245,7 @@ impl Coordinator {
             is_connected: store.actions.is_connected(),
             revision: self.revision,
             results: &self.results,
-            handler: self.handler.as_deref(),
+            handler: self.handler.as_deref().filter(|_| !store.actions.are_effects_stopped.load(Ordering::SeqCst)),
             output: Output::default(),
         }
     }

@@ -36,13 +36,19 @@ impl Device {
     pub fn set_effect_handler(&self, handler: Arc<dyn EffectHandler>) {
         self.actions
             .effect_runner
-            .call_once(|| drop(self.context.tasks.spawn(run_started_effects(self.context.clone()))));
+            .call_once(|| drop(self.context.tasks.spawn(run_started_effects(RunnerGuard(self.context.clone())))));
         self.replace_effect_handler(Some(handler));
     }
 
     /// Returns when no effect is running.
     pub async fn run_effects(&self) {
         self.wait_while(|coordinator| !coordinator.running.is_empty()).await;
+    }
+
+    /// Starts no further effect, and returns when none is running. Later actions that need a handler are held.
+    pub async fn stop_effects(&self) {
+        self.actions.stop_effects();
+        self.run_effects().await;
     }
 
     /// Returns the revision at which a sync begins, for [`Self::wait_for_backlog_effects`].
@@ -330,10 +336,23 @@ async fn query_actions<T: Send + 'static>(
     }
 }
 
-async fn run_started_effects(context: Arc<Context>) {
+/// Stops effects from starting when the task that runs them is dropped with its runtime.
+struct RunnerGuard(Arc<Context>);
+
+impl Drop for RunnerGuard {
+    fn drop(&mut self) {
+        self.0.store.actions.stop_effects();
+    }
+}
+
+async fn run_started_effects(guard: RunnerGuard) {
+    let context = &guard.0;
     loop {
         let is_closing = context.shutdown.is_cancelled();
-        for started in query_actions(&context, Store::take_started_effects).await {
+        if is_closing {
+            context.store.actions.stop_effects();
+        }
+        for started in query_actions(context, Store::take_started_effects).await {
             context.tasks.spawn(run_effect(context.clone(), started));
         }
         if is_closing {

@@ -7,7 +7,6 @@ use homestate_core::{
     batch::{Operation, WriteHeader},
     limits,
     token::{self, Coverage, ReadToken, Selector},
-    view::ItemView,
 };
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -59,7 +58,7 @@ impl Store {
             };
             let seen = since.point.resolve_knowledge(transaction)?;
             if seen.cursor.position < transaction.state.purge_horizon.min(transaction.state.head.position)
-                || !transaction.contains_cursor(seen.cursor)?
+                || !token::has_seen(transaction, &seen)?
             {
                 return Ok(ChangePage { is_reset: true, ..page });
             }

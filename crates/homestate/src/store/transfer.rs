@@ -2,7 +2,8 @@
 //!
 //! A line is `{"key", "value"}`. A value that is not UTF-8 is `"value_base64"`. An item in conflict
 //! has one line per version, each with `"conflict": true`, its `"version"` and `"device"`, and
-//! `"deleted": true` for a delete. Importing those lines recreates the conflict.
+//! `"deleted": true` for a delete. Importing those lines recreates the conflict. A line with
+//! `"replaces_conflict": true` also supersedes the versions of a conflict that the importer has.
 
 use std::{
     io::{self, BufRead, Read},
@@ -16,6 +17,7 @@ use homestate_core::{
     contract::JsonText,
     item::{Basis, Item, LiveVersion, PreparedWrite},
     limits,
+    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,8 @@ struct Line {
     deleted: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     conflict: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    replaces_conflict: bool,
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
     version: Option<Version>,
     #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
@@ -71,13 +75,30 @@ impl Line {
     }
 }
 
+fn write_lines(item: &Item, replaces_conflict: bool, output: &mut impl io::Write) -> io::Result<()> {
+    item.versions.iter().try_for_each(|live| {
+        serde_json::to_writer(&mut *output, &Line { replaces_conflict, ..Line::from_version(item, live) })?;
+        output.write_all(b"\n")
+    })
+}
+
+/// The state between the lines of one item.
+struct ItemImport {
+    /// The first line takes its `supersedes`.
+    basis: Basis,
+    /// If the item was in conflict before the import, its versions that no line has superseded.
+    remaining_versions: Vec<LiveVersion>,
+}
+
 impl Store {
     /// Writes the lines that an export has for `item`.
     pub fn write_export_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
-        item.versions.iter().try_for_each(|live| {
-            serde_json::to_writer(&mut *output, &Line::from_version(item, live))?;
-            output.write_all(b"\n")
-        })
+        write_lines(item, false, output)
+    }
+
+    /// As [`Self::write_export_lines`]. Importing these lines also replaces a conflict.
+    pub fn write_undo_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
+        write_lines(item, true, output)
     }
 
     /// Saves every line of `input`, or none if one is invalid, and returns their number. Each line
@@ -91,7 +112,7 @@ impl Store {
         self.write(|transaction| {
             transaction.caller = caller;
             let (mut text, mut write_count) = (Vec::new(), 0);
-            let mut conflict: Option<(String, Basis)> = None;
+            let mut conflict: Option<(String, ItemImport)> = None;
             for line_number in 1u64.. {
                 text.clear();
                 if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut text)? == 0 {
@@ -105,9 +126,15 @@ impl Store {
                     .map_err(|error| error.to_string().replace(" at line 1 column ", " at column "))
                     .map_err(|cause| build_error(format!("{cause}; each line must be one JSON object")))?;
                 let continued = conflict.take().filter(|(key, _)| line.conflict && *key == line.key);
-                let (conflict_key, write) = (line.conflict.then(|| line.key.clone()), line.into_write());
-                let basis = transaction.import_write(write.map_err(build_error)?, continued.map(|(_, basis)| basis))?;
-                conflict = conflict_key.map(|key| (key, basis));
+                let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
+                let write = line.into_write().map_err(build_error)?;
+                let mut import = match continued {
+                    Some((_, import)) => import,
+                    None => transaction.begin_item_import(&write, is_conflict, replaces_conflict)?,
+                };
+                let conflict_key = is_conflict.then(|| write.key.clone());
+                transaction.import_write(write, &mut import)?;
+                conflict = conflict_key.map(|key| (key, import));
                 write_count += 1;
             }
             Ok(write_count)
@@ -152,16 +179,28 @@ impl Store {
 }
 
 impl StoreTransaction<'_> {
-    /// `concurrent_basis` is that of the previous line, if `write` continues its conflict. Returns that of `write`.
-    fn import_write(&mut self, write: Write, concurrent_basis: Option<Basis>) -> Result<Basis> {
-        let prepared = match concurrent_basis {
-            Some(basis) => {
-                PreparedWrite { key: write.key, value: write.value, basis: Basis { supersedes: Vec::new(), ..basis } }
+    fn begin_item_import(&mut self, write: &Write, is_conflict: bool, replaces_conflict: bool) -> Result<ItemImport> {
+        let mut import = ItemImport { basis: self.prepare_write(write)?.basis, remaining_versions: Vec::new() };
+        if is_conflict || replaces_conflict {
+            let item = self.get_item(&write.key)?;
+            if item.is_conflict() && replaces_conflict {
+                import.basis = Basis { supersedes: item.get_version_ids(), read_position: self.state.head.position };
+            } else if item.is_conflict() {
+                let is_remaining = |live: &LiveVersion| !import.basis.supersedes.contains(&live.version);
+                import.remaining_versions = item.versions.into_iter().filter(is_remaining).collect();
             }
-            None => self.prepare_write(&write)?,
-        };
-        let basis = prepared.basis.clone();
-        self.add_permitted_write(prepared)?;
-        self.end_local_transaction().map(|()| basis)
+        }
+        Ok(import)
+    }
+
+    /// The line also supersedes the remaining versions that have its value, which it would otherwise repeat.
+    fn import_write(&mut self, Write { key, value, .. }: Write, import: &mut ItemImport) -> Result<()> {
+        let mut supersedes = std::mem::take(&mut import.basis.supersedes);
+        supersedes
+            .extend(import.remaining_versions.extract_if(.., |live| live.value == value).map(|live| live.version));
+        supersedes.sort_unstable();
+        let basis = Basis { supersedes, read_position: import.basis.read_position };
+        self.add_permitted_write(PreparedWrite { key, value, basis })?;
+        self.end_local_transaction()
     }
 }

@@ -116,3 +116,27 @@ fn recall_that_is_cancelled_while_it_runs_renews_nothing() {
     while agent.read_message()["id"] != 4 {}
     assert_eq!(laptop.get_values("seat"), ["planned", "unseen"]);
 }
+
+#[test]
+fn a_started_action_is_finished_after_the_input_closes() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    // The SDK waits 5 s for a running call.
+    let mut agent = RawAgent::connect(&laptop, "cat >> effects.jsonl; sleep 8; exit 10");
+    agent.send_call(1, "submit_action", r#"{"request_id": "trip", "kind": "book"}"#);
+    wait_until("the effect runs", || fixture.get_path("effects.jsonl").exists());
+    drop(agent.process.0.stdin.take());
+    assert!(agent.process.0.wait().unwrap().success());
+    assert_eq!(laptop.call(&["action", "status", "trip"])["outcome"], "failed");
+}
+
+#[test]
+fn an_error_does_not_show_the_action_of_another_device() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    phone.submit_action(&json!({ "request_id": "trip", "kind": "book" }), &[]).expect_json(0);
+    sync_devices(&[&laptop]);
+    let response =
+        RawAgent::connect(&laptop, "true").call_tool("submit_action", r#"{"request_id": "trip", "kind": ""}"#);
+    assert!(response.contains("kind must be") && !response.contains("committed"), "{response}");
+}

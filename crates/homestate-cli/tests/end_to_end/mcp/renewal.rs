@@ -83,3 +83,22 @@ fn an_action_does_not_overwrite_a_key_that_changed_after_the_model_wrote_it() {
     submit("planned");
     assert_eq!(laptop.get_values("seat"), ["planned"]);
 }
+
+#[test]
+fn a_prefix_recall_replaces_the_reads_under_it() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for (selector, name) in [("prefix", "list/"), ("prefix", "list/shop/"), ("key", "list/shop/milk")] {
+        let agent = Agent::connect(&laptop);
+        laptop.call(&["put", "list/shop/milk", "old"]);
+        agent.call_tool("recall", json!({ selector: name }));
+        laptop.call(&["delete", "list/shop/milk"]);
+        agent.call_tool("recall", json!({ "prefix": "list/" }));
+        assert_eq!(
+            agent.call_tool("submit_action", json!({ "request_id": name, "kind": "book" }))["state"],
+            "committed"
+        );
+        agent.call_tool("remember", json!({ "key": "list/shop/milk", "value": "new" }));
+        assert_eq!(laptop.get_values("list/shop/milk"), ["new"]);
+    }
+}

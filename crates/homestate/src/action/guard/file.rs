@@ -22,6 +22,15 @@ pub struct FileGuard {
     directory: Option<PathBuf>,
 }
 
+/// Closing a file does not release a lock that a forked child shares.
+struct UnlockGuard<'a>(&'a File);
+
+impl Drop for UnlockGuard<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl FileGuard {
     /// Keeps the guards in `directory`, which backups must exclude.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
@@ -49,6 +58,7 @@ impl FileGuard {
             }
             let file = File::options().read(true).write(true).create(is_new).truncate(false).open(&path)?;
             file.lock()?;
+            let _unlock = UnlockGuard(&file);
             if is_new {
                 // The directory and up to two of its parents may be new too.
                 directory
@@ -142,6 +152,13 @@ mod tests {
 
     fn build_state(sequence: u64) -> GuardState {
         GuardState { sequence, ..GuardState::default() }
+    }
+
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let _copy = FileGuard::new(directory.path()).access_file(HOLDER, true, |file, _| file.try_clone()).unwrap();
+        File::open(directory.path().join(HOLDER.to_string())).unwrap().try_lock().unwrap();
     }
 
     #[test]

@@ -1,0 +1,64 @@
+//! The cloud checks a model's writes with the model's rights, because its device's policy may be outdated.
+
+use serde_json::{Value, json};
+
+use super::Agent;
+use crate::support::*;
+
+/// Returns a phone, and a laptop whose policy lacks the phone's `writers` and grants.
+fn set_up_outdated_policy(fixture: &Fixture) -> [Device; 2] {
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let set_policy = |policy: &Value| phone.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    let mut policy = json!({ "kinds": { "gated": {}, "local": { "consistency": "local" } } });
+    set_policy(&policy);
+    for key in ["rule/put", "rule/delete", "rule/action", "rule/owner", "rule/allowed/seat"] {
+        phone.call(&["put", key, "old"]);
+    }
+    sync_devices(&[&phone, &laptop]);
+    policy["kinds"]["pay"] = json!({ "grant": "consent" });
+    policy["kinds"]["call"] = json!({ "grant": "rule/allowed/consent" });
+    policy["writers"] = json!({ "rule/": { "roles": ["owner"] } });
+    set_policy(&policy);
+    [phone, laptop]
+}
+
+fn submit_write(agent: &Agent, kind: &str, key: &str) -> Value {
+    let writes = json!([{ "key": key, "value": "new" }]);
+    agent.call_tool("submit_action", json!({ "request_id": key, "kind": kind, "writes": writes, "executor": "none" }))
+}
+
+#[test]
+fn the_gate_refuses_a_write_that_only_its_policy_forbids_the_model() {
+    let fixture = Fixture::start();
+    let [_, laptop] = set_up_outdated_policy(&fixture);
+    let agent = Agent::connect_with(&laptop, &["--offline", "--allow-write", "rule/allowed/"]);
+    let cases =
+        [("rule/action", 4), ("consent", 4), ("rule/allowed/consent", 4), ("rule/allowed/seat", 0), ("note", 0)];
+    cases.iter().for_each(|(key, _)| assert_eq!(submit_write(&agent, "gated", key)["state"], "held"));
+    sync_devices(&[&laptop]);
+    for (key, exit_code) in cases {
+        let status = laptop.run(&["action", "status", key]).expect_json(exit_code);
+        assert_eq!(status["reason"] == "policy", exit_code == 4, "{status}");
+    }
+    let restarted = Agent::connect_with(&laptop, &["--allow-write", "rule/allowed/"]);
+    assert_eq!(submit_write(&restarted, "gated", "note")["state"], "committed");
+}
+
+#[test]
+fn the_cloud_flags_a_saved_write_that_only_its_policy_forbids_the_model() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = set_up_outdated_policy(&fixture);
+    let agent = Agent::connect_with(&laptop, &["--offline", "--allow-write", "rule/allowed/"]);
+    for key in ["rule/put", "consent", "rule/allowed/consent", "rule/allowed/seat", "note"] {
+        assert_eq!(agent.call_tool("remember", json!({ "key": key, "value": "new" }))["conflict"], false);
+    }
+    agent.call_tool("forget", json!({ "key": "rule/delete" }));
+    assert_eq!(submit_write(&agent, "local", "rule/action")["state"], "committed");
+    laptop.call(&["put", "rule/owner", "new"]);
+    laptop.call(&["compact"]);
+    sync_devices(&[&laptop, &phone]);
+    let conflicts = phone.call(&["conflicts"]);
+    let keys: Vec<_> = conflicts["items"].as_array().unwrap().iter().map(|item| &item["key"]).collect();
+    assert_eq!(keys, ["consent", "rule/action", "rule/allowed/consent", "rule/delete", "rule/put"]);
+    assert_eq!(phone.get_values("rule/put"), ["new", "old"]);
+}

@@ -9,10 +9,13 @@ use super::{
 use crate::{
     DeviceId, Position, Result,
     escrow::BUDGET_PREFIX,
-    restore::{ACTIVATIONS_KEY, Activation, ArchiveProgress, Generation, Observation, StoreId, read_activations},
+    restore::{
+        ACTIVATIONS_KEY, Activation, Activations, ArchiveProgress, Generation, Observation, REPLACED_STORES_KEY,
+        ReplacedStores, StoreId, read_activations,
+    },
     system,
     token::SelectorSet,
-    wire::{Hello, KEEPALIVE_INTERVAL_MS, Message},
+    wire::{CloseReason, Hello, KEEPALIVE_INTERVAL_MS, Message},
 };
 
 /// One session's standing with the archive.
@@ -146,6 +149,33 @@ pub(super) fn has_ledger_writes(overlay: &Overlay<'_>) -> bool {
     is_found
 }
 
+/// Deactivates the predecessors of each store that becomes active, and closes their sessions. Returns whether any exists.
+fn replace_stores(
+    overlay: &mut Overlay<'_>,
+    activations: &mut Activations,
+    sessions: &mut [&mut Session],
+    archived_position: Position,
+) -> Result<bool> {
+    let is_due = |store: &StoreId| matches!(activations.get_activation(*store), Some(Activation::Logged(position)) if position <= archived_position);
+    let stores = Vec::from_iter(sessions.iter().filter_map(|session| session.get_store()).filter(is_due));
+    if stores.is_empty() {
+        return Ok(false);
+    }
+    let mut replaced: ReplacedStores =
+        system::read_value(overlay, REPLACED_STORES_KEY, |first, _| first)?.unwrap_or_default();
+    let predecessors =
+        Vec::from_iter(stores.into_iter().flat_map(|store| activations.remove_predecessors(store, &mut replaced)));
+    if predecessors.is_empty() {
+        return Ok(false);
+    }
+    for session in
+        sessions.iter_mut().filter(|session| session.get_store().is_some_and(|store| predecessors.contains(&store)))
+    {
+        session.close(CloseReason::Unavailable);
+    }
+    overlay.replace_private_item(REPLACED_STORES_KEY, Some(system::encode_value(&replaced)?)).map(|()| true)
+}
+
 impl Evaluator<'_> {
     /// Logs the activations of the sessions' stores and the deactivations that are due. Without an archive it does
     /// nothing.
@@ -160,6 +190,8 @@ impl Evaluator<'_> {
             Some(activations) => activations,
             unloaded => unloaded.insert(read_activations(&mut self.overlay)?),
         };
+        let has_replaced = !household.restore.is_held()
+            && replace_stores(&mut self.overlay, activations, sessions, archived_position)?;
         let connected_stores: Vec<StoreId> = sessions.iter().filter_map(|session| session.get_store()).collect();
         let (position, now_ms) = (self.overlay.get_head_position() + 1, self.overlay.now_ms);
         let mut has_activity = self.overlay.get_write_count() > 0;
@@ -177,7 +209,7 @@ impl Evaluator<'_> {
         let is_abandoned = |store: StoreId| {
             household.restore.is_overridden(store) || household.marker_rules.removed_devices.contains(&store.device)
         };
-        if activations.update(&observation, is_abandoned) {
+        if activations.update(&observation, is_abandoned) || has_replaced {
             self.overlay.replace_private_item(ACTIVATIONS_KEY, Some(system::encode_value(activations)?))?;
             assert_eq!(self.overlay.get_head_position(), position, "the activations take one position");
         }

@@ -55,7 +55,7 @@ pub(crate) use self::{
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,
-    watch::{ServiceWatches, contest_action},
+    watch::{ReuploadWatches, ServiceWatches, contest_action},
     write::{RepeatedTransaction, save_writes},
 };
 pub use self::{

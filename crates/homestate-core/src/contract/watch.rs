@@ -12,6 +12,7 @@ use super::{ActionId, Transition, apply_transition, get_record};
 use crate::{
     DeviceId, Position, Result,
     batch::{Operation, WriteHeader},
+    item::Item,
     request::Context,
     system,
     token::{Read, ReadSet, Selector, SelectorSet, is_under_prefix},
@@ -91,7 +92,13 @@ impl Overflow {
 
 /// A cloud restore can leave several watches in one item.
 fn read_watches(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
-    view.get_item(key)?.iter_values().map(|value| system::decode_value(value)).collect()
+    Ok(decode_watches(&view.get_item(key)?)?.into_iter().map(|(_, watch)| watch).collect())
+}
+
+/// Returns each watch with the position of its write.
+fn decode_watches(item: &Item) -> Result<Vec<(Option<Position>, Watch)>> {
+    let puts = item.versions.iter().filter_map(|live| Some((live.position, live.value.as_ref()?)));
+    puts.map(|(position, value)| Ok((position, system::decode_value(value)?))).collect()
 }
 
 impl Read {
@@ -176,7 +183,9 @@ impl ServiceWatches {
             }
             let mut expired_count = 0;
             for sequence in (first_sequence.max(std::mem::replace(&mut self.loaded_count, count))..count).rev() {
-                for watch in read_watches(view, &build_slot_key(sequence))? {
+                for (position, watch) in decode_watches(&view.get_item(&build_slot_key(sequence))?)? {
+                    // The slot is written with the commit. After a restore, only its position belongs to this log.
+                    let watch = Watch { position: position.map_or(watch.position, |position| position - 1), ..watch };
                     expired_count += usize::from(watch.is_expired(now_ms));
                     self.watches.push((sequence, watch));
                 }
@@ -232,6 +241,41 @@ impl ServiceWatches {
             request_ids.extend(find_contested(transaction, page.iter().collect()));
         }
         Ok(request_ids)
+    }
+}
+
+/// Compares the watches with the writes that a reupload brings, and the watches that it brings with earlier writes.
+#[derive(Debug)]
+pub(crate) struct ReuploadWatches {
+    /// Each with whether the upload has brought its commit.
+    watches: Vec<(Watch, bool)>,
+    upload_position: Position,
+    pub contested_ids: BTreeSet<String>,
+}
+
+impl ReuploadWatches {
+    /// The upload follows `upload_position`, and is from a log that agrees with this one through `fork`.
+    pub fn load(view: &mut dyn ItemView, fork: Position, upload_position: Position, now_ms: i64) -> Result<Self> {
+        let mut watches = Vec::new();
+        for key in [WATCH_COUNT_KEY, OVERFLOW_KEY] {
+            let items = view.list_items(&format!("{key}/"), None, usize::MAX)?;
+            // A decoding error would repeat in each round, and block the household.
+            for (position, watch) in items.iter().filter_map(|item| decode_watches(item).ok()).flatten() {
+                let is_uploaded = position > Some(upload_position) && watch.position >= fork;
+                watches.extend((!watch.is_expired(now_ms)).then_some((watch, is_uploaded)));
+            }
+        }
+        Ok(Self { watches, upload_position, contested_ids: BTreeSet::new() })
+    }
+
+    /// `write` follows the fork, and had no position in the uploader's log.
+    pub fn check_write(&mut self, position: Position, write: &WriteHeader<'_>) {
+        let is_contested = |(watch, is_uploaded): &mut (Watch, bool)| match position > self.upload_position {
+            true => write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1),
+            // An author that had seen the commit would have uploaded it first.
+            false => *is_uploaded && write.contests(DeviceId::CLOUD, &watch.reads, Position::MAX),
+        };
+        self.contested_ids.extend(self.watches.extract_if(.., is_contested).map(|(watch, _)| watch.request_id));
     }
 }
 

@@ -81,19 +81,25 @@ impl WriteId {
         device: DeviceId,
         save: impl FnOnce(&mut T) -> Result<Vec<Version>, E>,
     ) -> Result<Vec<Version>, E> {
-        let id = ActionId::new(&self.request_id, device);
-        let key = build_receipt_key(&id)?;
-        let known = match system::read_value(transaction, &key, |left: Receipt, _| left)? {
-            None => find_summarized_receipt(transaction, &key)?,
-            stored => stored,
-        };
-        if let Some(receipt) = known {
-            id.check_content(&receipt.content_hash, &self.content_hash)?;
-            return Ok(receipt.versions);
+        if let Some(versions) = self.find_versions(transaction, device)? {
+            return Ok(versions);
         }
         let receipt = Receipt { content_hash: self.content_hash, versions: save(transaction)? };
-        system::write_value(transaction, &key, &receipt)?;
+        system::write_value(transaction, &build_receipt_key(&ActionId::new(&self.request_id, device))?, &receipt)?;
         Ok(receipt.versions)
+    }
+
+    /// Returns the versions of this transaction if `device` has saved it. Fails if its request id has other content.
+    pub fn find_versions(&self, view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Option<Vec<Version>>> {
+        let id = ActionId::new(&self.request_id, device);
+        let key = build_receipt_key(&id)?;
+        let known = match system::read_value(view, &key, |left: Receipt, _| left)? {
+            None => find_summarized_receipt(view, &key)?,
+            stored => stored,
+        };
+        let Some(receipt) = known else { return Ok(None) };
+        id.check_content(&receipt.content_hash, &self.content_hash)?;
+        Ok(Some(receipt.versions))
     }
 }
 

@@ -16,6 +16,7 @@ use crate::{
 };
 
 pub(crate) const ACTIVATIONS_KEY: &str = "\0activations";
+pub(crate) const REPLACED_STORES_KEY: &str = "\0replaced-stores";
 /// Past this many, the stores that were connected least recently are deactivated early.
 const MAX_STORES: usize = 256;
 /// `seen_at_ms` is rewritten by a round that writes anyway or completes a handshake, once it lags by the idle timeout
@@ -42,6 +43,12 @@ struct Entry {
 pub(crate) struct Activations(BTreeMap<StoreId, Entry>);
 
 impl SystemValue for Activations {}
+
+/// The last stores that [`Activations::remove_predecessors`] has deactivated, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplacedStores(Vec<StoreId>);
+
+impl SystemValue for ReplacedStores {}
 
 /// What one round knows when it updates the [`Activations`].
 pub(crate) struct Observation<'a> {
@@ -84,6 +91,24 @@ impl Activations {
 
     pub fn list_stores(&self) -> Vec<StoreId> {
         self.0.keys().copied().collect()
+    }
+
+    /// Deactivates and returns the other stores of the device of `store`. A store that has lost its guard returns as a new
+    /// holder, and none can report for its former one. A replaced store that returns coexists with a copy, and replaces none.
+    pub fn remove_predecessors(
+        &mut self,
+        store: StoreId,
+        ReplacedStores(replaced): &mut ReplacedStores,
+    ) -> Vec<StoreId> {
+        if store.holder.is_none() || replaced.contains(&store) {
+            return Vec::new();
+        }
+        let predecessors =
+            Vec::from_iter(self.0.keys().copied().filter(|other| other.device == store.device && *other != store));
+        self.0.retain(|other, _| !predecessors.contains(other));
+        replaced.extend(&predecessors);
+        replaced.drain(..replaced.len().saturating_sub(MAX_STORES));
+        predecessors
     }
 
     /// Activates the connected stores, and deactivates each other one that is idle or that `is_abandoned` selects.

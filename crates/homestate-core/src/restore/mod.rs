@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `\0restore` | [`RestoreState`]. Absent until the first restore. On a device it is also the generation fence |
 //! | `\0activations` | [`Activations`]. Private to the authority |
+//! | `\0replaced-stores` | [`ReplacedStores`]. Private to the authority |
 //! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
 
 mod activation;
@@ -21,7 +22,9 @@ mod state;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    activation::{ACTIVATIONS_KEY, Activation, Activations, Observation, read_activations},
+    activation::{
+        ACTIVATIONS_KEY, Activation, Activations, Observation, REPLACED_STORES_KEY, ReplacedStores, read_activations,
+    },
     state::RestoreState,
 };
 pub use self::{
@@ -114,10 +117,10 @@ pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Res
 }
 
 /// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
-/// the requesting owner, or the action that the request names, its outcome or its refunds.
+/// the requesting owner, the write or the action that the request names, or that action's outcome or refunds.
 pub(crate) fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
     use contract::Request::{Cancel, GetStatus, Refund, Report, SetPolicy};
-    use request::Request::{Contract, Membership};
+    use request::Request::{Contract, Membership, WriteOnce};
     let (view, device) = (&mut *context.transaction, context.principal.device);
     let Some(cause) = get_hold_cause(view)? else { return Ok(()) };
     let restriction = match request {
@@ -132,6 +135,7 @@ pub(crate) fn check_request(context: &mut Context<'_>, request: &request::Reques
                 Err(error) => return Err(error),
             }
         }
+        WriteOnce(id, _) if id.find_versions(view, device)?.is_none() => "a write with this request_id may be missing",
         _ => return Ok(()),
     };
     let message = format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail);

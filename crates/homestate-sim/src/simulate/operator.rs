@@ -64,6 +64,7 @@ impl OperatorRequest {
         if let Some(attempt) = self.attempt.as_ref().filter(|attempt| attempt.generation == generation) {
             match attempt.caller.take() {
                 Some(Ok(response)) => return Some(Ok(response)),
+                Some(Err(NodeError::Core(homestate_core::Error::Unavailable(_)))) => {}
                 Some(Err(NodeError::Core(error))) => return Some(Err(error)),
                 None if cloud.now_ms - attempt.start_ms < RESPONSE_TIMEOUT_MS => return None,
                 _ => {}

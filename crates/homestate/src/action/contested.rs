@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
-    Knowledge, Position, Version,
+    DeviceId, Knowledge, Position, Version,
     batch::WriteHeader,
     contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission},
     knowledge::VersionVector,
@@ -17,7 +17,7 @@ use rustc_hash::FxHashSet;
 
 use super::{
     entry::LocalTime,
-    watch_index::{SelectorId, Watch, WatchIndex, read_watch, visit_unseen_watches},
+    watch_index::{SelectorId, Watch, WatchIndex, list_watches, read_watch, set_watch_position, visit_unseen_watches},
 };
 use crate::{Result, StoreTransaction};
 
@@ -90,8 +90,18 @@ impl Watches {
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
         let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
         let (mut contested, mut has_changes) = (Vec::new(), false);
+        if transaction.is_reuploading() {
+            return Ok(contested);
+        }
         self.index.remove_expired(transaction, now)?;
-        if !self.index.is_empty() {
+        if let Some((fork, rewound)) = transaction.take_rewind()?.filter(|_| !self.index.is_empty()) {
+            (self.checked_position, self.received_position) = (self.checked_position.min(fork), cursor.position);
+            let mut changes = self.collect_changes(transaction, cursor.position)?;
+            changes.retain(|change| change.get_sort_position() <= fork || !rewound.contains(change.header.version));
+            contested = self.move_lost_watches(transaction, fork, &changes, now)?;
+            contested.extend(self.remove_contested(transaction, &changes, now)?);
+            has_changes = true;
+        } else if !self.index.is_empty() {
             let changes = self.collect_changes(transaction, cursor.position)?;
             has_changes = changes.iter().any(|change| change.position.is_some());
             contested = self.remove_contested(transaction, &changes, now)?;
@@ -99,6 +109,41 @@ impl Watches {
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
         self.checked_unpositioned = unpositioned;
         self.save_position(transaction, has_changes)?;
+        Ok(contested)
+    }
+
+    /// Moves the watches whose commits followed `fork` in a lost log to the restored one. Returns the request ids of the
+    /// gated ones that `changes` contest, and removes those.
+    fn move_lost_watches(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        fork: Position,
+        changes: &[Change],
+        now: LocalTime,
+    ) -> Result<Vec<String>> {
+        let (device, knowledge) = (transaction.get_store().get_principal().device, transaction.get_knowledge()?);
+        let (mut record_positions, mut contested) = (BTreeMap::new(), Vec::new());
+        let is_record = |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes());
+        transaction.scan_headers(fork, &knowledge.unpositioned, is_record, |header, position| {
+            record_positions.entry(header.key.to_owned()).or_insert(position.unwrap_or(Position::MAX));
+        })?;
+        for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| watch.position >= fork) {
+            let record_position =
+                record_positions.get(&ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX));
+            let is_contested_by = |change: &Change| {
+                // An author that had seen the commit would have uploaded it first.
+                let follows_record = record_position.is_some_and(|position| change.get_sort_position() > *position);
+                let commit_position = if follows_record { watch.position + 1 } else { Position::MAX };
+                change.get_sort_position() > fork && change.contests(device, &watch, commit_position)
+            };
+            let max_position = if watch.is_gated { knowledge.cursor.position.saturating_sub(1) } else { fork };
+            if watch.is_gated && !watch.is_expired(now) && changes.iter().any(is_contested_by) {
+                self.index.remove_watch(transaction, id, &watch)?;
+                contested.push(watch.request_id);
+            } else if watch.position > max_position {
+                set_watch_position(transaction, id, watch, max_position)?;
+            }
+        }
         Ok(contested)
     }
 
@@ -169,6 +214,13 @@ impl Watches {
 }
 
 impl Change {
+    fn contests(&self, device: DeviceId, watch: &Watch, commit_position: Position) -> bool {
+        let header = WriteHeader { key: &self.key, ..self.header.clone() };
+        watch.reads.groups.iter().any(|(knowledge, reads)| {
+            !knowledge.unpositioned.contains(header.version) && header.contests(device, reads, commit_position)
+        })
+    }
+
     /// A write without a position follows the whole log.
     fn get_sort_position(&self) -> Position {
         self.position.unwrap_or(Position::MAX)
@@ -231,10 +283,7 @@ fn is_contested<'a>(
             commit_position = commit_position.min(position.unwrap_or(Position::MAX));
         })?;
     }
-    Ok(changes.filter(|change| change.get_sort_position() > watch.position).any(|change| {
-        let header = WriteHeader { key: &change.key, ..change.header.clone() };
-        watch.reads.groups.iter().any(|(knowledge, reads)| {
-            !knowledge.unpositioned.contains(header.version) && header.contests(device, reads, commit_position)
-        })
-    }))
+    Ok(changes
+        .filter(|change| change.get_sort_position() > watch.position)
+        .any(|change| change.contests(device, watch, commit_position)))
 }

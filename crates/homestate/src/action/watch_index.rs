@@ -226,6 +226,21 @@ pub(super) fn read_watch(transaction: &StoreTransaction<'_>, id: u64) -> Result<
     transaction.read_document(&build_document_name(WATCH_PREFIX, id))
 }
 
+pub(super) fn list_watches(transaction: &StoreTransaction<'_>) -> Result<Vec<(u64, Watch)>> {
+    let documents = transaction.list_documents::<Watch>(WATCH_PREFIX)?;
+    Ok(documents.into_iter().filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect())
+}
+
+pub(super) fn set_watch_position(
+    transaction: &StoreTransaction<'_>,
+    id: u64,
+    watch: Watch,
+    position: Position,
+) -> Result<()> {
+    watch.iter_index_names(id).try_for_each(|name| transaction.delete_document(&name))?;
+    Watch { position, ..watch }.write_documents(id, |name, bytes| transaction.write_document_bytes(name, bytes))
+}
+
 fn find_oldest_watch(transaction: &StoreTransaction<'_>) -> Result<Option<(u64, LocalTime)>> {
     let oldest = transaction.find_first_document::<Watch>(WATCH_PREFIX)?;
     Ok(oldest.and_then(|(name, watch)| Some((parse_document_id(&name)?, watch.committed_at))))

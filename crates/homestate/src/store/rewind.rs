@@ -21,6 +21,8 @@ use super::{
 use crate::Result;
 
 const LOST_POSITIONS_DOCUMENT: &str = "lost_positions";
+/// Holds the fork of the rewinds that [`StoreTransaction::take_rewind`] has yet to return, and the writes after it.
+const REWIND_DOCUMENT: &str = "action/rewind";
 
 impl StoreTransaction<'_> {
     /// Moves the head back to `fork` or before it, and the live writes after that to the front of the pending table.
@@ -61,7 +63,10 @@ impl StoreTransaction<'_> {
         unterminated_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
 
         let mut lost_positions = read_lost_positions(self.connection)?;
+        let (first_fork, mut rewound) =
+            self.read_document(REWIND_DOCUMENT)?.unwrap_or((fork, VersionVector::default()));
         for mut entry in self.state.actors.read_entries(self.connection, fork)? {
+            rewound.insert(Version { actor: entry.actor, sequence: entry.sequence });
             if let Some(first_sequence) = first_sequences.get(&entry.actor) {
                 let last_version = Version { actor: entry.actor, sequence: entry.sequence };
                 self.state.unpositioned.insert(last_version);
@@ -72,6 +77,7 @@ impl StoreTransaction<'_> {
             self.state.actors.replace_entry(self.connection, &entry)?;
         }
         self.write_document(LOST_POSITIONS_DOCUMENT, &lost_positions)?;
+        self.write_document(REWIND_DOCUMENT, &(first_fork.min(fork), rewound))?;
         history::delete_epochs_after(self.connection, fork)?;
         self.state.head = Cursor { epoch: history::find_epoch(self.connection, fork)?, position: fork };
         self.state.compaction_horizon = self.state.compaction_horizon.min(fork);
@@ -84,6 +90,20 @@ impl StoreTransaction<'_> {
             }
         })?;
         self.reapply_pending_writes()
+    }
+
+    /// Reports whether the store was rewound, and has yet to download the restored log.
+    pub(crate) fn is_reuploading(&self) -> bool {
+        self.state.is_reuploading
+    }
+
+    /// Returns, once after a rewind, its fork and the writes that have lost their positions.
+    pub(crate) fn take_rewind(&self) -> Result<Option<(Position, VersionVector)>> {
+        let rewind = self.read_document(REWIND_DOCUMENT)?;
+        if rewind.is_some() {
+            self.delete_document(REWIND_DOCUMENT)?;
+        }
+        Ok(rewind)
     }
 
     /// Returns `fork`, or the position before a delete that a rewound put conflicts with and seems to have read.

@@ -233,6 +233,7 @@ fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a
     summarize_records(&mut world);
     world.sync(PHONE);
     world.restore_snapshot(backup);
+    world.send_as_operator(Request::Restore(homestate::core::restore::Request::OverrideHold)).unwrap();
     let repeated = send_write(&mut world);
     for index in [LAPTOP, PHONE, WATCH, LAPTOP] {
         world.sync(index);

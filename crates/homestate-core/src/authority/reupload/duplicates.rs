@@ -1,5 +1,5 @@
-//! Removes one copy of each transaction that the cloud service repeated after a restore, before a store reported the
-//! original. Refusing such requests instead would stop the service's writes for as long as a store is awaited.
+//! Removes one copy of each transaction that the cloud service repeated after a hold had ended without the report of the
+//! original.
 
 use std::collections::{BTreeMap, BTreeSet};
 

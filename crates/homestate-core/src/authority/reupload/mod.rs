@@ -120,6 +120,7 @@ impl Evaluator<'_> {
             self.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::DeviceRemoved(device))?;
         }
         self.apply_restore_input(Input::Upload)?;
+        self.contest_actions(current.watches.contested_ids)?;
         self.household.deadline_ms = contract::get_next_deadline_ms(&mut self.overlay)?;
         Ok(())
     }

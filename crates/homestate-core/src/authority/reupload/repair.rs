@@ -23,6 +23,7 @@ use crate::{
     ActorId, DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    contract::ReuploadWatches,
     item::{Item, LiveVersion},
     restore::RestoreState,
     system::{self, PURGE_HORIZON_KEY, is_system_key},
@@ -54,6 +55,7 @@ pub struct Repair {
     end_position: Position,
     /// The sequences of the puts that were live in the lost log, and of their descendants.
     descendant_sequences: FxHashMap<ActorId, RoaringTreemap>,
+    pub(super) watches: ReuploadWatches,
     /// It follows the scan.
     recheck: Option<Recheck>,
 }
@@ -97,6 +99,7 @@ impl Repair {
         if let Some(batch) = build_placeholders(incomplete_actors.iter(), overlay.now_ms) {
             overlay.append_batch(batch);
         }
+        let now_ms = overlay.now_ms;
         Ok(Self {
             actors,
             fork,
@@ -106,6 +109,7 @@ impl Repair {
             scanned_position: 0,
             end_position,
             descendant_sequences: FxHashMap::default(),
+            watches: ReuploadWatches::load(overlay, fork, start_position, now_ms)?,
             recheck: Recheck::start(overlay, reupload, restore)?,
         })
     }
@@ -138,6 +142,9 @@ impl Repair {
             let is_retired = is_live && self.is_superseded_on_device(header.version);
             if is_retired {
                 retired_writes.push((header.key, header.version));
+            }
+            if position > self.fork && !is_system_key(header.key) && !self.was_positioned_on_device(header.version) {
+                self.watches.check_write(position, &header);
             }
             if self.lost_purge_horizon.is_none() || is_system_key(header.key) {
                 continue;

@@ -126,3 +126,30 @@ fn returning_store_is_refreshed_once_and_an_idle_session_only_after_half_the_tim
     world.put_from_cloud("note", "value");
     assert_eq!(get_deactivation_ms(&mut world), initial_ms + 6 * DAY_MS);
 }
+
+#[test]
+fn holder_whose_guard_was_lost_is_not_awaited_after_its_successor_has_synchronized() {
+    let mut world = ArchivedWorld::create();
+    world.devices[PHONE].guard = Default::default();
+    world.restart_device(PHONE);
+    world.activate(PHONE);
+    world.restore();
+    world.sync_all();
+    assert!(world.list_awaited().is_empty());
+}
+
+#[test]
+fn original_is_activated_again_after_its_copy_has_synchronized_first() {
+    let mut world = ArchivedWorld::create();
+    let copy = world.copy_device(PHONE);
+    world.activate(copy);
+    world.submit_and_sync(PHONE, build_payment("first"));
+    assert!(world.effects.is_empty());
+    world.connect(PHONE);
+    world.advance_archive();
+    assert_eq!(world.effects.len(), 1);
+    assert_committed(&world.submit_and_sync(copy, Action::new("both-are-active", "book")));
+    world.restore();
+    world.sync(copy);
+    assert_repeat_waits_for(&mut world, PHONE);
+}

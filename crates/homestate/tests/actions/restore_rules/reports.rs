@@ -1,5 +1,6 @@
 //! The hold, the reports that end it, and the generation fence.
 
+mod contested;
 mod lost_data;
 mod lost_policy;
 mod requests;
@@ -157,17 +158,21 @@ fn writes_are_relayed_but_not_confirmed_during_the_hold() {
 }
 
 /// The cloud service replaces the values of `note`, always with the same request id.
-pub(super) fn put_note(world: &mut ArchivedWorld) -> Vec<Version> {
+fn send_note(world: &mut ArchivedWorld) -> core::Result<Response> {
     let basis = Basis { supersedes: world.log.get_item("note").unwrap().get_version_ids(), read_position: 0 };
     let write = PreparedWrite { key: "note".into(), value: Some("text".into()), basis };
     let call =
         world.start_call(Request::WriteOnce(contract::WriteId::new("put".into(), &"text").unwrap(), vec![write]));
-    let Some(Ok(Response::Written(versions))) = world.poll_call(call) else { panic!("the put failed") };
+    world.poll_call(call).unwrap()
+}
+
+pub(super) fn put_note(world: &mut ArchivedWorld) -> Vec<Version> {
+    let Ok(Response::Written(versions)) = send_note(world) else { panic!("the put failed") };
     versions
 }
 
 #[test]
-fn put_that_the_service_repeats_during_the_hold_is_stored_once() {
+fn put_that_the_service_repeats_after_an_override_is_stored_once() {
     for is_overwritten in [false, true] {
         let mut world = ArchivedWorld::create();
         world.put_from_cloud("note", "archived");
@@ -177,8 +182,9 @@ fn put_that_the_service_repeats_during_the_hold_is_stored_once() {
         let overwrite = is_overwritten.then(|| vec![world.get_store(PHONE).put("note", "later").unwrap()]);
         world.sync(PHONE);
         world.restore();
+        world.start_call(OVERRIDE);
         let versions = put_note(&mut world);
-        world.sync_all();
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
         assert_eq!(put_note(&mut world), versions);
         let expected = overwrite.unwrap_or(versions);
         assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), expected);

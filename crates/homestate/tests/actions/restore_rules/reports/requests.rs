@@ -67,3 +67,14 @@ fn sync_resets_staleness_only_after_the_hold() {
     world.sync(PHONE);
     assert_committed(&world.submit(PHONE, Action::new("second", "timer")));
 }
+
+#[test]
+fn repeated_put_waits_for_the_report_of_its_first_version() {
+    let mut world = ArchivedWorld::create();
+    let versions = put_note(&mut world);
+    world.sync(PHONE);
+    world.restore();
+    assert!(matches!(send_note(&mut world), Err(core::Error::Unavailable(_))));
+    world.sync(PHONE);
+    assert_eq!((put_note(&mut world), world.list_awaited()), (versions, vec![LAPTOP]));
+}

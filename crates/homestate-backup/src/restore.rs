@@ -20,6 +20,7 @@ use crate::{
     image::HouseholdImage,
     replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
+    segment::IncrementReader,
 };
 
 /// Bounds the size of one Raft entry.
@@ -153,7 +154,7 @@ impl Repository {
             let ReplayedHousehold { image, gaps, .. } =
                 self.replay_household(household, options, None, target.get_spool_directory()).await?;
             report.gaps = gaps;
-            let known_generation = storage.get_shard_status(shard).highest_generation;
+            let known_generation = get_generation_bound(target)?;
             let generation = self.claim_generation(target.get_cluster_id(), shard, known_generation, Some(household));
             let generation = generation.await?;
             target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
@@ -229,11 +230,17 @@ fn merge_deletions(image: &mut ShardImage, storage: &Storage, shard: u32, replic
     image.deleted_households.retain(|id| !has_returned(id) || is_later(id));
 }
 
-/// Returns the highest generation of the shard and of its households. The record of a shard that an earlier release
+/// Returns a generation that the next one must exceed. The clock orders restores that share no location.
+fn get_generation_bound(target: &impl LedShard) -> Result<Generation> {
+    let highest_generation = target.get_storage().get_shard_status(target.get_shard()).highest_generation;
+    Ok(highest_generation.max(Generation(target.get_time_ms()? as u64)))
+}
+
+/// As [`get_generation_bound`], with the generations of the households. The record of a shard that an earlier release
 /// restored may lack a household's.
 async fn find_highest_generation(target: &impl LedShard) -> Result<Generation> {
     let (shard, storage) = (target.get_shard(), target.get_storage());
-    let mut highest_generation = storage.get_shard_status(shard).highest_generation;
+    let mut highest_generation = get_generation_bound(target)?;
     for id in storage.list_households(shard) {
         let Some(household) = storage.get_household(id) else { continue };
         match read_generation(household).await {
@@ -256,11 +263,18 @@ async fn is_replica_current(
     source: RestoreSource,
 ) -> Result<bool> {
     let (Some(head), household) = (image.map(|image| image.head), household.clone()) else { return Ok(true) };
-    match source {
-        // A longer log may end in entries that were never committed.
-        RestoreSource::ArchiveEnd => run_blocking(move || Ok(household.lock()?.contains_cursor(head)?)).await,
-        RestoreSource::Snapshot => Ok(household.get_head().position >= head.position),
-    }
+    run_blocking(move || {
+        let is_current = match source {
+            // A longer log may end in entries that were never committed.
+            RestoreSource::ArchiveEnd => household.lock()?.contains_cursor(head)?,
+            RestoreSource::Snapshot => household.get_head().position >= head.position,
+        };
+        // Damage must show while `image` can replace the log, because the shard has no other replica.
+        let mut reader = IncrementReader::new(0, true);
+        while is_current && reader.read_records(&mut household.lock_for_query()?)?.1.is_none() {}
+        Ok(is_current)
+    })
+    .await
 }
 
 async fn begin_in_place(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use homestate_core::{HouseholdId, Position};
 
 use crate::{
-    HouseholdHandle,
+    HouseholdHandle, Storage,
     household::Household,
     storage::{Node, ShardState},
 };
@@ -24,6 +24,15 @@ impl ShardState {
         ids.iter().for_each(|id| self.record.remove_archived_position(*id));
         self.changed_households.extend(&ids);
         ids.iter().filter_map(|id| self.households.remove(id)).collect()
+    }
+}
+
+impl Storage {
+    /// Reports whether an unfinished restore has left a hidden log of `id`. A deletion discards it.
+    pub fn has_partial_restore(&self, id: HouseholdId) -> bool {
+        let Some(shard) = self.node.find_shard(id.shard) else { return false };
+        let state = shard.state.lock();
+        state.households.contains_key(&id) && !state.is_visible(id) && state.get_deleted_log(id).is_none()
     }
 }
 

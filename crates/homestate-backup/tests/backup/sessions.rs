@@ -163,7 +163,8 @@ async fn a_shard_restore_keeps_the_later_of_a_deletion_and_a_return() {
 #[tokio::test]
 async fn a_restore_exceeds_a_household_generation_that_the_location_has_no_claim_for() {
     let [first, second] = [(); 2].map(|()| TempDir::new().unwrap());
-    let node = start_archive(&first).await;
+    let mut node = start_archive(&first).await;
+    node.clock_offset_ms = 3_600_000;
     node.delete_household().await;
     let mut node = node.restore_household(ReplayOptions::default()).await;
     node.repository = open_directory(&second);
@@ -262,4 +263,33 @@ async fn the_stream_continues_the_first_manifest_of_a_session_whose_start_was_re
     let target = Node::new(&node.repository);
     target.try_restore(ReplayOptions { backup: Some(backup), allows_gaps: false }).await.unwrap();
     target.check_restored(&node.expected);
+}
+
+#[tokio::test]
+async fn a_restore_from_a_second_location_follows_the_generations_of_the_first() {
+    let [first, second] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (mut node, copy) = (start_archive(&first).await, open_directory(&second));
+    copy.acquire_ownership(node.cluster).await.unwrap();
+    copy.back_up_shard(&node, 1, None, false).await.unwrap();
+    for _ in 0..2 {
+        node = Node::new(&node.repository).restore(&node.expected).await;
+    }
+    let target = Node::new(&copy);
+    target.try_restore(ReplayOptions::default()).await.unwrap();
+    assert!(target.storage.get_shard_status(SHARD).generation > node.storage.get_shard_status(SHARD).generation);
+}
+
+#[tokio::test]
+async fn a_damaged_copy_of_a_surviving_replica_is_replaced_from_the_archive() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    node.write_items(0..100, 10_000);
+    node.archive_logs().await;
+    let survivor = node.create_survivor();
+    let path = list_files(survivor.get_spool_directory()).into_iter().max_by_key(|path| path.metadata().unwrap().len());
+    let mut bytes = fs::read(path.as_ref().unwrap()).unwrap();
+    let index = bytes.len() / 2;
+    bytes[index..index + 512].fill(0);
+    fs::write(path.unwrap(), bytes).unwrap();
+    survivor.restore(&node.expected).await;
 }

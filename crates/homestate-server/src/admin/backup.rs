@@ -84,10 +84,11 @@ pub(super) async fn is_archive_location(
     Ok(repository.is_same_location(&archive_repository, LOCATION_COMPARISON_TIMEOUT).await?)
 }
 
-/// Backups of format version 1 name no cluster. They are this one's if it has at least half of their households.
+/// Backups of format version 1 name no cluster. They are this one's if it has, or has deleted, at least half of their
+/// households.
 async fn check_legacy_ownership(node: &Arc<Node>, repository: &Repository) -> NodeResult<()> {
     let households = repository.sample_legacy_households(LEGACY_SAMPLE_COUNT).await?;
-    let probes = futures::stream::iter(households).map(|household| node.probe_household(household));
+    let probes = futures::stream::iter(households).map(|household| node.is_known_household(household));
     let results: Vec<_> = probes.buffer_unordered(LEGACY_SAMPLE_COUNT).collect().await;
     let count = |is_known: bool| results.iter().filter(|result| **result == Ok(is_known)).count();
     match results.is_empty() || count(true) >= count(false).max(1) {

@@ -19,12 +19,22 @@ const DELETION_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 impl Node {
     /// Reports whether `household` exists. Fails if its shard is unavailable.
     pub(super) async fn probe_household(self: &Arc<Self>, household: HouseholdId) -> NodeResult<bool> {
-        match self
-            .submit_membership_request(household, membership::Request::CheckRenewal { device: DeviceId::CLOUD })
-            .await
-        {
-            Err(NodeError::Core(Error::NotFound(_))) => Ok(false),
-            result => result.map(|_| true),
+        Ok(self.find_absence_error(household).await?.is_none())
+    }
+
+    /// As [`Self::probe_household`], but also true if this cluster has deleted `household`.
+    pub(super) async fn is_known_household(self: &Arc<Self>, household: HouseholdId) -> NodeResult<bool> {
+        Ok(self
+            .find_absence_error(household)
+            .await?
+            .is_none_or(|error| error == membership::build_deletion_error(household)))
+    }
+
+    async fn find_absence_error(self: &Arc<Self>, household: HouseholdId) -> NodeResult<Option<Error>> {
+        let request = membership::Request::CheckRenewal { device: DeviceId::CLOUD };
+        match self.submit_membership_request(household, request).await {
+            Err(NodeError::Core(error @ Error::NotFound(_))) => Ok(Some(error)),
+            result => result.map(|_| None),
         }
     }
 
@@ -62,11 +72,12 @@ pub async fn delete_household(
 ) -> NodeResult<Json<Done>> {
     let term = node.require_led_term(household.shard)?;
     node.consensus.read_barrier(household.shard, term).await?;
-    if !node.storage.is_deleted(household) {
+    let is_partial = node.storage.has_partial_restore(household) && node.check_serving(household.shard).is_ok();
+    if !node.storage.is_deleted(household) || is_partial {
         let record = node.read_household(household, |log| membership::get_household(log)).await;
         // A damaged household can be deleted too. The next creation with its external id releases that.
         let is_damaged = node.storage.list_damaged_households().contains(&household);
-        let record = record.or_else(|error| if is_damaged { Ok(None) } else { Err(error) })?;
+        let record = record.or_else(|error| if is_damaged || is_partial { Ok(None) } else { Err(error) })?;
         // A task of its own closes the sessions even if the client disconnects meanwhile.
         let (entry, node) = (Entry::DeleteHousehold { household }.encode(), node.clone());
         let deletion = tokio::spawn(async move {

@@ -144,6 +144,19 @@ fn backups_without_a_cluster_id_are_continued_only_by_the_cluster_that_has_their
 }
 
 #[test]
+fn cluster_continues_its_backups_without_a_cluster_id_after_it_deleted_their_households() {
+    let fixture = start_stored_node();
+    let (location, household) =
+        (fixture.get_path("backup"), fixture.run_admin_command(&CREATE_HOUSEHOLD)["household"].take());
+    copy_directory(&get_fixture_directory(RELEASE).join("backup"), &location);
+    fixture.run_admin_command(&["household", "delete", "--household", household.as_str().unwrap(), "--yes"]);
+    let backup = fixture.run_admin_command(&["cluster", "backup", "--location", location.to_str().unwrap()]);
+    assert_eq!(backup["archived"], true);
+    let restore = fixture.run_admin_command(&["cluster", "restore", "--household", household.as_str().unwrap()]);
+    assert_eq!(restore["restored_count"], 1);
+}
+
+#[test]
 fn incremental_backup_is_restored() {
     let fixtures = get_fixture_directory(RELEASE);
     let fixture = start_node(&fixtures, None);

@@ -131,3 +131,24 @@ async fn cluster_answers_pings_at_a_second_location() {
     fs::create_dir_all(root.join("pings")).and_then(|()| fs::write(&ping, "")).unwrap();
     wait_until("the cluster deletes the ping", async || !ping.exists()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletion_removes_what_a_failed_household_restore_left() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let deletion = format!("household delete --household {household} --yes");
+    expect_success(&deletion, cluster.get_path()).await;
+    damage_objects(&location, "shards/0/data");
+    expect_refusal(&format!("cluster restore --household {household}"), cluster.get_path(), "damaged").await;
+    expect_success(&deletion, cluster.get_path()).await;
+    let directory = cluster.processes.get_directory().get_data_directory(1).join("storage/households");
+    // The checkpoint that writes a later household has also written whatever the restore left.
+    let later_household = cluster.create_household().await;
+    wait_until("only the later household has files", async || {
+        let names: Vec<_> = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+        let has_files = |id: HouseholdId| names.iter().any(|name| name.to_str().unwrap().starts_with(&id.to_string()));
+        has_files(later_household) && !has_files(household)
+    })
+    .await;
+}

@@ -138,9 +138,20 @@ pub(crate) fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Opti
                 None if !is_known => ledger.accounts.push(Account::new(holder, device)),
                 _ => {}
             }
+            revert_write_off(ledger, holder);
             Ok(())
         })
     })
+}
+
+/// Gives a holder that has reported the part of this period's write-off that its counters do not explain.
+fn revert_write_off(ledger: &mut Ledger, holder: HolderId) {
+    let Some(account) = ledger.accounts.iter_mut().find(|account| account.holder == holder) else { return };
+    let amount = account.written_off.saturating_sub(account.written_off_before_period);
+    account.written_off -= amount;
+    account.share = account.share.saturating_add(amount);
+    ledger.charged = ledger.charged.saturating_sub(amount);
+    ledger.adjustment -= i128::from(amount);
 }
 
 /// Reconciles every ledger against the action records, at the end of a restore hold.

@@ -9,6 +9,7 @@ use homestate_api::{
 };
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
+    authority::Authority,
     contract::{self, ActionId, Cause},
     escrow,
     item::PreparedWrite,
@@ -21,6 +22,8 @@ use tokio_stream::wrappers::WatchStream;
 
 use crate::{Node, NodeError};
 
+/// Enough rounds to expire every held action of a household.
+const MAX_DEADLINE_ROUNDS: usize = 10;
 /// An item's values are in memory as bytes, as strings and as the response.
 const ITEM_COPY_COUNT: usize = 3;
 /// The largest item that needs no reservation, and the largest that the reservation of a page covers.
@@ -124,6 +127,21 @@ impl HouseholdBackend {
         }
     }
 
+    /// Makes the log show the expiries and new periods up to now. An inactive household has no timer.
+    async fn apply_deadlines(&self) -> Result<()> {
+        for _ in 0..MAX_DEADLINE_ROUNDS {
+            let check_view = |view: &mut dyn ItemView| {
+                Ok(Authority::has_overdue_deadline(view, self.node.get_time_ms(self.household.shard)?)?)
+            };
+            if !self.read_view(check_view).await? {
+                break;
+            }
+            let request = request::Request::Contract(contract::Request::GetOutbox);
+            self.node.submit_request(self.household, Principal::for_cloud(Role::Owner), request).await?;
+        }
+        Ok(())
+    }
+
     async fn read_status(&self, request_id: &str) -> Result<ActionStatus> {
         self.read_view(|view| Ok(contract::get_action_status(view, request_id, DeviceId::CLOUD)?)).await
     }
@@ -131,6 +149,14 @@ impl HouseholdBackend {
 
 impl Backend for HouseholdBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
+        if let Request::ShowBudget(_)
+        | Request::ListBudgets(_)
+        | Request::GetActionStatus(_)
+        | Request::ListActions(_)
+        | Request::ExplainAction(_) = request
+        {
+            self.apply_deadlines().await?;
+        }
         let contract_request = match request {
             Request::Put(put) => {
                 return Ok(Written { version: self.submit_writes(put.into()).await?.versions[0] }.into());

@@ -227,3 +227,36 @@ fn peer_sync_fails_if_the_logs_diverge_after_hello() {
     let error = laptop.run_step(world.get_store(LAPTOP), lost_log, usize::MAX).error;
     assert!(error.is_some_and(|error| error.to_string().contains("the cloud was restored")));
 }
+
+#[test]
+fn store_that_a_restore_does_not_await_uploads_its_lost_decision() {
+    let mut world = World::create_with_shares([0; 3]);
+    let (earlier_store, backup) = (world.take_backup(PHONE), world.log.clone());
+    // The restored log stays shorter than the position of the decision.
+    (0..100).for_each(|index| world.put_from_cloud(&index.to_string(), "lost"));
+    world.submit(PHONE, build_booking("trip", 300));
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    let mut replies = world.take_cloud_messages(PHONE);
+    replies.retain(|message| !message.is_download());
+    world.step_device(PHONE, replies);
+    assert_committed(&world.get_status(PHONE, "trip"));
+
+    world.advance_time(1);
+    world.restore_snapshot(backup);
+    let later_store = world.take_backup(PHONE);
+    world.reopen_device(PHONE, Some(&earlier_store));
+    (0..2).for_each(|_| world.sync_all());
+    // The report of the earlier store ends the hold.
+    let ledger = homestate::core::escrow::list_ledgers(&mut world.log).unwrap().remove(0);
+    let holder = ledger.get_active_account(get_device_id(PHONE)).unwrap().holder;
+    let id = homestate::core::restore::get_restore_id(&mut world.log).unwrap();
+    let report = homestate::core::request::Request::Restore(homestate::core::restore::Request::Report { id, holder });
+    world.connect(PHONE);
+    world.devices[PHONE].link.as_mut().unwrap().exchange.send_request(report);
+    world.deliver_messages();
+    assert_eq!(world.get_store(PHONE).get_restore_hold().unwrap(), None);
+    world.reopen_device(PHONE, Some(&later_store));
+    world.sync(PHONE);
+    assert_eq!(world.get_budget().spent, 300);
+}

@@ -211,7 +211,7 @@ fn written_off_holder_that_returns_is_not_charged_twice() {
     world.submit(WATCH, build_purchase("milk", 100));
     world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
     world.sync_all();
-    assert_eq!((get_totals(&mut world), world.get_share(WATCH)), ((400, 400, 200), 400));
+    assert_eq!((get_totals(&mut world), world.get_share(WATCH)), ((100, 400, 500), 400));
 }
 
 #[test]
@@ -295,4 +295,17 @@ fn transfer_id_outlives_a_restore_and_a_copy_of_the_store() {
         let shares = world.get_budget().shares;
         assert_eq!(shares.iter().find(|share| share.device == get_device_id(WATCH)).unwrap().share, 100);
     }
+}
+
+#[test]
+fn returning_holder_is_charged_only_its_spends_in_the_period_of_its_write_off() {
+    let mut world = World::create_with_shares([0, 0, 500]);
+    assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
+    let (name, device) = (BUDGET.into(), get_device_id(WATCH));
+    world.send_request(homestate::core::contract::Request::WriteOffShare { name, device }).unwrap();
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_budget().spent, 500);
+    world.sync(WATCH);
+    let budget = world.get_budget();
+    assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (100, 500, 500));
 }

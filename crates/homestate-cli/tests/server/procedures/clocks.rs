@@ -117,3 +117,28 @@ async fn confirm_clock_ends_the_lag_of_a_cluster_that_started_in_the_past() {
     device.sync().await.unwrap();
     Load::start(&admin).await.finish(&admin).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn service_reads_the_current_period_of_an_idle_household() {
+    let cluster = Cluster::start().await;
+    let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);
+    let device = crate::effects::join_device(&cluster.admin, household, &root.path().join("device")).await;
+    device.set_budget_limit("daily", 100, "EUR", homestate::action::PeriodLength::Day).await.unwrap();
+    let period_end_ms = device.get_budget("daily").unwrap().period_end_ms;
+    device.close().await;
+    for node in 1..=3 {
+        wait_until("the household is idle", async || cluster.read_metric(node, "active_households").await == 0).await;
+    }
+    let controls = TestControls { clock_offset_ms: YEAR_MS, confirms_clock: true, ..Default::default() };
+    for node in 1..=3 {
+        cluster.admin.set_test_controls(node, &controls).await.unwrap();
+    }
+    let token = std::fs::read_to_string(cluster.get_path().join("service.token")).unwrap();
+    let path = format!("/v1/households/{household}/budget/show?name=daily");
+    wait_until("a later period is shown", async || {
+        let response = cluster.send_http_get(1, &path, Some(&token)).await.1;
+        let body = response.lines().find(|line| line.starts_with('{')).unwrap();
+        serde_json::from_str::<Value>(body).unwrap()["period_start_ms"].as_i64() > Some(period_end_ms)
+    })
+    .await;
+}

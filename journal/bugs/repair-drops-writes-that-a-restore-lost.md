@@ -40,5 +40,15 @@ For a report that calls itself incomplete, it adds the writes that the store had
 parts of a lost log, they stop waiting for each other, and the first reupload can pass a write that the second has intact.
 That write is lost, and at least one of the two reports it.
 
+In seeds 200626 and 200669, with the kinds `device-damage,restore-cycle,deletion`, a repaired store refused the resubmission of
+a commit as cancelled. Its actions had missed the session's `Welcome`, and still took the household for deleted. The first
+guess was a local cancellation. It was wrong, but that bug existed too: a store that a hold awaits leaves a cancellation to
+the gate (`store_that_lost_a_commit_leaves_its_cancellation_to_the_gate`).
+
+With only `device-damage,restore-cycle`, 8 of the 4,000 seeds from 100000 failed at 4bb61e1: 100061, 100263, 100273, 101000, 101210,
+101587, 102027 and 103622. Seven miss a write in the final state, each after a repair that reported losses, and in one a token
+names a write that its store lacks. They were not traced to the end, so each may be a gap of the checker or an unlisted loss.
+With all kinds, none of the 4,000 seeds from 300000 failed.
+
 **Cost.** A repair needs disk space for a second copy of the store. After a restore it holds the former index in memory, takes
 one more session, or two and a second download, and may wait for other devices.

@@ -132,7 +132,11 @@ pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, in
     step.output.needs_session = true;
     step.holder.drop_confirmed_commits(step.transaction)?;
     let entry = &mut entries[index];
+    // A store that a hold still awaits may have lost an earlier submission, whose commit the restore lost too.
+    let may_have_sent = restore::get_awaited_devices(step.transaction)?.is_some()
+        && restore::find_due_report(step.transaction, step.principal.device, step.process.holder)?.is_some();
     if matches!(entry.progress.phase, Phase::Unsent(_))
+        && !may_have_sent
         && !step.holder.is_guard_full()
         && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none()
     {

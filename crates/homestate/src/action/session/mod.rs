@@ -166,7 +166,7 @@ impl ActionSession {
             large_action_ids: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
-            is_household_deleted: None,
+            is_household_deleted: is_welcomed.then_some(false),
             reporter: Reporter::default(),
             grant_wait: GrantWait::default(),
             settled_budget_count: 0,

@@ -97,3 +97,16 @@ fn rebuilt_store_refuses_a_removed_peer_and_a_replaced_cluster() {
         assert!(matches!(try_sync(&mut world, LAPTOP), Err(Error::Closed(CloseReason::StaleGeneration))));
     }
 }
+
+#[test]
+fn store_that_lost_a_commit_leaves_its_cancellation_to_the_gate() {
+    let mut world = ArchivedWorld::create();
+    pay(&mut world, PHONE);
+    world.sync(LAPTOP);
+    world.restore();
+    world.damage_device(PHONE, |bytes| bytes.truncate(4096));
+    world.damage_device(LAPTOP, |bytes| bytes.truncate(4096));
+    [LAPTOP, PHONE].into_iter().for_each(|index| repair_store(&mut world, index));
+    world.submit(PHONE, build_payment("first"));
+    assert_held(&world.get_store(PHONE).cancel_action("first").unwrap(), Reason::Cancelling);
+}

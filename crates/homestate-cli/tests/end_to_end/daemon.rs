@@ -183,3 +183,28 @@ fn an_import_repeats_no_version_of_a_conflict_and_replaces_it_only_on_request() 
     assert_eq!(laptop.get_values("plain"), ["middle", "window"]);
     assert_eq!(laptop.get_values("replaced"), ["middle"]);
 }
+
+#[test]
+fn a_put_that_is_retried_on_a_restored_store_is_stored_once() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.call(&["put", "replaced", "old"]);
+    copy_directory(&phone.directory, &fixture.get_path("backup"));
+    let put_items = || {
+        let daemon = phone.start_daemon(&["--offline"]);
+        for key in ["created", "replaced", "superseded"] {
+            HttpClient::for_daemon(&daemon).post("put", json!({ "key": key, "value": "retried", "request_id": key }));
+        }
+    };
+    put_items();
+    phone.call(&["put", "superseded", "later"]);
+    sync_devices(&[&phone]);
+    std::fs::remove_dir_all(&phone.directory).unwrap();
+    std::fs::rename(fixture.get_path("backup"), &phone.directory).unwrap();
+    put_items();
+    sync_devices(&[&phone]);
+    assert_eq!(
+        ["created", "replaced", "superseded"].map(|key| phone.get_values(key)),
+        [["retried"], ["retried"], ["later"]]
+    );
+}

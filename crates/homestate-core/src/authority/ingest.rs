@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     is_reupload_running,
@@ -19,7 +19,7 @@ use super::{
 use crate::{
     DeviceId, Error, Position, Principal, Result,
     batch::{Batch, Operation, WriteHeader},
-    contract::{self, ActionId, Policy},
+    contract::{self, ActionId, Policy, repetition::Repetitions},
     delegation::Delegation,
     membership,
     sync::get_seen,
@@ -88,6 +88,7 @@ pub(super) fn ingest_batch(
     let mut writers = WriterCheck { policy, principals: FxHashMap::default(), delegation: None };
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
     let (mut next_transaction_index, mut previous_records) = (0, BTreeMap::new());
+    let mut repetitions = Repetitions::default();
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -98,6 +99,7 @@ pub(super) fn ingest_batch(
         }
         if is_system_key(header.key) {
             Delegation::add_written_key(&mut writers.delegation, header.key);
+            repetitions.add_write(overlay, &header, value)?;
             // A reupload also brings back the reports that preceded the removal.
             if rules.removed_devices.contains(&header.device)
                 && let Some(id) = ActionId::parse_key(header.key)
@@ -118,10 +120,20 @@ pub(super) fn ingest_batch(
         }
         Ok::<_, Error>(())
     })?;
+    let repeating_batch = (!repetitions.is_empty() && !is_reupload_running(overlay)?).then(|| batch.clone());
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
     }
     overlay.system_values.extend(system_values);
+    if let Some(batch) = repeating_batch {
+        let marked_versions: FxHashSet<_> = candidates.iter().map(|candidate| candidate.version).collect();
+        for (key, version) in repetitions.list_redundant_writes(overlay, &batch)? {
+            // A repetition that has a marker, or that the round has no room for, stays as a conflict.
+            if overlay.has_room() && !marked_versions.contains(&version) {
+                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.retire(&key, version))?;
+            }
+        }
+    }
     for (id, record) in previous_records {
         overlay
             .run_transaction(DeviceId::CLOUD, |overlay| record.revert_reports(overlay, &id, &rules.removed_devices))?;

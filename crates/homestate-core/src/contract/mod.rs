@@ -35,6 +35,7 @@ mod outcome;
 mod permit;
 mod policy;
 mod record;
+pub(crate) mod repetition;
 mod restore;
 mod resume;
 mod status;

@@ -201,3 +201,47 @@ fn retries_of_the_cloud_service_repeat_no_webhook_and_no_write() {
     wait_until("the last webhook has arrived", || webhooks.lock().contains(&json!("last")));
     assert_eq!(*webhooks.lock(), ["first", "last"]);
 }
+
+#[test]
+fn retry_of_a_reported_write_needs_no_valid_token() {
+    let mut fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    run_backup_command(&fixture, "backup");
+    phone.call(&["sync"]);
+    interrupt_archive(&fixture);
+    let client = build_client(&fixture, 0, &fixture.household);
+    client.post("put", json!({ "key": "rule/seat", "value": "window" }));
+    let token = client.post("list", json!({ "prefix": "rule/" }))["token"].take();
+    let put = json!({ "key": "rule/seat", "value": "aisle", "replaces": token, "request_id": "edit" });
+    let expected = client.post("put", put.clone());
+    phone.call(&["sync"]);
+    erase_disks_and_restore(&mut fixture);
+    let client = build_client(&fixture, 0, &fixture.household);
+    assert_eq!(client.fetch("POST", "put", put.clone()).0, 503);
+    phone.call(&["sync"]);
+    assert_eq!(client.post("put", put), expected);
+}
+
+#[test]
+fn held_submission_is_not_answered_with_the_reported_commit_of_other_content() {
+    let mut fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    run_backup_command(&fixture, "backup");
+    phone.call(&["sync"]);
+    interrupt_archive(&fixture);
+    let build_request = |kind: &str| json!({ "action": { "request_id": "trip", "kind": kind }, "timeout_s": 60 });
+    let client = build_client(&fixture, 0, &fixture.household);
+    assert_eq!(client.post("action/submit", build_request("book"))["state"], "committed");
+    phone.call(&["sync"]);
+    erase_disks_and_restore(&mut fixture);
+    let client = build_client(&fixture, 0, &fixture.household);
+    std::thread::scope(|scope| {
+        let submission = scope.spawn(|| client.fetch("POST", "action/submit", build_request("pay")));
+        wait_until("the action is held", || {
+            client.fetch("POST", "action/status", json!({ "request_id": "trip" })).0 == 200
+        });
+        phone.call(&["sync"]);
+        let (status, body) = submission.join().unwrap();
+        assert_eq!(status, 400, "{body}");
+    });
+}

@@ -34,7 +34,7 @@ pub use self::{
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };
 use crate::{
-    DeviceId, Error, Position, Result, Role,
+    DeviceId, Error, Position, Result, Role, Version,
     contract::{self, Cause, Event, Reason},
     escrow::HolderId,
     item::Item,
@@ -135,11 +135,24 @@ pub(crate) fn check_request(context: &mut Context<'_>, request: &request::Reques
                 Err(error) => return Err(error),
             }
         }
-        WriteOnce(id, _) if id.find_versions(view, device)?.is_none() => "a write with this request_id may be missing",
+        WriteOnce(id, _) if device == DeviceId::CLOUD => return find_stored_write(view, id).map(drop),
         _ => return Ok(()),
     };
+    Err(build_hold_error(device, restriction, &cause))
+}
+
+/// Returns the versions of the cloud service's write `id`, if it is stored. Fails if only an awaited store may have it.
+pub fn find_stored_write(view: &mut dyn ItemView, id: &contract::WriteId) -> Result<Option<Vec<Version>>> {
+    let versions = id.find_versions(view, DeviceId::CLOUD)?;
+    match get_hold_cause(view)?.filter(|_| versions.is_none()) {
+        Some(cause) => Err(build_hold_error(DeviceId::CLOUD, "a write with this request_id may be missing", &cause)),
+        None => Ok(versions),
+    }
+}
+
+fn build_hold_error(device: DeviceId, restriction: &str, cause: &Cause) -> Error {
     let message = format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail);
-    Err(if device == DeviceId::CLOUD { Error::Unavailable(message) } else { Error::PermissionDenied(message) })
+    if device == DeviceId::CLOUD { Error::Unavailable(message) } else { Error::PermissionDenied(message) }
 }
 
 /// Stores the state that follows `input`, and raises the contract events of the transition.

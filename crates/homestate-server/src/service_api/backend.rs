@@ -1,6 +1,6 @@
 //! Executes the API's operations at a household's leader.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
 use homestate_api::{
@@ -14,7 +14,7 @@ use homestate_core::{
     escrow,
     item::PreparedWrite,
     log::HouseholdLog,
-    request,
+    request, restore,
     view::ItemView,
 };
 use tokio::time::{Instant, timeout_at};
@@ -84,9 +84,20 @@ impl HouseholdBackend {
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
         let (id, writes) = write.decode()?;
-        let prepare_all =
-            |view: &mut dyn ItemView| writes.into_iter().map(|write| prepare_write(view, write)).collect();
-        let writes = self.read_view(prepare_all).await?;
+        let prepare_all = |view: &mut dyn ItemView| {
+            // The tokens of a stored write may be from a log that a restore has lost, so its receipt comes first.
+            if let Some(id) = &id
+                && let Some(versions) = restore::find_stored_write(view, id)?
+            {
+                return Ok(ControlFlow::Break(versions));
+            }
+            let prepared = writes.into_iter().map(|write| prepare_write(view, write));
+            Ok(ControlFlow::Continue(prepared.collect::<Result<_>>()?))
+        };
+        let writes = match self.read_view(prepare_all).await? {
+            ControlFlow::Break(versions) => return Ok(WrittenTransaction { versions }),
+            ControlFlow::Continue(writes) => writes,
+        };
         let request = match id {
             Some(id) => request::Request::WriteOnce(id, writes),
             None => request::Request::Write(writes),
@@ -109,11 +120,17 @@ impl HouseholdBackend {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
         let deadline = Instant::now() + self.decision_timeout.unwrap_or(timeout);
         let request_id = request.action.request_id.clone();
-        let status = self.submit_contract_request(contract::Request::SubmitAction(request.action)).await?;
+        let submission = contract::Request::SubmitAction(request.action);
+        let status = self.submit_contract_request(submission.clone()).await?;
         if status.state != ActionState::Held {
             return Ok(status);
         }
-        self.wait_for_decision(&request_id, deadline).await
+        let last_status = self.wait_for_decision(&request_id, deadline).await?;
+        // A store may have reported the decision of other content under this request id, which the gate rejects.
+        if status.reason == Some(Reason::CloudRestored) && last_status.state != ActionState::Held {
+            return self.submit_contract_request(submission).await;
+        }
+        Ok(last_status)
     }
 
     /// The gate decides a held action by itself, so this only watches the log.

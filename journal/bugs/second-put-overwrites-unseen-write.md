@@ -25,6 +25,6 @@ the device as the caller's own would overwrite what a person put through the con
 `a_key_that_was_not_read_or_is_forgotten_is_overwritten` that asserted the bug. The MCP case has no test of its own.
 
 **Cost.** A named caller that puts a key without reading it gets a conflict with another writer's version. A named caller's write
-updates one more row. The rows are local documents, so the store's version is unchanged. After a restart, a caller's put
-conflicts with the write of its own earlier action unless it reads first. A newly opened library handle has no past, like a
+updates one more row. The rows are local documents, so the store's version is unchanged.
+ A newly opened library handle has no past, like a
 one-shot `put`.

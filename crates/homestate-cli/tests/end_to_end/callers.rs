@@ -121,12 +121,18 @@ fn an_event_of_the_change_stream_is_no_read() {
 fn a_caller_that_the_daemon_has_forgotten_supersedes_only_its_own_writes() {
     let fixture = Fixture::start();
     let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
     for is_restart in [true, false] {
-        let [read_key, written_key] = ["read", "written"].map(|name| format!("{name}/{is_restart}"));
+        let [read_key, written_key, booked_key, reported_key] =
+            ["read", "written", "booked", "reported"].map(|name| format!("{name}/{is_restart}"));
         let mut daemon = laptop.start_daemon(&["--offline"]);
         let planner = connect_caller(&daemon, "planner");
         planner.post("get", json!({ "key": read_key }));
         planner.post("put", json!({ "key": written_key, "value": "draft" }));
+        let action = json!({ "request_id": booked_key, "kind": "set_timer", "writes": [{ "key": booked_key, "value": "draft" }] });
+        assert_eq!(planner.post("action/submit", json!({ "action": action }))["state"], "committed");
+        let report = json!({ "outcome": "succeeded", "writes": [{ "key": reported_key, "value": "draft" }] });
+        planner.post("action/report", json!({ "request_id": booked_key, "report": report }));
         connect_caller(&daemon, "editor").post("put", json!({ "key": read_key, "value": "unseen" }));
         if is_restart {
             drop(daemon);
@@ -134,11 +140,13 @@ fn a_caller_that_the_daemon_has_forgotten_supersedes_only_its_own_writes() {
         } else {
             (0..64).for_each(|index| _ = connect_caller(&daemon, &index.to_string()).post("status", json!({})));
         }
-        for key in [&read_key, &written_key] {
+        for key in [&read_key, &written_key, &booked_key, &reported_key] {
             connect_caller(&daemon, "planner").post("put", json!({ "key": key, "value": "planned" }));
         }
         assert_eq!(laptop.get_values(&read_key), ["planned", "unseen"]);
-        assert_eq!(laptop.get_values(&written_key), ["planned"]);
+        for key in [written_key, booked_key, reported_key] {
+            assert_eq!(laptop.get_values(&key), ["planned"], "{key}");
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use homestate_core::{
     Cursor, Knowledge, Version,
     contract::{self, Action, ActionId},
     item::{Basis, Item, PreparedWrite},
+    system::is_system_key,
     token::{Coverage, Read, ReadPoint, ReadToken, Selector},
     view::ItemView,
 };
@@ -18,6 +19,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::authorship::Origin;
 use super::{StoreTransaction, Write};
 use crate::Result;
 
@@ -105,7 +107,7 @@ impl Caller {
     }
 
     /// As [`Self::new`], for a client that may have read through an earlier `Caller` with this `name`, as before a
-    /// restart. Until it reads a key, it supersedes only the versions that were put, deleted or imported under `name`.
+    /// restart. Until it reads a key, it supersedes only the versions that were written under `name`.
     pub fn with_name(name: &[u8], capacity: usize) -> Self {
         let caller = Self { name_hash: Some(xxh3_64(name)), ..Self::new(capacity) };
         caller.table.lock().evicted.add_read(0, Cursor::default());
@@ -220,6 +222,7 @@ impl StoreTransaction<'_> {
         for write in &action.writes {
             let basis = self.prepare_write(&Write::delete(&write.key))?.basis;
             self.record_basis(&write.key, &basis);
+            self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() }, &[])?;
         }
         let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return Ok(()) };
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
@@ -229,10 +232,13 @@ impl StoreTransaction<'_> {
         Ok(())
     }
 
-    /// Records a put or delete of this transaction's caller.
+    /// Records a write of this transaction's caller to a user's key.
     pub(super) fn record_item_write(&self, write: &PreparedWrite, version: Version) -> Result<()> {
+        if is_system_key(&write.key) {
+            return Ok(());
+        }
         self.record_basis(&write.key, &write.basis);
-        self.get_caller().name_hash.map_or(Ok(()), |name_hash| self.record_author(name_hash, write, version))
+        self.record_origin(&write.key, Origin::Write(version), &write.basis.supersedes)
     }
 
     /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That
@@ -268,16 +274,18 @@ impl StoreTransaction<'_> {
         {
             return Ok(true);
         }
-        if let Some(name_hash) = caller.name_hash
-            && self.is_author(name_hash, key, version)?
-        {
-            return Ok(true);
-        }
         let key_hash = xxh3_64(key.as_bytes());
-        let request_ids: Vec<Arc<str>> = {
+        let mut request_ids: Vec<Arc<str>> = {
             let writes = caller.writes.lock();
             writes.action_writes.iter().rev().filter(|write| write.0 == key_hash).map(|write| write.1.clone()).collect()
         };
+        for origin in self.list_origins(key)? {
+            match origin {
+                Origin::Write(own) if own == version => return Ok(true),
+                Origin::Write(_) => {}
+                Origin::Action { request_id } => request_ids.push(request_id.into()),
+            }
+        }
         for request_id in request_ids {
             let id = ActionId::new(&request_id, self.store.get_principal().device);
             let record = contract::get_record(self, &id)?;

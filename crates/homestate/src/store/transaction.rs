@@ -388,6 +388,7 @@ impl ItemView for StoreTransaction<'_> {
 
 impl Transaction for StoreTransaction<'_> {
     fn write(&mut self, write: PreparedWrite) -> core::Result<Version> {
-        Ok(self.add_local_write(&write)?)
+        let version = self.add_local_write(&write)?;
+        Ok(self.record_item_write(&write, version).map(|()| version)?)
     }
 }

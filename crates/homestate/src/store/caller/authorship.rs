@@ -2,34 +2,58 @@
 //!
 //! The records are a hash table of bounded size. A lost record causes a conflict, but no overwrite.
 
-use homestate_core::{Version, item::PreparedWrite};
-use xxhash_rust::xxh3::xxh3_64;
+use homestate_core::Version;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreTransaction;
 use crate::Result;
 
 const BUCKET_COUNT: u64 = 2048;
 const MAX_BUCKET_LENGTH: usize = 16;
+/// Earlier ones may still be held, or the last may be refused.
+const MAX_ACTIONS_PER_KEY: usize = 8;
 
-/// The hash of a caller's name and a version that it wrote, oldest first.
-type Bucket = Vec<(u64, Version)>;
-
-fn build_bucket_name(key: &str) -> String {
-    format!("authorship/{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT)
+/// The cause of a version. The gate assigns an action's versions later.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) enum Origin {
+    Write(Version),
+    Action { request_id: String },
 }
 
+/// Each origin with the hash of its key and its caller's name, oldest first.
+type Bucket = Vec<(u64, Origin)>;
+
 impl StoreTransaction<'_> {
-    pub(super) fn record_author(&self, name_hash: u64, write: &PreparedWrite, version: Version) -> Result<()> {
-        let bucket_name = build_bucket_name(&write.key);
-        let mut bucket: Bucket = self.read_document(&bucket_name)?.unwrap_or_default();
-        bucket.retain(|(_, earlier)| !write.basis.supersedes.contains(earlier));
-        bucket.push((name_hash, version));
+    /// Returns the hash of this transaction's caller and `key`, and their bucket with its name, if the caller is named.
+    fn read_bucket(&self, key: &str) -> Result<Option<(u64, String, Bucket)>> {
+        let Some(name_hash) = self.get_caller().name_hash else { return Ok(None) };
+        let hash = xxh3_64_with_seed(key.as_bytes(), name_hash);
+        let bucket_name = format!("authorship/{}", hash % BUCKET_COUNT);
+        let bucket = self.read_document(&bucket_name)?.unwrap_or_default();
+        Ok(Some((hash, bucket_name, bucket)))
+    }
+
+    /// Attributes `origin` to this transaction's caller, and forgets the `superseded` versions of `key`.
+    pub(super) fn record_origin(&self, key: &str, origin: Origin, superseded: &[Version]) -> Result<()> {
+        let Some((hash, bucket_name, mut bucket)) = self.read_bucket(key)? else { return Ok(()) };
+        let entry = (hash, origin);
+        if bucket.contains(&entry) {
+            return Ok(());
+        }
+        bucket.retain(|(_, earlier)| !matches!(earlier, Origin::Write(version) if superseded.contains(version)));
+        bucket.push(entry);
+        let is_action = |entry: &(u64, Origin)| entry.0 == hash && matches!(entry.1, Origin::Action { .. });
+        if bucket.iter().filter(|entry| is_action(entry)).count() > MAX_ACTIONS_PER_KEY {
+            bucket.extract_if(.., |entry| is_action(entry)).next();
+        }
         bucket.drain(..bucket.len().saturating_sub(MAX_BUCKET_LENGTH));
         self.write_document(&bucket_name, &bucket)
     }
 
-    pub(super) fn is_author(&self, name_hash: u64, key: &str, version: Version) -> Result<bool> {
-        let bucket: Bucket = self.read_document(&build_bucket_name(key))?.unwrap_or_default();
-        Ok(bucket.contains(&(name_hash, version)))
+    /// Returns the stored origins of the writes of this transaction's caller to `key`.
+    pub(super) fn list_origins(&self, key: &str) -> Result<Vec<Origin>> {
+        let Some((hash, _, bucket)) = self.read_bucket(key)? else { return Ok(Vec::new()) };
+        Ok(bucket.into_iter().filter(|entry| entry.0 == hash).map(|(_, origin)| origin).collect())
     }
 }

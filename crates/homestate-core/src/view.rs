@@ -11,6 +11,11 @@ use crate::{
 /// Bounds the memory of [`ItemView::fetch_items`] on a view that does not know its values' sizes.
 const DEFAULT_FETCH_ITEMS: usize = 256;
 
+/// Returns the XOR of an epoch and the actor under which its authority writes for `device`.
+pub(crate) fn get_actor_mask(device: DeviceId) -> u64 {
+    device.0.rotate_left(29)
+}
+
 /// A consistent view of one household's items, on a device or at the authority.
 pub trait ItemView {
     /// Returns the writes that this view shows. At the authority every write has a position.
@@ -87,14 +92,20 @@ pub trait ItemView {
     /// Returns the basis of a write by `device` to `item` that names no read.
     fn get_implicit_basis(&mut self, item: &Item, device: DeviceId) -> Result<Basis> {
         let mut basis = item.get_blind_basis(device, self.get_knowledge()?.cursor.position);
-        // A marker has the cloud's device too. Only the service's own write has the epoch of its position as its actor.
+        // A marker has the cloud's device too.
         for live in item.versions.iter().filter(|_| device == DeviceId::CLOUD && item.is_conflict()) {
-            let cursor = live.position.map(|position| Cursor { epoch: EpochId(live.version.actor.0), position });
-            if !cursor.map_or(Ok(false), |cursor| self.contains_cursor(cursor))? {
+            if !self.is_requested_write(live.version, live.device, live.position)? {
                 basis.supersedes.retain(|version| *version != live.version);
             }
         }
         Ok(basis)
+    }
+
+    /// Reports whether the authority made the write for a request of `device`. Only then is its actor derived from the
+    /// epoch of its `position`. An uploaded write and a marker have other actors.
+    fn is_requested_write(&mut self, version: Version, device: DeviceId, position: Option<Position>) -> Result<bool> {
+        let epoch = EpochId(version.actor.0 ^ get_actor_mask(device));
+        position.map_or(Ok(false), |position| self.contains_cursor(Cursor { epoch, position }))
     }
 
     /// Returns the writes that `range` stands for, or `None` unless this replica issued it and still has it.

@@ -400,3 +400,23 @@ fn upload_past_twice_the_quota_is_accepted_only_with_deletes_that_make_room() {
     let keys: Vec<_> = cloud.log.list_items("", None, 9).unwrap().into_iter().map(|item| item.key).collect();
     assert_eq!(keys, ["c", "d", "relayed with a duplicate"]);
 }
+
+#[test]
+fn equal_value_of_the_cloud_service_does_not_replace_a_marker() {
+    let mut cloud = Cloud::new();
+    let put_from_service = |cloud: &mut Cloud, value: &'static str, basis| {
+        let write = PreparedWrite { key: "rule".into(), value: Some(value.into()), basis };
+        cloud.exchange_messages(OPERATOR, [Message::Request { id: 1, request: Request::Write(vec![write]) }]);
+    };
+    let rule = build_put(PHONE, 1, "rule");
+    cloud.upload(PHONE, &[rule]);
+    cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    put_from_service(&mut cloud, "value", Default::default());
+    cloud.upload(PHONE, &[build_successor(LAPTOP, 1, rule, Some("unauthorized"))]);
+    let item = cloud.log.get_item("rule").unwrap();
+    let basis = cloud.log.get_implicit_basis(&item, DeviceId::CLOUD).unwrap();
+    put_from_service(&mut cloud, "second", basis);
+    let mut values: Vec<_> = cloud.log.get_item("rule").unwrap().iter_values().cloned().collect();
+    values.sort();
+    assert_eq!(values, ["second", "unauthorized", "value"]);
+}

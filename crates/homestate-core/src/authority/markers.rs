@@ -97,13 +97,18 @@ fn copy_logged_values<'a>(
         }
         let versions = overlay.get_item(key)?.versions;
         for original in versions.iter().filter(|live| live.value.is_some() && supersedes.contains(&live.version)) {
-            let is_earlier_copy = |live: &LiveVersion| {
+            let is_later_equal_value = |live: &&LiveVersion| {
                 live.device == DeviceId::CLOUD
                     && live.position > original.position
                     && !batch_supersedes.contains(&live.version)
                     && live.value == original.value
             };
-            if !copied_versions.contains(&original.version) && !versions.iter().any(is_earlier_copy) {
+            let mut is_copied = copied_versions.contains(&original.version);
+            for live in versions.iter().filter(is_later_equal_value) {
+                // The service's own write is no copy, because its next put supersedes it.
+                is_copied = is_copied || !overlay.is_requested_write(live.version, live.device, live.position)?;
+            }
+            if !is_copied {
                 if free_bytes == 0 {
                     return Ok((markers, false));
                 }

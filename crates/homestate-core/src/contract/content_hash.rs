@@ -14,6 +14,8 @@ use crate::Result;
 const PRECISE_TAG: [u8; 4] = *b"num2";
 pub(super) const SHORT_HASH_BYTES: usize = 6;
 const TAG_RANGE: Range<usize> = SHORT_HASH_BYTES..SHORT_HASH_BYTES + PRECISE_TAG.len();
+/// Follows [`PRECISE_TAG`], so that every release keeps it in a summary and compares only the bytes before the tags.
+const CONFIRMATION_TAG: [u8; 6] = *b"agreed";
 
 /// Returns the hash of content that includes `json`, and whose version 1 hash is `rounded_hash`.
 pub(super) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) -> Result<ContentHash> {
@@ -30,6 +32,17 @@ pub(super) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) ->
 
 fn is_precise(hash: &ContentHash) -> bool {
     hash[TAG_RANGE] == PRECISE_TAG
+}
+
+/// Marks `report_hash` as that of a report which agrees with the outcome of the executor or the gate.
+pub(super) fn add_confirmation_tag(mut report_hash: ContentHash) -> ContentHash {
+    report_hash[TAG_RANGE].copy_from_slice(&PRECISE_TAG);
+    report_hash[TAG_RANGE.end..].copy_from_slice(&CONFIRMATION_TAG);
+    report_hash
+}
+
+pub(super) fn has_confirmation_tag(report_hash: ContentHash) -> bool {
+    report_hash == add_confirmation_tag(report_hash)
 }
 
 /// Zeroes all but [`SHORT_HASH_BYTES`], so that the hash compresses. A precise hash stays as it is.

@@ -21,6 +21,7 @@ use super::{
     Cause, Consistency, ContentHash, EffectResult, Executor, JsonText, MAX_RESULT_BYTES, Outcome, Process, Reason,
     Spend,
     action::{validate_count, validate_json_size},
+    content_hash::{add_confirmation_tag, has_confirmation_tag},
 };
 use crate::{
     Error, Result, Version,
@@ -62,7 +63,7 @@ pub struct Commit {
     /// [`Reason::Conflict`] marks a report or an outcome that was discarded.
     pub stop_cause: Option<Cause>,
     pub result: Option<JsonText>,
-    /// Of the last report.
+    /// Of the last report. It has a tag if the executor or the gate recorded the `failed` or `not_run` of that report.
     pub report_hash: Option<ContentHash>,
     pub is_contested: bool,
     /// The webhook has waited unusually long for the archive.
@@ -146,13 +147,17 @@ impl Decision {
                 commit.stop_cause = cause.or(commit.stop_cause.take());
             }
             (Self::Committed(commit), Transition::Finish(result)) => {
+                let outcome = result.outcome;
                 commit.merge_result(result);
                 commit.discard_ambiguous_outcome();
+                commit.mark_executor_outcome(Some(outcome));
             }
             (Self::Committed(commit), Transition::Report(result, report_hash)) => {
                 commit.validate_report(&result)?;
+                let executor_outcome = commit.get_executor_outcome();
                 commit.merge_result(result);
                 commit.report_hash = Some(report_hash);
+                commit.mark_executor_outcome(executor_outcome);
             }
             (Self::Committed(commit), Transition::Refund { refund_id, amount }) => {
                 commit.add_refund(refund_id, amount)?
@@ -246,6 +251,7 @@ impl Commit {
 
     /// Combines concurrent versions, field by field.
     pub(super) fn merge(&mut self, other: Self) {
+        let executor_outcome = self.get_executor_outcome().max(other.get_executor_outcome());
         if other.is_contradicted() && !self.is_contradicted() {
             self.stop_cause = None;
         }
@@ -265,6 +271,7 @@ impl Commit {
         self.is_cancel_requested |= other.is_cancel_requested;
         self.is_repeated |= other.is_repeated;
         self.discard_ambiguous_outcome();
+        self.mark_executor_outcome(executor_outcome);
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);
@@ -294,11 +301,23 @@ impl Commit {
         self.stop_cause = Some(Cause::new(Reason::Conflict, detail));
     }
 
+    /// Returns the outcome if this version shows that the executor or the gate recorded it.
+    fn get_executor_outcome(&self) -> Option<Outcome> {
+        self.outcome.filter(|_| self.report_hash.is_none_or(|hash| self.is_void() && has_confirmation_tag(hash)))
+    }
+
+    /// Keeps the origin of the outcome visible beside a report, if the outcome is `executor_outcome` and can lose a merge.
+    fn mark_executor_outcome(&mut self, executor_outcome: Option<Outcome>) {
+        if self.is_void() && self.outcome == executor_outcome {
+            self.report_hash = self.report_hash.map(add_confirmation_tag);
+        }
+    }
+
     /// Drops a report that would win the merge against the outcome that the executor or the gate recorded in `earlier`.
     pub(super) fn discard_contradicting_report(&mut self, earlier: &Self) {
         if let Some((kept, discarded)) = self.find_contradiction(earlier)
-            && earlier.report_hash.is_none()
-            && earlier.outcome == Some(kept)
+            && self.get_executor_outcome().is_none()
+            && earlier.get_executor_outcome() == Some(kept)
         {
             (self.outcome, self.result, self.report_hash) = (Some(kept), None, None);
             self.charge.iter_mut().for_each(|charge| charge.reported = None);

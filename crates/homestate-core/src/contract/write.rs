@@ -9,7 +9,7 @@ use super::{
     ActionId, ContentHash, Fingerprint,
     action::{compute_hash, validate_name},
     check_write_permission,
-    content_hash::shorten_hash,
+    content_hash::{SHORT_HASH_BYTES, has_confirmation_tag, shorten_hash},
     is_same_content,
     summary::{
         parse_key_hash,
@@ -59,7 +59,10 @@ impl WriteId {
     }
 
     /// Identifies a report among those of the action `id`. No caller's request id has a control character.
-    pub(super) fn for_report(id: &ActionId, report_hash: ContentHash) -> Self {
+    pub(super) fn for_report(id: &ActionId, mut report_hash: ContentHash) -> Self {
+        if has_confirmation_tag(report_hash) {
+            report_hash[SHORT_HASH_BYTES..].fill(0);
+        }
         // A summary keeps only this part of the hash.
         let content_hash = shorten_hash(report_hash);
         Self {

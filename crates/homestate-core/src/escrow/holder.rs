@@ -234,17 +234,18 @@ pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Re
 }
 
 /// Releases as much of the holder's share as the free pool lacks for a gated `spend`, which saves the gate a recall.
-pub fn release_for_spend(transaction: &mut dyn Transaction, holder: HolderId, spend: &Spend) -> Result<()> {
-    let Some(ledger) = get_ledger(transaction, &spend.budget)? else { return Ok(()) };
+/// Returns whether it released anything.
+pub fn release_for_spend(transaction: &mut dyn Transaction, holder: HolderId, spend: &Spend) -> Result<bool> {
+    let Some(ledger) = get_ledger(transaction, &spend.budget)? else { return Ok(false) };
     let shortfall = spend.amount.saturating_sub(ledger.get_available());
     if shortfall == 0 || shortfall > ledger.get_outstanding() {
-        return Ok(());
+        return Ok(false);
     }
     let amount = Holders::load(transaction)?.get_usable_share(transaction, &ledger, holder)?.min(shortfall);
     if amount > 0 {
         update_counters(transaction, holder, &spend.budget, |own| increase_counter(&mut own.released, amount))?;
     }
-    Ok(())
+    Ok(amount > 0)
 }
 
 /// Debits the holder's share in favor of `recipient`, which can spend it once this write reaches it.

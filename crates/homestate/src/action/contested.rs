@@ -35,6 +35,8 @@ pub(super) struct Watches {
     checked_unpositioned: VersionVector,
     /// The cursor at the last check. A gap in the log before it may come from this store's own compaction.
     received_position: Position,
+    /// The gated commits that were received since the last check. This device's own writes so far had not seen them.
+    new_gated_watches: Vec<Watch>,
 }
 
 /// A received write that may fall under a watched read.
@@ -54,7 +56,14 @@ impl Watches {
         // The last process may have ended between storing a download and checking it.
         let received_position = if saved_position.is_some() { checked_position } else { head };
         let checked_unpositioned = VersionVector::default();
-        Ok(Self { index, checked_position, saved_position, checked_unpositioned, received_position })
+        Ok(Self {
+            index,
+            checked_position,
+            saved_position,
+            checked_unpositioned,
+            received_position,
+            new_gated_watches: Vec::new(),
+        })
     }
 
     /// Starts watching the reads of a committed action.
@@ -82,6 +91,7 @@ impl Watches {
         // The reader of a local commit has seen whatever was checked, or the commit would have been refused.
         if watch.is_gated {
             self.checked_unpositioned = VersionVector::default();
+            self.new_gated_watches.push(watch);
         }
         self.save_position(transaction, is_first)
     }
@@ -90,21 +100,29 @@ impl Watches {
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<String>> {
         let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
         let (mut contested, mut has_changes) = (Vec::new(), false);
+        let new_watches = std::mem::take(&mut self.new_gated_watches);
         if transaction.is_reuploading() {
             return Ok(contested);
         }
         self.index.remove_expired(transaction, now)?;
         if let Some((fork, rewound)) = transaction.take_rewind()?.filter(|_| !self.index.is_empty()) {
             (self.checked_position, self.received_position) = (self.checked_position.min(fork), cursor.position);
-            let mut changes = self.collect_changes(transaction, cursor.position)?;
+            let (mut changes, _) = self.collect_changes(transaction, cursor.position, false)?;
             changes.retain(|change| change.get_sort_position() <= fork || !rewound.contains(change.header.version));
             contested = self.move_lost_watches(transaction, fork, &changes, now)?;
             contested.extend(self.remove_contested(transaction, &changes, now)?);
             has_changes = true;
         } else if !self.index.is_empty() {
-            let changes = self.collect_changes(transaction, cursor.position)?;
+            let (changes, own_changes) = self.collect_changes(transaction, cursor.position, !new_watches.is_empty())?;
             has_changes = changes.iter().any(|change| change.position.is_some());
             contested = self.remove_contested(transaction, &changes, now)?;
+            for watch in new_watches {
+                if !contested.contains(&watch.request_id)
+                    && has_concurrent_own_write(transaction, &watch, &own_changes)?
+                {
+                    contested.push(watch.request_id);
+                }
+            }
         }
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
         self.checked_unpositioned = unpositioned;
@@ -183,14 +201,21 @@ impl Watches {
     }
 
     /// Returns the other devices' unchecked writes that may fall under a watched read. One that supersedes an omitted
-    /// version has the `read_position` 0.
-    fn collect_changes(&mut self, transaction: &mut StoreTransaction<'_>, head: Position) -> Result<Vec<Change>> {
-        let (device, mut changes) = (transaction.get_store().get_principal().device, Vec::new());
+    /// version has the `read_position` 0. With `includes_own`, the second list has this device's.
+    fn collect_changes(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        head: Position,
+        includes_own: bool,
+    ) -> Result<(Vec<Change>, Vec<Change>)> {
+        let device = transaction.get_store().get_principal().device;
+        let (mut changes, mut own_changes) = (Vec::new(), Vec::new());
         let filter = self.index.load_filter(transaction)?;
         let (after, is_watched) = (self.checked_position, |key: &[u8]| filter.iter_selectors(key).next().is_some());
         let write_count =
             transaction.scan_headers(after, &self.checked_unpositioned, is_watched, |header, position| {
-                if header.device != device {
+                if header.device != device || includes_own {
+                    let changes = if header.device == device { &mut own_changes } else { &mut changes };
                     let copy = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
                     changes.push(Change { key: header.key.to_owned(), header: copy, position });
                 }
@@ -199,7 +224,7 @@ impl Watches {
             let is_new = |change: &&mut Change| change.position > Some(self.received_position);
             mark_omitted_versions(transaction, changes.iter_mut().filter(is_new).collect())?;
         }
-        Ok(changes)
+        Ok((changes, own_changes))
     }
 
     /// With `has_changes`, the next process would take what this store has compacted since for omitted writes.
@@ -265,6 +290,23 @@ fn get_read_versions(read: &Read) -> &[Version] {
         Selector::Key { versions, .. } => versions,
         Selector::Prefix(_) => &[],
     }
+}
+
+/// Reports whether the gate decided `watch` without one of the `own_changes` that this store had saved by then.
+fn has_concurrent_own_write(
+    transaction: &mut StoreTransaction<'_>,
+    watch: &Watch,
+    own_changes: &[Change],
+) -> Result<bool> {
+    for change in own_changes.iter().filter(|change| change.get_sort_position() > watch.position) {
+        // No change has the device `CLOUD`, so none is exempt as the submitter's.
+        if change.contests(DeviceId::CLOUD, watch, watch.position + 1)
+            && !transaction.is_requested_write(change.header.version, change.header.device, change.position)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn is_contested<'a>(

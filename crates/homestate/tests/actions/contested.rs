@@ -144,3 +144,25 @@ fn report_does_not_move_a_local_commit_behind_a_later_write() {
     world.sync(LAPTOP);
     assert!(!world.get_status(LAPTOP, "oven").contested);
 }
+
+#[test]
+fn submitters_write_contests_only_if_it_precedes_the_receipt_of_the_decision() {
+    for is_concurrent in [true, false] {
+        let mut world = World::create();
+        let action = Action {
+            fresh_from: vec![get_device_id(PHONE)],
+            writes: vec![homestate::action::ActionWrite { key: "rule/last".into(), value: Some("trip".into()) }],
+            ..build_reading_action(&world, "trip", "book", "rule/")
+        };
+        world.submit_and_sync(LAPTOP, action);
+        world.sync(PHONE);
+        if !is_concurrent {
+            world.sync(LAPTOP);
+        }
+        world.get_store(LAPTOP).put("rule/flights", "no red-eye").unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        let status = world.get_status(PHONE, "trip");
+        assert_committed(&status);
+        assert_eq!(status.contested, is_concurrent);
+    }
+}

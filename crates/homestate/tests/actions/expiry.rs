@@ -114,3 +114,14 @@ fn action_expires_while_its_device_is_off_and_its_wall_clock_stands_still() {
         assert_committed(&world.get_status(PHONE, "train"));
     }
 }
+
+#[test]
+fn expired_action_without_a_handler_is_refused_although_the_policy_has_raised_the_expiry() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"book": {"expires_in_s": 2}}}"#);
+    world.submit(PHONE, Action { executor: Executor::Device, ..Action::new("taxi", "book") });
+    world.get_store(PHONE).replace_effect_handler(None);
+    world.advance_time(3000);
+    world.set_policy(r#"{"kinds": {"book": {"expires_in_s": 86400}}}"#);
+    assert_refused(&world.get_status(PHONE, "taxi"), Reason::Expired);
+}

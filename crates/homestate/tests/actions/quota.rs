@@ -187,3 +187,23 @@ fn gate_and_deletes_outlast_puts_on_a_full_disk_and_are_bounded_too() {
     let delete = build_delete(&mut world, "note");
     world.send_as_operator(Request::Write(vec![delete])).unwrap();
 }
+
+#[test]
+fn open_session_resends_an_action_after_a_quota_error() {
+    let mut world = World::create();
+    for index in 0..6 {
+        let value = Some(vec![index; 500_000].into());
+        let write = PreparedWrite { key: format!("memory/{index}"), value, basis: Basis::default() };
+        world.send_as_operator(Request::Write(vec![write])).unwrap();
+    }
+    world.connect(PHONE);
+    world.send_as_operator(Request::SetQuota { quota_bytes: QUOTA_BYTES }).unwrap();
+    let writes = vec![ActionWrite { key: "trip/17".into(), value: Some("booked".into()) }];
+    let status = world.submit(PHONE, Action { writes, ..Action::new("trip", "book") });
+    assert_eq!(status.state, ActionState::Held);
+    world.send_as_operator(Request::SetQuota { quota_bytes: 100 * QUOTA_BYTES }).unwrap();
+    let deadline_ms = world.devices[PHONE].link.as_ref().unwrap().exchange.get_deadline_ms();
+    world.advance_time(deadline_ms.expect("a retry is scheduled") as i64);
+    world.deliver_messages();
+    assert_committed(&world.get_status(PHONE, "trip"));
+}

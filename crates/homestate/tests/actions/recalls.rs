@@ -150,3 +150,17 @@ fn spends_beyond_the_table_of_recalls_wait_for_it() {
     world.connect(PHONE);
     assert_eq!(world.get_budget().spent, 1000);
 }
+
+#[test]
+fn held_spend_that_the_submitters_share_covers_commits_without_a_download() {
+    let mut world = World::create_with_shares([600, 0, 0]);
+    world.submit(LAPTOP, build_booking("trip", 700));
+    world.open_link(LAPTOP);
+    let session = world.devices[LAPTOP].link.as_ref().unwrap().session;
+    for _ in 0..5 {
+        let replies = std::iter::from_fn(|| world.authority.poll_reply(session)).collect();
+        world.step_device(LAPTOP, replies);
+        world.run_rounds();
+    }
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+}

@@ -110,3 +110,21 @@ fn charge_of_an_escrow_action_that_declared_0_is_counted_in_one_period() {
     refund(&mut world, "second").unwrap();
     assert_eq!(world.get_budget().spent, 300);
 }
+
+#[test]
+fn offline_report_does_not_replace_an_executors_outcome_that_a_report_has_confirmed() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = None;
+    world.submit_and_sync(LAPTOP, Action { executor: Executor::Device, ..build_booking("trip", 300) });
+    world.sync(PHONE);
+    world.get_store(LAPTOP).finish_effect("trip", Outcome::Failed.into()).unwrap();
+    world.sync(LAPTOP);
+    let [first, second] =
+        ["1", "2.5"].map(|text| Report { result: Some(serde_json::from_str(text).unwrap()), ..Outcome::Failed.into() });
+    [&first, &second, &second, &first].into_iter().for_each(|report| report_from_cloud(&mut world, report));
+    world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    let status = world.get_status(PHONE, "trip");
+    assert_eq!((status.outcome, status.reason), (Some(Outcome::Failed), Some(Reason::Conflict)));
+    assert_eq!((status.result, world.get_budget().spent), (second.result, 0));
+}

@@ -39,6 +39,9 @@ const DECISION_MARGIN_MS: u64 = 2000;
 /// The stored time of the last confirmation may lag by this much, or by a hundredth of the
 /// policy's tightest `max_staleness_s`.
 const MAX_CLOCK_LAG_MS: u64 = 15 * 60 * 1000;
+/// The delay before a request that the gate answered with a transient error is repeated. It doubles with each error.
+const MIN_RETRY_DELAY_MS: u64 = 1000;
+const MAX_RETRY_DELAY_MS: u64 = 60_000;
 
 #[derive(Debug)]
 struct SentRequest {
@@ -48,6 +51,8 @@ struct SentRequest {
     /// It is a [`contract::Request::FindSubmission`].
     is_lookup: bool,
     is_live: bool,
+    /// The process could not run the effect, so the request asks for no permit.
+    lacks_handler: bool,
     /// For a submission that expires soon: the holder whose [`contract::Request::Settle`] reads the authority's clock.
     clock_reader: Option<HolderId>,
     /// For a submission of an earlier boot: an upper bound of its time by that clock.
@@ -66,6 +71,7 @@ impl SentRequest {
             is_cancellation: false,
             is_lookup: false,
             is_live: true,
+            lacks_handler: false,
             clock_reader: None,
             not_after_ms: None,
             revision: u64::MAX,
@@ -86,7 +92,9 @@ enum Wait {
     Permit { cursor_position: Position },
     /// The action's record is too large for a reply, and the log through this position has it.
     Record { position: Position },
-    /// The answer was an error, or a cancellation that stands.
+    /// The answer was a transient error. The request is repeated at this uptime, for which a sync does not wait.
+    Retry { deadline_ms: u64 },
+    /// The answer was a permanent error, or a cancellation that stands.
     NextSession,
 }
 
@@ -99,6 +107,8 @@ pub(crate) struct ActionSession {
     replies: Vec<(SentRequest, core::Result<request::Response>)>,
     /// By request id, with whether the request was a cancellation.
     waiting: BTreeMap<String, (Wait, bool)>,
+    /// The last delay of each action whose last answer was a transient error, by request id.
+    retry_delays_ms: BTreeMap<String, u64>,
     /// The log through which the gate last reported that it has no room for a held action.
     full_position: Position,
     /// The actions that no earlier session has sent, until the welcome.
@@ -161,6 +171,7 @@ impl ActionSession {
             backlog_window: BacklogWindow::default(),
             replies: Vec::new(),
             waiting: BTreeMap::new(),
+            retry_delays_ms: BTreeMap::new(),
             full_position: 0,
             first_sent: BTreeSet::new(),
             large_action_ids: BTreeSet::new(),
@@ -203,7 +214,7 @@ impl ActionSession {
 
     /// Reports whether no action waits for a reply or for a recall that is about to end.
     pub fn is_idle(&self) -> bool {
-        self.in_flight.is_empty() && self.replies.is_empty() && self.get_deadline_ms().is_none()
+        self.in_flight.is_empty() && self.replies.is_empty() && self.get_sync_deadline_ms().is_none()
     }
 
     /// Reports whether an action that was submitted by `revision` waits for a reply. There are finitely many.
@@ -213,6 +224,15 @@ impl ActionSession {
 
     /// Returns the uptime at which to poll even if nothing has happened.
     pub fn get_deadline_ms(&self) -> Option<u64> {
+        let get_deadline_ms = |(wait, _): &(Wait, bool)| match wait {
+            Wait::Retry { deadline_ms } => Some(*deadline_ms),
+            _ => None,
+        };
+        self.waiting.values().filter_map(get_deadline_ms).chain(self.get_sync_deadline_ms()).min()
+    }
+
+    /// Returns the first end of a wait that keeps a sync from completing.
+    fn get_sync_deadline_ms(&self) -> Option<u64> {
         let get_deadline_ms = |(wait, _): &(Wait, bool)| match wait {
             Wait::Decision { deadline_ms } => *deadline_ms,
             _ => None,
@@ -304,6 +324,7 @@ impl ActionSession {
             }
             return Ok(());
         };
+        let previous_delay_ms = self.retry_delays_ms.remove(&request_id).unwrap_or(0);
         let Some(entry) = entries.iter_mut().find(|entry| entry.submission.request_id == request_id) else {
             return Ok(());
         };
@@ -320,7 +341,14 @@ impl ActionSession {
             }
             // An error is not a decision.
             Err(error) => {
-                self.waiting.insert(request_id, (Wait::NextSession, request.is_cancellation));
+                let wait = if matches!(error, core::Error::InvalidInput(_)) {
+                    Wait::NextSession
+                } else {
+                    let delay_ms = (2 * previous_delay_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+                    self.retry_delays_ms.insert(request_id.clone(), delay_ms);
+                    Wait::Retry { deadline_ms: step.now.boot_time.uptime_ms + delay_ms }
+                };
+                self.waiting.insert(request_id, (wait, request.is_cancellation));
                 let cause = Cause::new(Reason::NeedsGate, format!("the gate returned an error: {error}"));
                 return set_hold_cause(step, entry, cause);
             }
@@ -329,7 +357,7 @@ impl ActionSession {
             GateReply::Decided { record, permit } => {
                 adopt_decision(step, entry, &record)?;
                 entry.apply(step.transaction, phase::Event::Decide(record))?;
-                if request.is_lookup {
+                if request.is_lookup || request.lacks_handler {
                     return Ok(());
                 }
                 let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);

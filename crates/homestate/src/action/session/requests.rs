@@ -70,12 +70,14 @@ impl ActionSession {
         self.answered_waits.extend(wait_ids.iter().map(|&wait_id| (wait_id, Position::MAX)));
         let is_reading_due = !is_held && step.holder.clock_history.is_reading_due(sent_at);
         let needs_reading = !std::mem::replace(&mut self.has_requested_clock, is_reading_due) && is_reading_due;
+        let (settlement_index, mut has_released) = (requests.len(), false);
         if budget_count > self.settled_budget_count || !wait_ids.is_empty() || needs_reading {
             self.settled_budget_count = budget_count;
             let sent = SentRequest::for_store(sent_at);
             requests
                 .push((request::Request::Contract(Request::Settle { holder: step.process.holder, wait_ids }), sent));
         }
+        let settlement_count = requests.len() - settlement_index;
         self.end_waits(step, entries, cursor_position)?;
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
@@ -104,6 +106,13 @@ impl ActionSession {
                     && matches!(entry.progress.phase, Phase::Sent(_));
                 let request_bytes = if is_lookup { 0 } else { entry.encoded_bytes };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
+                let lacks_handler = !is_cancellation && !step.can_execute(&entry.submission);
+                if let (Phase::Unsent(_), Some(spend)) = (&entry.progress.phase, &entry.submission.spend)
+                    && !(lacks_handler || is_held || step.holder.is_restored)
+                {
+                    // A recall of this share would wait behind the download.
+                    has_released |= escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
+                }
                 if entry.record_send(step.transaction, step.process.nonce)? {
                     step.holder.record_send(step.transaction, &entry.submission)?;
                 }
@@ -115,7 +124,9 @@ impl ActionSession {
                     is_cancellation,
                     is_lookup,
                     is_live,
-                    clock_reader: (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS).then_some(step.process.holder),
+                    lacks_handler,
+                    clock_reader: (!lacks_handler && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))
+                        .then_some(step.process.holder),
                     not_after_ms: step
                         .holder
                         .clock_history
@@ -128,6 +139,10 @@ impl ActionSession {
                 requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));
                 (free_count, byte_count) = (free_count - 1, byte_count + request_bytes);
             }
+        }
+        if has_released {
+            // A settlement ahead of the spend would grant the released money again.
+            requests[settlement_index..].rotate_left(settlement_count);
         }
         Ok(requests)
     }
@@ -158,6 +173,7 @@ impl ActionSession {
                 Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
                 Wait::Permit { cursor_position: position } => *position != cursor_position,
                 Wait::Record { position } => cursor_position >= *position,
+                Wait::Retry { deadline_ms } => *deadline_ms <= step.now.boot_time.uptime_ms,
                 Wait::NextSession => false,
             };
             if !is_over {
@@ -193,10 +209,15 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
         };
     }
     let payload = submission.payload.clone().filter(|_| submission.executor == Executor::Cloud);
-    let attempt = Attempt {
-        age_ms: step.now.estimate_age_ms(progress.submitted_at),
-        not_before_ms: progress.not_before_ms,
-        process: (submission.executor == Executor::Device).then_some(step.process),
+    let attempt = if step.can_execute(submission) {
+        Attempt {
+            age_ms: step.now.estimate_age_ms(progress.submitted_at),
+            not_before_ms: progress.not_before_ms,
+            process: (submission.executor == Executor::Device).then_some(step.process),
+        }
+    } else {
+        // It has expired by the policy of its submission. With this age the gate agrees, whatever its policy allows.
+        Attempt { age_ms: i64::MAX, ..Attempt::default() }
     };
     Request::Submit { submission: Submission { payload, ..submission.clone() }, attempt }
 }

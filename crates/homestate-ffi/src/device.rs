@@ -149,10 +149,11 @@ impl Device {
         let mut subscription = device.resume_subscription(token.parse()?);
         let changes = self.handle.shutdown.run_until_cancelled(subscription.receive_changes());
         let receive = async { tokio::time::timeout(Duration::from_millis(timeout_ms), changes).await };
-        let Ok(page) = self.process.runtime.block_on(receive) else {
-            return Ok(ChangePage { keys: Vec::new(), token, reset: false });
+        let homestate::ChangePage { changes, token, is_reset, .. } = match self.process.runtime.block_on(receive) {
+            Ok(page) => page.ok_or(homestate::Error::DeviceClosed)??,
+            // A token that never advanced would fall below the purge horizon.
+            Err(_) => device.read_changes(&token.parse()?, 1)?,
         };
-        let homestate::ChangePage { changes, token, is_reset, .. } = page.ok_or(homestate::Error::DeviceClosed)??;
         let keys = changes.into_iter().map(|change| change.key).collect();
         Ok(ChangePage { keys, token: token.to_string(), reset: is_reset })
     }

@@ -254,3 +254,9 @@ fn changes_are_reset_if_the_store_lacks_a_write_that_the_token_covers() {
     let token = store.get_change_token("").unwrap();
     assert!(Store::open(&backup, &build_options()).unwrap().read_changes(&token, 10).unwrap().is_reset);
 }
+
+#[test]
+fn import_skips_a_byte_order_mark() {
+    let (store, _directory) = create_store();
+    assert_eq!(store.import("\u{feff}{\"key\": \"a\", \"value\": \"1\"}".as_bytes()).unwrap(), 1);
+}

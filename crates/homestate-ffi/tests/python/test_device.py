@@ -131,3 +131,9 @@ def test_put_supersedes_only_what_this_object_read(laptop: homestate.Device, pho
     for key in ("seat", "meal/friday"):
         laptop.put(key, "planned")
         assert {version.value for version in laptop.get(key).versions} == {b"unseen", b"planned"}
+
+
+def test_wait_that_times_out_advances_its_token(laptop: homestate.Device) -> None:
+    token = laptop._device.get_change_token("quiet/")
+    laptop.put("other", "value")
+    assert laptop._device.wait_for_changes(token, 1).token == laptop._device.get_change_token("quiet/") != token

@@ -118,6 +118,7 @@ impl Store {
                 if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut text)? == 0 {
                     break;
                 }
+                let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
                 if text.trim_ascii().is_empty() {
                     continue;
                 }

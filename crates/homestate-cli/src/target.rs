@@ -105,16 +105,19 @@ impl Target {
         let stream_id = format!("{:032x}", rand::random::<u128>());
         let mut effects =
             client.stream_effects(&StreamEffects { stream_id: Some(stream_id.clone()), ..filter }).await?;
-        let has_failed = CancellationToken::new();
+        let stream_end = CancellationToken::new();
         let call = async {
             let response = client.call(operation).await;
             // An effect may be on its way, so the daemon ends the stream.
-            let _ = client.call(CloseEffectStream { stream_id }).await.inspect_err(|_| has_failed.cancel());
+            if client.call(CloseEffectStream { stream_id }).await.is_ok() {
+                stream_end.run_until_cancelled(client.wait_for_failed_probe()).await;
+            }
+            stream_end.cancel();
             response
         };
         let run_effects = async {
             let mut running = JoinSet::new();
-            while let Some(Some(Ok(effect))) = has_failed.run_until_cancelled(effects.next()).await {
+            while let Some(Some(Ok(effect))) = stream_end.run_until_cancelled(effects.next()).await {
                 let (client, command) = (client.clone(), command.clone());
                 running.spawn(async move {
                     let outcome = command.run_effect(&effect.action).await;
@@ -127,6 +130,7 @@ impl Target {
                     }
                 });
             }
+            stream_end.cancel();
             running.join_all().await;
         };
         Ok(tokio::join!(call, run_effects).0?)

@@ -7,7 +7,8 @@
 use sha2::{Digest, Sha256};
 
 use crate::{
-    HouseholdId, Knowledge, Principal, Result, Role,
+    HouseholdId, Knowledge, Principal, Result, Role, Version,
+    batch::WriteHeader,
     contract::{GRANT_PREFIX, Policy},
     item::Item,
     limits, system,
@@ -17,10 +18,12 @@ use crate::{
 
 /// Starts with a Unicode noncharacter, because the gate accepts no read of a system key.
 const READ_PREFIX: &str = "\u{10FFFF}delegation";
-/// Followed by the transaction's id, of [`ID_DIGITS`], so that no later declaration supersedes it.
+/// Followed by the transaction's id, of [`ID_DIGITS`], so that no later declaration supersedes it. Then
+/// follows, in [`COUNT_DIGITS`], how many later writes of its actor it covers, because a relay may merge transactions.
 const WRITE_PREFIX: &str = "\0delegation/";
 const ID_DIGITS: usize = 16;
-const MAX_ALLOWED_PREFIX_BYTES: usize = limits::MAX_KEY_BYTES - WRITE_PREFIX.len() - ID_DIGITS - 1;
+const COUNT_DIGITS: usize = 8;
+const MAX_ALLOWED_PREFIX_BYTES: usize = limits::MAX_KEY_BYTES - WRITE_PREFIX.len() - ID_DIGITS - COUNT_DIGITS - 1;
 
 /// What a member may write, plus what the device may under `allowed_prefixes`, and never a grant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,22 +75,55 @@ impl Delegation {
         delegation
     }
 
-    /// Declares these rights for the writes that follow in the same replicated transaction.
-    pub fn declare_for_writes(&self, transaction: &mut dyn Transaction) -> Result<()> {
+    /// Declares these rights for the next `write_count` writes, which must be in the same replicated transaction.
+    pub fn declare_for_writes(&self, transaction: &mut dyn Transaction, write_count: usize) -> Result<()> {
         let digest = Sha256::digest(postcard::to_stdvec(&transaction.get_knowledge()?)?);
         let id = u64::from_be_bytes(std::array::from_fn(|index| digest[index]));
         for prefix in &self.allowed_prefixes {
             validate_allowed_prefix(prefix)?;
         }
-        self.list_suffixes().try_for_each(|suffix| {
-            system::delete_value(transaction, &format!("{WRITE_PREFIX}{id:0ID_DIGITS$x}{suffix}"))
+        self.list_suffixes().enumerate().try_for_each(|(index, suffix)| {
+            let count = write_count + self.allowed_prefixes.len() - index;
+            system::delete_value(
+                transaction,
+                &format!("{WRITE_PREFIX}{id:0ID_DIGITS$x}{count:0COUNT_DIGITS$x}{suffix}"),
+            )
         })
     }
 
-    /// Adds to `delegation` what a write of `key` declares, if anything.
-    pub(crate) fn add_written_key(delegation: &mut Option<Self>, key: &str) {
-        Self::add_suffix(delegation, key.strip_prefix(WRITE_PREFIX).and_then(|remainder| remainder.get(ID_DIGITS..)));
+    /// Reports whether a device's write that has the rights `replacing` is allowed wherever its earlier write of the same
+    /// key, with the rights `replaced`, is. If not, the authority may need the earlier value for a marker.
+    pub fn includes_rights(replacing: Option<&Self>, replaced: Option<&Self>) -> bool {
+        replacing.is_none() || replacing == replaced
     }
+}
+
+/// Follows the declarations in a sequence of writes.
+#[derive(Debug, Default)]
+pub struct DelegationScope {
+    /// The last write that `delegation` covers.
+    last_version: Version,
+    delegation: Option<Delegation>,
+}
+
+impl DelegationScope {
+    /// Call it with every write, in order. Returns the rights that were declared for it.
+    pub fn visit_write(&mut self, &WriteHeader { key, version, .. }: &WriteHeader<'_>) -> Option<Delegation> {
+        if let Some((count, suffix)) = parse_declaration(key) {
+            let last_version = Version { sequence: version.sequence.saturating_add(count), ..version };
+            if self.last_version != last_version {
+                *self = Self { last_version, delegation: None };
+            }
+            Delegation::add_suffix(&mut self.delegation, Some(suffix));
+        }
+        let is_covered = version.actor == self.last_version.actor && version.sequence <= self.last_version.sequence;
+        self.delegation.as_ref().filter(|_| is_covered).cloned()
+    }
+}
+
+fn parse_declaration(key: &str) -> Option<(u64, &str)> {
+    let (count, suffix) = key.strip_prefix(WRITE_PREFIX)?.get(ID_DIGITS..)?.split_at_checked(COUNT_DIGITS)?;
+    Some((u64::from_str_radix(count, 16).ok()?, suffix))
 }
 
 pub fn validate_allowed_prefix(prefix: &str) -> Result<()> {

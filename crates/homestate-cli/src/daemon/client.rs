@@ -103,7 +103,7 @@ impl DaemonClient {
         })
     }
 
-    async fn wait_for_failed_probe(&self) -> Error {
+    pub async fn wait_for_failed_probe(&self) -> Error {
         loop {
             sleep(PROBE_INTERVAL).await;
             if let Err(error) = self.probe_daemon("the request may still take effect").await {

@@ -248,7 +248,7 @@ impl LocalBackend {
         let (device, writes) = (self.device.get_device_id(), writes.into_iter().map(convert).collect::<Vec<_>>());
         let save = |transaction: &mut StoreTransaction<'_>| {
             self.caller.iter().for_each(|caller| transaction.set_caller(caller.clone()));
-            delegation.iter().try_for_each(|delegation| delegation.declare_for_writes(transaction))?;
+            delegation.iter().try_for_each(|delegation| delegation.declare_for_writes(transaction, writes.len()))?;
             transaction.save_transaction(&writes)
         };
         let versions = self.device.write(|transaction| match id {

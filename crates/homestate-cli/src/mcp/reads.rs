@@ -78,8 +78,9 @@ impl ReadLog {
         covering.map(|(_, token)| token.clone())
     }
 
+    /// An unfinished read does not count, because it says nothing about what the model has seen of `key`.
     fn is_declared(&self, key: &str) -> bool {
-        self.declared.keys().any(|id| covers_key(id, key))
+        self.declared.iter().any(|(id, token)| covers_key(id, key) && token.read.coverage == Coverage::AllItems)
     }
 
     /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite.

@@ -103,3 +103,15 @@ fn a_device_that_is_closed_or_has_lost_its_runtime_starts_no_effect() {
         assert_eq!(status.reason, Some(homestate_api::Reason::NoHandler), "{status:?}");
     }
 }
+
+#[test]
+fn sync_exits_if_the_daemon_stops_during_an_effect_after_the_timeout() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let daemon = hub.start_daemon(&[]);
+    hub.submit_action(&build_action("slow"), &["--offline"]).expect_json(3);
+    let handler = format!("sleep 4; kill -STOP {}", daemon.get_pid());
+    let mut sync =
+        Process(hub.build_command(PROGRAM).args(["sync", "--timeout=2", "--exec", &handler]).spawn().unwrap());
+    wait_until("sync has exited", || sync.0.try_wait().unwrap().is_some());
+}

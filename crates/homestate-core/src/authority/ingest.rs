@@ -20,7 +20,7 @@ use crate::{
     DeviceId, Error, Position, Principal, Result,
     batch::{Batch, Operation, WriteHeader},
     contract::{self, ActionId, Policy, repetition::Repetitions},
-    delegation::Delegation,
+    delegation::{Delegation, DelegationScope},
     membership,
     sync::get_seen,
     system::is_system_key,
@@ -40,7 +40,7 @@ struct WriterCheck<'a> {
     policy: &'a Policy,
     /// Loaded by the first restricted key. `None` for the cloud, and for a device that a restored cloud does not list yet.
     principals: FxHashMap<DeviceId, Option<Principal>>,
-    /// What the current transaction has declared.
+    /// The rights that were declared for the current write.
     delegation: Option<Delegation>,
 }
 
@@ -88,17 +88,14 @@ pub(super) fn ingest_batch(
     let mut writers = WriterCheck { policy, principals: FxHashMap::default(), delegation: None };
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
     let (mut next_transaction_index, mut previous_records) = (0, BTreeMap::new());
-    let mut repetitions = Repetitions::default();
+    let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
             next_transaction_index = entry.index + 1;
         }
-        if entry.index == transaction_index {
-            writers.delegation = None;
-        }
+        writers.delegation = scope.visit_write(&header);
         if is_system_key(header.key) {
-            Delegation::add_written_key(&mut writers.delegation, header.key);
             repetitions.add_write(overlay, &header, value)?;
             // A reupload also brings back the reports that preceded the removal.
             if rules.removed_devices.contains(&header.device)

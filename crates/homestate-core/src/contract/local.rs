@@ -137,7 +137,7 @@ pub fn commit_locally(
         commit.charge = Some(Charge::new(spend.clone(), funding));
     }
     if let Some(delegation) = Delegation::from_reads(submission.reads.iter()) {
-        delegation.declare_for_writes(transaction)?;
+        delegation.declare_for_writes(transaction, submission.writes.len())?;
     }
     commit.writes = apply_writes(transaction, submission.writes.iter().cloned())?;
     record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)))

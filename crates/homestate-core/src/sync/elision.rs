@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     ActorId, Error, Result,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    delegation::{Delegation, DelegationScope},
     system::is_system_key,
 };
 
@@ -29,8 +30,9 @@ const MAX_RETAINED_BYTES: usize = 1 << 20;
 pub(super) struct Run {
     actor: ActorId,
     batches: Vec<Batch>,
-    /// The value length of each sequence that the run has not superseded.
-    live_lengths: FxHashMap<u64, usize>,
+    /// The value length and the rights of each sequence that the run has not superseded.
+    live_lengths: FxHashMap<u64, (usize, Option<Delegation>)>,
+    scope: DelegationScope,
     elided_sequences: FxHashSet<u64>,
     raw_bytes: usize,
     elided_bytes: usize,
@@ -51,6 +53,7 @@ impl Run {
             actor: get_only_actor(&batch).unwrap_or_default(),
             batches: Vec::new(),
             live_lengths: FxHashMap::default(),
+            scope: DelegationScope::default(),
             elided_sequences: FxHashSet::default(),
             raw_bytes: 0,
             elided_bytes: 0,
@@ -75,15 +78,21 @@ impl Run {
     }
 
     pub fn push_batch(&mut self, batch: Batch) {
-        for entry in batch.iter_entries().filter(|entry| !is_system_key(entry.header.key)) {
+        for entry in batch.iter_entries() {
+            let delegation = self.scope.visit_write(&entry.header);
+            if is_system_key(entry.header.key) {
+                continue;
+            }
             for superseded in entry.header.supersedes.iter().filter(|version| version.actor == self.actor) {
-                if let Some(value_bytes) = self.live_lengths.remove(&superseded.sequence) {
+                if let Some((value_bytes, replaced)) = self.live_lengths.remove(&superseded.sequence)
+                    && Delegation::includes_rights(delegation.as_ref(), replaced.as_ref())
+                {
                     self.elided_sequences.insert(superseded.sequence);
                     self.elided_bytes += value_bytes;
                 }
             }
             if entry.header.operation == Operation::Put {
-                self.live_lengths.insert(entry.header.version.sequence, entry.value_range.len());
+                self.live_lengths.insert(entry.header.version.sequence, (entry.value_range.len(), delegation));
             }
         }
         self.raw_bytes += batch.keys.get_encoded_bytes() + batch.values.get_raw_length() as usize;

@@ -7,14 +7,15 @@
 //! A replica that gets such a transaction by relay lacks only values of pending puts. Its log is self-contained until
 //! one of those puts has a position.
 //!
-//! A pending put is withheld only if its own device supersedes it. The authority may find another device's write
-//! unauthorized, and then keeps the put's value, which it must be able to get from any replica.
+//! A pending put is withheld only if its own device supersedes it, with no lesser rights. The authority may find any other
+//! write unauthorized, and then keeps the put's value, which it must be able to get from any replica.
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 use homestate_core::{
     self as core, ActorId, DeviceId, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     limits::{MAX_TRANSACTION_BYTES, WRITE_OVERHEAD_BYTES},
     log::Withholding,
@@ -54,8 +55,9 @@ struct PendingPrefix {
     write_count: usize,
     /// The size without the withheld values.
     raw_bytes: usize,
-    /// The device and the value length of each put that is not withheld.
-    puts: FxHashMap<Version, (DeviceId, usize)>,
+    /// The device, the rights and the value length of each put that is not withheld.
+    puts: FxHashMap<Version, (DeviceId, Option<Delegation>, usize)>,
+    scope: DelegationScope,
     /// Each withheld write, pending or not, with the number of writes through the one that supersedes it.
     withheld: FxHashMap<Version, usize>,
 }
@@ -64,17 +66,20 @@ impl PendingPrefix {
     fn push_write(&mut self, header: &WriteHeader<'_>, value_bytes: usize) {
         self.write_count += 1;
         self.raw_bytes += header.key.len() + value_bytes + WRITE_OVERHEAD_BYTES * (1 + header.supersedes.len());
+        let delegation = self.scope.visit_write(header);
         if is_system_key(header.key) {
             return;
         }
         for version in &header.supersedes {
-            if self.puts.get(version).is_none_or(|(device, _)| *device == header.device) {
-                self.raw_bytes -= self.puts.remove(version).map_or(0, |(_, value_bytes)| value_bytes);
+            if self.puts.get(version).is_none_or(|(device, replaced, _)| {
+                *device == header.device && Delegation::includes_rights(delegation.as_ref(), replaced.as_ref())
+            }) {
+                self.raw_bytes -= self.puts.remove(version).map_or(0, |(.., value_bytes)| value_bytes);
                 self.withheld.entry(*version).or_insert(self.write_count);
             }
         }
         if header.operation == Operation::Put {
-            self.puts.insert(header.version, (header.device, value_bytes));
+            self.puts.insert(header.version, (header.device, delegation, value_bytes));
         }
     }
 }

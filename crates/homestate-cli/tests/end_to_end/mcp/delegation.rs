@@ -62,3 +62,33 @@ fn the_cloud_flags_a_saved_write_that_only_its_policy_forbids_the_model() {
     assert_eq!(keys, ["consent", "rule/action", "rule/allowed/consent", "rule/delete", "rule/put"]);
     assert_eq!(phone.get_values("rule/put"), ["new", "old"]);
 }
+
+/// A relay, and an upload that elides values, both merge the laptop's transactions into one.
+#[test]
+fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_replaced() {
+    for is_relayed in [true, false] {
+        let fixture = Fixture::start();
+        let [_, laptop] = set_up_outdated_policy(&fixture);
+        let watch = fixture.join_household(&fixture.household, "watch", "owner");
+        let daemon = laptop.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
+        let agent = Agent::connect(&laptop);
+        for text in ["a", "b", "c"] {
+            laptop.call(&["put", "note", &text.repeat(20_000)]);
+        }
+        laptop.call(&["put", "rule/unsent", "owner"]);
+        agent.call_tool("forget", json!({ "key": "rule/unsent" }));
+        for key in ["rule/owner", "grant/travel", "note"] {
+            laptop.call(&["put", key, "new"]);
+        }
+        if is_relayed {
+            watch.call(&["sync", "--peer", daemon.get_field("listen_address")]);
+        }
+        drop(daemon);
+        sync_devices(&[&watch, &laptop]);
+        assert_eq!(
+            ["rule/unsent", "rule/owner", "grant/travel"].map(|key| laptop.get_values(key)),
+            [&["(deleted)", "owner"][..], &["new"], &["new"]],
+            "is_relayed: {is_relayed}"
+        );
+    }
+}

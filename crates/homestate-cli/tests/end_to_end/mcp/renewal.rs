@@ -102,3 +102,16 @@ fn a_prefix_recall_replaces_the_reads_under_it() {
         assert_eq!(laptop.get_values("list/shop/milk"), ["new"]);
     }
 }
+
+#[test]
+fn an_unfinished_recall_does_not_replace_the_models_last_sight_of_a_key() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let agent = Agent::connect(&laptop);
+    put_large_value(&laptop, "old");
+    agent.call_tool("remember", json!({ "key": "note/seat", "value": "draft" }));
+    laptop.call(&["put", "note/seat", "unseen"]);
+    agent.call_tool("recall", json!({ "prefix": "note/" }));
+    let action = json!({ "request_id": "1", "kind": "book", "writes": [{ "key": "note/seat", "value": "planned" }] });
+    assert_eq!(agent.call_tool("submit_action", action)["reason"], "stale_read");
+}

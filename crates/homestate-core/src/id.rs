@@ -132,6 +132,19 @@ implement_serde!(HouseholdId, (u32, [u8; 8]), |id| (id.shard, id.suffix.to_le_by
     suffix: u64::from_le_bytes(suffix)
 });
 
+impl ActorId {
+    /// Returns the actor under which the authority of `epoch` writes for `device`.
+    pub(crate) fn for_authority(epoch: EpochId, device: DeviceId) -> Self {
+        Self(epoch.0 ^ device.0.rotate_left(29))
+    }
+
+    /// If an authority writes for `device` under this actor, returns the actor of its system items.
+    pub fn get_cloud_actor(self, device: DeviceId) -> Self {
+        let epoch = EpochId(Self::for_authority(EpochId(self.0), device).0);
+        Self::for_authority(epoch, DeviceId::CLOUD)
+    }
+}
+
 /// The identity of one write. An actor's sequences start at 1 and have no gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Version {

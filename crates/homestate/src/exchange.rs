@@ -368,6 +368,12 @@ impl Exchange {
     fn receive_message(&mut self, transaction: &mut StoreTransaction<'_>, message: Message) -> Result<()> {
         let Some(message) = self.session.expand_message(message) else { return Ok(()) };
         match (&self.counterpart, &message) {
+            (Counterpart::Peer(_), Message::Hello(hello)) => {
+                transaction.check_peer_log(hello.knowledge.cursor.position)?
+            }
+            (Counterpart::Peer(peer), Message::Seen(seen) | Message::Welcome(Welcome { seen, .. })) => {
+                transaction.record_peer_copies(*peer, seen)?
+            }
             (Counterpart::Peer(_), _) => {}
             // The session finds the last restore in the log, which a rebuilt store lacks.
             (_, Message::Welcome(Welcome { generation, .. }) | Message::Diverged { generation, .. })
@@ -387,11 +393,7 @@ impl Exchange {
 
     fn check_peer(&self, transaction: &mut StoreTransaction<'_>, step: &mut Step) -> Result<()> {
         let Counterpart::Peer(peer) = self.counterpart else { return Ok(()) };
-        let revocations = transaction.read_revocations()?;
-        if revocations.is_none() && transaction.get_store().is_repairing() {
-            return Err(Error::Damaged("its list of removed devices is lost, so only the cloud can repair it".into()));
-        }
-        if revocations.is_some_and(|revocations| revocations.removed_devices.contains(&peer))
+        if transaction.read_revocations()?.is_some_and(|revocations| revocations.removed_devices.contains(&peer))
             || membership::get_device(transaction, peer)?.is_some_and(|record| record.is_removed())
         {
             step.messages.push(Message::Close(CloseReason::DeviceRemoved));

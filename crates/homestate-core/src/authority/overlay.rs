@@ -252,7 +252,7 @@ impl<'a> Overlay<'a> {
 
     /// An actor belongs to one device. Both ids are random, and no epoch survives a restart.
     fn get_actor(&self, device: DeviceId) -> ActorId {
-        ActorId(self.epoch.0 ^ device.0.rotate_left(29))
+        ActorId::for_authority(self.epoch, device)
     }
 
     fn push_write_of(

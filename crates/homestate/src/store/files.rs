@@ -82,32 +82,47 @@ impl Files {
         Ok((files.open_store()?, files))
     }
 
+    /// A read error causes a rebuild only if an earlier process has found damage too, and the error persists.
     fn open_store(&self) -> Result<Connection> {
+        let was_damaged = self.monitor.is_damaged();
+        let (cause, has_failed_read) = match self.open_intact_store() {
+            Err(Error::Damaged(cause)) => (cause, self.monitor.has_failed_read()),
+            Err(Error::Io(error)) if integrity::is_read_error(&error) => (error.to_string(), true),
+            Err(error) => return Err(error),
+            Ok(Some(connection)) => return Ok(connection),
+            Ok(None) => {
+                self.migrate_database(&self.directory.join(DATABASE_FILE))?;
+                return self.open_database_checked();
+            }
+        };
+        if has_failed_read && !(was_damaged && integrity::has_damaged_page(self)?) {
+            self.monitor.set_damaged(true);
+            return Err(io::Error::other("a read of the store's files failed with an I/O error; try again").into());
+        }
+        tracing::warn!(cause, "rebuilding the damaged store");
+        self.rebuild_database()
+    }
+
+    /// Returns `None` for a store of format version 1.
+    fn open_intact_store(&self) -> Result<Option<Connection>> {
         integrity::seal_checkpointed_pages(&self.directory, &self.monitor)?;
         let path = self.directory.join(DATABASE_FILE);
         let mut first_page = integrity::read_page_at(integrity::open_existing(&path)?.as_ref(), 0)?;
         if page::check_page(&mut first_page, 1) != Condition::Damaged {
             database::check_format_version(page::read_u32(&first_page, USER_VERSION_OFFSET))?;
-            return match self.open_database_checked() {
-                Err(Error::Damaged(cause)) => {
-                    tracing::warn!(cause, "rebuilding the damaged store");
-                    self.rebuild_database()
-                }
-                result => result,
-            };
+            return self.open_database_checked().map(Some);
         }
         let version = page::read_u32(&first_page, USER_VERSION_OFFSET);
         let has_spare = self.directory.join(SPARE_FILE).exists();
         if first_page.starts_with(SQLITE_MAGIC) && version < 2 && first_page[RESERVED_BYTES_OFFSET] == 0 {
-            self.migrate_database(&path)?;
-            self.open_database_checked()
+            Ok(None)
         } else if first_page.starts_with(SQLITE_MAGIC)
             && (FORMAT_VERSION + 1..=u8::MAX.into()).contains(&version)
             && !has_damaged_version(first_page)
         {
             Err(Error::UnsupportedFormat { found: version, supported: FORMAT_VERSION })
         } else if has_spare || first_page != [0; PAGE_BYTES] || self.get_confirmed_count() > Some(0) {
-            self.rebuild_database()
+            Err(Error::from_corruption("its first page fails its checksum"))
         } else {
             Err(self.build_not_joined_error())
         }

@@ -1,7 +1,7 @@
 //! Where a damaged store's lost pending writes were in the order of arrival, and which devices still have them.
 //!
 //! That order is the only record of what a pending write depends on. So a write that arrived after a lost one waits
-//! while the lost one's author may still deliver it.
+//! while the lost one's author, or a peer that has it, may still deliver it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +16,10 @@ use crate::{Result, StoreTransaction};
 pub(super) const DOCUMENT_NAME: &str = "repair/arrivals";
 /// The other devices' actors that have a pending write. It names the author of a write whose row is destroyed.
 pub(super) const RELAYED_ACTORS_DOCUMENT: &str = "repair/relayed-actors";
+/// The pending writes that each peer has acknowledged.
+pub(super) const PEER_COPIES_DOCUMENT: &str = "repair/peer-copies";
+
+pub(super) type PeerCopies = BTreeMap<DeviceId, VersionVector>;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Arrivals {
@@ -23,6 +27,7 @@ pub(super) struct Arrivals {
     pub row_ids: BTreeMap<Version, i64>,
     /// An actor that is not listed is this device's.
     pub devices: BTreeMap<ActorId, DeviceId>,
+    pub peer_copies: PeerCopies,
     /// The writes that the damaged store had.
     pub known: VersionVector,
     /// It also had the current log through this position.
@@ -34,10 +39,16 @@ pub(super) struct Arrivals {
 /// A lost write.
 pub(super) struct Gap {
     pub row_id: i64,
-    pub author: Option<DeviceId>,
+    /// Its author and the peers that have it.
+    pub holders: Vec<DeviceId>,
 }
 
 impl Arrivals {
+    pub fn list_holders(&self, version: Version) -> Vec<DeviceId> {
+        let peers = self.peer_copies.iter().filter(|(_, copies)| copies.contains(version)).map(|(peer, _)| peer);
+        peers.chain(self.devices.get(&version.actor)).copied().collect()
+    }
+
     /// Returns the first row id that the lost write `version` can have had. `intact_ids` are sorted, and `previous_id`
     /// is that of its actor's previous write.
     pub fn find_row_id(&self, version: Version, previous_id: Option<i64>, intact_ids: &[RangeInclusive<i64>]) -> i64 {
@@ -64,6 +75,19 @@ impl StoreTransaction<'_> {
         }
     }
 
+    /// Records that `peer` durably has the writes that `seen` covers.
+    pub(crate) fn record_peer_copies(&mut self, peer: DeviceId, seen: &VersionVector) -> Result<()> {
+        let is_pending = |version: Version| self.state.unpositioned.get_sequence(version.actor) > 0;
+        if !seen.iter().any(is_pending) {
+            return Ok(());
+        }
+        let mut copies: PeerCopies = self.read_document(PEER_COPIES_DOCUMENT)?.unwrap_or_default();
+        copies.entry(peer).or_default().extend(seen.iter().filter(|version| version.sequence > 0));
+        copies.values_mut().for_each(|versions| versions.retain(is_pending));
+        copies.retain(|_, versions| !versions.is_empty());
+        self.update_document(PEER_COPIES_DOCUMENT, &copies)
+    }
+
     pub(in crate::store) fn store_relayed_actors(&mut self) -> Result<()> {
         if self.relayed_actors.is_empty() {
             return Ok(());
@@ -75,12 +99,15 @@ impl StoreTransaction<'_> {
     }
 
     /// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those
-    /// of which the log has a write that the damaged store had not seen. That write followed all that its device had.
+    /// that have uploaded a write which the damaged store had not seen. That write followed all that its device had.
     pub(super) fn list_drained_devices(&mut self, arrivals: &Arrivals) -> Result<BTreeSet<DeviceId>> {
         let mut devices = BTreeSet::from([self.store.get_principal().device, DeviceId::CLOUD]);
         devices.extend(membership::list_removed_devices(self)?);
         for entry in self.state.actors.read_entries(self.connection, arrivals.shared_position)? {
-            if !arrivals.known.contains(Version { actor: entry.actor, sequence: entry.sequence }) {
+            // The gate writes for an action's submitter also while that is offline.
+            let cloud_actor = entry.actor.get_cloud_actor(entry.device);
+            let is_by_gate = self.state.actors.read_sequence(self.connection, cloud_actor)? > 0;
+            if !is_by_gate && !arrivals.known.contains(Version { actor: entry.actor, sequence: entry.sequence }) {
                 devices.insert(entry.device);
             }
         }

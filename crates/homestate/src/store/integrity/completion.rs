@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use homestate_core::{DeviceId, damage::Losses, membership::sync_time, view::ItemView};
+use homestate_core::{DeviceId, Position, damage::Losses, membership::sync_time, view::ItemView};
 use rusqlite::Connection;
 
 use super::{
@@ -143,10 +143,24 @@ impl StoreTransaction<'_> {
     }
 
     /// Causes no commit if the document is unchanged.
-    fn update_document(&self, name: &str, document: &impl serde::Serialize) -> Result<()> {
+    pub(super) fn update_document(&self, name: &str, document: &impl serde::Serialize) -> Result<()> {
         let bytes = postcard::to_stdvec(document)?;
         let is_stored = documents::read_bytes(self.connection, name)?.as_ref() == Some(&bytes);
         if is_stored { Ok(()) } else { self.write_document_bytes(name, &bytes) }
+    }
+
+    /// Fails if the store has lost its revocations, and a peer's log that ends at `peer_head` may lack one. No replica
+    /// gives a removed device the log through its own removal.
+    pub(crate) fn check_peer_log(&self, peer_head: Position) -> Result<()> {
+        if !self.state.is_repairing || self.read_revocations()?.is_some() {
+            return Ok(());
+        }
+        match self.read_document::<Salvage>(salvage::DOCUMENT_NAME)?.and_then(|salvage| salvage.head) {
+            Some(head) if head <= peer_head => Ok(()),
+            _ => {
+                Err(Error::Damaged("its list of removed devices is lost, and this peer lacks a part of its log".into()))
+            }
+        }
     }
 
     /// Fails while a repair has yet to bring back what the store showed.

@@ -1,21 +1,21 @@
 //! The pages of a store, read from its files without SQLite.
 
-use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, path::Path};
-
-use rustix::io::Errno;
+use std::{collections::BTreeMap, fs::File, io, path::Path};
 
 use super::{
     Monitor,
     page::{self, Condition, LOCK_PAGE_NUMBER, PAGE_BYTES, Page, USABLE_BYTES},
+    read_errors::{FailedReads, read_bytes_at},
     wal::{self, Frame, Salt, Wal},
     witness::WalStatus,
 };
-use crate::Result;
+use crate::{
+    Result,
+    store::files::{DATABASE_FILE, WAL_FILE},
+};
 
 /// Of the number of pages, in the first page.
 const PAGE_COUNT_OFFSET: usize = 28;
-/// A read error that lasts for this many attempts is damage.
-const READ_ATTEMPT_COUNT: usize = 3;
 
 /// The pages from which rows can be salvaged.
 pub(super) trait PageSource {
@@ -34,6 +34,7 @@ pub(super) trait PageSource {
 
 pub(super) struct Image<'a> {
     database: Option<&'a File>,
+    failed_reads: FailedReads,
     pub wal: Wal,
     /// The number of frames that are part of the image.
     pub selected_count: usize,
@@ -52,19 +53,6 @@ pub fn open_existing(path: &Path) -> io::Result<Option<File>> {
     }
 }
 
-/// Bytes past the end of the file read as zeros, and so does a range that the disk cannot read.
-pub(super) fn read_bytes_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-    for _ in 0..READ_ATTEMPT_COUNT {
-        bytes.fill(0);
-        match file.read_exact_at(bytes, offset) {
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
-            _ => break,
-        }
-    }
-    Ok(())
-}
-
 /// As [`read_bytes_at`]. A missing file reads as zeros.
 pub fn read_page_at(file: Option<&File>, offset: u64) -> io::Result<Page> {
     let mut page = [0; PAGE_BYTES];
@@ -80,7 +68,15 @@ impl<'a> Image<'a> {
     pub fn open(database: Option<&'a File>, wal_path: &Path, expected_salt: Option<Salt>) -> io::Result<Self> {
         let wal = open_existing(wal_path)?.map(|file| wal::read_wal(file, expected_salt)).transpose()?;
         let (wal, frame_indexes) = (wal.unwrap_or_default(), BTreeMap::new());
-        Ok(Self { database, wal, selected_count: 0, is_wal_damaged: false, frame_indexes, page_count: 0 })
+        Ok(Self {
+            database,
+            failed_reads: FailedReads::default(),
+            wal,
+            selected_count: 0,
+            is_wal_damaged: false,
+            frame_indexes,
+            page_count: 0,
+        })
     }
 
     /// Returns the image of the last confirmed commit.
@@ -115,6 +111,16 @@ impl<'a> Image<'a> {
         self.selected_count = frame_count;
     }
 
+    pub fn has_failed_read(&self) -> bool {
+        !self.failed_reads.is_empty() || !self.wal.failed_reads.is_empty()
+    }
+
+    /// Fails if a read that has failed so far may succeed later.
+    pub fn confirm_damage(&self) -> io::Result<()> {
+        self.failed_reads.confirm_damage(self.database, DATABASE_FILE)?;
+        self.wal.failed_reads.confirm_damage(self.wal.file.as_ref(), WAL_FILE)
+    }
+
     pub fn iter_page_numbers(&self) -> impl Iterator<Item = u32> + use<> {
         (1..=self.page_count).filter(|page_number| *page_number != LOCK_PAGE_NUMBER)
     }
@@ -127,7 +133,9 @@ impl<'a> Image<'a> {
 
     fn read_frame(&self, frame: &Frame) -> io::Result<(Page, Condition)> {
         let condition = if frame.is_valid { Condition::Intact } else { Condition::Damaged };
-        Ok((read_page_at(self.wal.file.as_ref(), frame.offset)?, condition))
+        let mut page = [0; PAGE_BYTES];
+        self.wal.failed_reads.read_bytes_at(self.wal.file.as_ref(), &mut page, frame.offset)?;
+        Ok((page, condition))
     }
 }
 
@@ -160,7 +168,8 @@ impl PageSource for Image<'_> {
         if let Some(&index) = self.frame_indexes.get(&page_number) {
             return self.read_frame(&self.wal.frames[index]);
         }
-        let mut page = read_page_at(self.database, get_page_offset(page_number))?;
+        let mut page = [0; PAGE_BYTES];
+        self.failed_reads.read_bytes_at(self.database, &mut page, get_page_offset(page_number))?;
         let condition = page::check_page(&mut page, page_number);
         Ok((page, condition))
     }
@@ -174,7 +183,6 @@ mod tests {
     fn a_page_that_cannot_be_read_is_damaged() {
         // Address 0 of this process is not mapped, so each read there fails with `EIO`.
         let (file, directory) = (File::open("/proc/self/mem").unwrap(), tempfile::tempdir().unwrap());
-        assert_eq!(Errno::from_io_error(&file.read_at(&mut [0], 0).unwrap_err()), Some(Errno::IO));
         let image = Image::open(Some(&file), &directory.path().join("wal"), None).unwrap();
         assert_eq!(image.read_page(1).unwrap().1, Condition::Damaged);
     }

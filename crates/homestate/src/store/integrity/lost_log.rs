@@ -7,6 +7,7 @@
 //! A write counts as superseded only on evidence, so damage can add a conflict but remove no value.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     ops::ControlFlow,
 };
@@ -232,10 +233,12 @@ impl StoreTransaction<'_> {
     pub(super) fn find_fork(&mut self, log: &FormerLog, salvage: &Salvage) -> Result<Option<Position>> {
         let former_head = salvage.head.unwrap_or(0);
         let fork = log.epochs.find_fork(&self.get_epochs()?, former_head.min(self.state.head.position));
-        let has_cursor = match log.cursor {
-            Some(cursor) => self.contains_cursor(cursor)?,
-            None if log.epochs == Default::default() => salvage.head <= Some(self.state.head.position),
-            None => salvage.head <= Some(fork),
+        let has_cursor = match (log.cursor, restore::get_restore_id(self)?.cmp(&log.restore_id)) {
+            (Some(cursor), _) => self.contains_cursor(cursor)?,
+            (None, Ordering::Less) => false,
+            (None, Ordering::Greater) if log.epochs != Default::default() => salvage.head <= Some(fork),
+            // The last epochs may be lost with the state, so they show no fork without a restore.
+            (None, _) => salvage.head <= Some(self.state.head.position),
         };
         let has_writes = self.read_sequences(log.positioned.iter())?.contains_all(&log.positioned);
         // Every log starts with the household's creation.

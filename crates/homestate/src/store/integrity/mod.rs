@@ -18,6 +18,7 @@ mod image;
 mod lost_log;
 mod monitor;
 pub(super) mod page;
+mod read_errors;
 mod recovery;
 mod repair;
 mod replay;
@@ -34,7 +35,9 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(super) use self::{
     image::{get_page_offset, open_existing, read_page_at},
     monitor::{LOCK_FILE, Monitor},
+    read_errors::is_read_error,
     recovery::{discard_migrated_wal, prepare_wal, seal_checkpointed_pages},
+    repair::has_damaged_page,
     salvage::rebuild_files,
     witness::Witness,
 };

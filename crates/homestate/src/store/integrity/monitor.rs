@@ -35,6 +35,7 @@ pub struct Monitor {
     commits: Mutex<Commits>,
     /// A copy of the record's flag, readable during a sync.
     is_damaged: AtomicBool,
+    has_failed_read: AtomicBool,
     pub(super) wal_frames: Mutex<WalFrames>,
 }
 
@@ -49,13 +50,14 @@ impl Monitor {
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
         let copy_path = std::path::absolute(directory.join(COPY_FILE))?;
-        let confirmed = CommitRecord::load(&lock_file, &copy_path);
+        let confirmed = CommitRecord::load(&lock_file, &copy_path)?;
         Ok(Self {
             lock_file,
             copy_path,
             sync_to_disk: sync_to_disk.into(),
             is_damaged: confirmed.as_ref().is_some_and(|record| record.is_damaged).into(),
             commits: Mutex::new(Commits { confirmed, ..Commits::default() }),
+            has_failed_read: false.into(),
             wal_frames: Mutex::default(),
         })
     }
@@ -122,7 +124,8 @@ impl Monitor {
             WalStatus::Required(end) => self.wal_frames.lock().compute_digest(end.frame_count),
             WalStatus::Obsolete => 0,
         };
-        let record = CommitRecord { witness, wal: Some(wal), wal_digest, is_damaged: self.is_damaged() };
+        let record =
+            CommitRecord { witness, wal: Some(wal), wal_digest, replaced_salt: None, is_damaged: self.is_damaged() };
         if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
             commits.is_file_outdated = true;
             let _ = self.rewrite_outdated_file(commits);
@@ -144,6 +147,17 @@ impl Monitor {
             commits.is_file_outdated = false;
         }
         Ok(())
+    }
+
+    /// The repair reads the page again, and rebuilds the store only if that fails too.
+    pub(super) fn record_failed_read(&self) {
+        self.has_failed_read.store(true, SeqCst);
+        self.set_damaged(true);
+    }
+
+    /// SQLite reports `EIO` as corruption.
+    pub fn has_failed_read(&self) -> bool {
+        self.has_failed_read.load(SeqCst)
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -39,13 +39,18 @@ impl Image<'_> {
             None => self.estimate_confirmed_end(expected_count).map(|end| (end, end > recoverable_end))?,
         };
         if let Some(file_count) = file_count
-            && !self.may_extend(end.min(recoverable_end), file_count)?
+            && !is_damaged
+            && !self.may_extend(end, file_count)?
         {
             if file_count >= expected_count {
                 (end, is_damaged) = (0, false);
             } else {
                 is_damaged = true;
             }
+        }
+        if record.replaced_salt.is_some() && record.replaced_salt == self.wal.salt && file_count >= Some(expected_count)
+        {
+            (end, is_damaged) = (0, false);
         }
         self.select_frames(end);
         Ok(is_damaged)
@@ -54,7 +59,7 @@ impl Image<'_> {
     /// Reports whether the first `end` frames can follow a database file that has `file_count` commits.
     fn may_extend(&mut self, end: usize, file_count: u64) -> Result<bool> {
         let added_count = self.wal.frames[..end].iter().filter(|frame| frame.is_commit()).count() as u64;
-        Ok(self.read_commit_count(end)? <= Some(file_count + added_count))
+        Ok(self.read_commit_count(end)?.is_none_or(|count| (file_count..=file_count + added_count).contains(&count)))
     }
 
     /// Returns the number of confirmed frames of a store that has confirmed at least `min_count` commits.
@@ -108,6 +113,9 @@ fn count_damaged_commit_frames(frames: &[Frame]) -> usize {
 pub fn prepare_wal(directory: &Path, monitor: &Monitor) -> Result<Option<WalEnd>> {
     let database = open_existing(&directory.join(DATABASE_FILE))?;
     let image = Image::load(database.as_ref(), &directory.join(WAL_FILE), monitor)?;
+    if image.has_failed_read() {
+        return Err(Error::Io(rustix::io::Errno::IO.into()));
+    }
     if image.is_wal_damaged {
         return Err(Error::from_corruption(format!("{WAL_FILE} is damaged, missing or not that of {DATABASE_FILE}")));
     }

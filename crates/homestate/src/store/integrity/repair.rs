@@ -42,6 +42,13 @@ fn scan_image(image: &Image<'_>) -> Result<Scan> {
     Ok(scan)
 }
 
+/// Reports whether a page of the closed store is damaged or cannot be read.
+pub(in crate::store) fn has_damaged_page(files: &Files) -> Result<bool> {
+    let database = files.open_database()?;
+    let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
+    Ok(scan_image(&image)?.damaged_count > 0 || image.has_failed_read())
+}
+
 /// Moves the WAL's pages to the database file, which checks them. Returns whether one is damaged.
 fn empty_wal(writer: &Writer) -> bool {
     matches!(writer.get_idle_connection().and_then(database::truncate_wal), Err(Error::Damaged(_)))
@@ -147,6 +154,7 @@ impl Store {
                 files.monitor.set_damaged(false);
                 return Ok(false);
             }
+            image.confirm_damage()?;
         }
         (*compaction, *reader) = (None, None);
         self.rebuild_count.fetch_add(1, SeqCst);

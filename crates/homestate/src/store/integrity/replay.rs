@@ -82,7 +82,7 @@ impl Replay {
             }
             while let Some(gap) = gaps.pop_if(|gap| gap.row_id < rows[0].id) {
                 follows_gap = true;
-                holders.extend(gap.author.filter(|author| !is_drained(*author)));
+                holders.extend(gap.holders.into_iter().filter(|holder| !is_drained(*holder)));
             }
             let authors = BTreeSet::from_iter(headers.iter().map(|header| header.device));
             // Its author has whatever it depends on.
@@ -231,7 +231,7 @@ fn list_gaps(
     let build_gap = |Version { actor, .. }| {
         let version = Version { actor, sequence: consecutive.get_sequence(actor) + 1 };
         let row_id = arrivals.find_row_id(version, previous_ids.get(&actor).copied(), &intact_ids);
-        Gap { row_id, author: arrivals.devices.get(&actor).copied() }
+        Gap { row_id, holders: arrivals.list_holders(version) }
     };
     let mut gaps = Vec::from_iter(pending.iter().filter(|last| !consecutive.contains(*last)).map(build_gap));
     gaps.sort_by_key(|gap| std::cmp::Reverse(gap.row_id));

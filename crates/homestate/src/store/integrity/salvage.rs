@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Monitor, Witness,
-    arrivals::{self, Arrivals, RELAYED_ACTORS_DOCUMENT},
+    arrivals::{self, Arrivals, PEER_COPIES_DOCUMENT, RELAYED_ACTORS_DOCUMENT},
     cells::{self, Row},
     former_log::{self, FormerLog},
     image::{Image, PageSource, open_existing},
@@ -204,10 +204,14 @@ impl Collector<'_> {
         let mut is_lost = |version: &Version| statement.exists((version.actor.0 as i64, version.sequence)) != Ok(true);
         arrivals.row_ids.retain(|version, _| is_lost(version));
         salvage.keys.retain(|version, _| salvage.pending.contains(*version) && is_lost(version));
+        arrivals.peer_copies = documents::read_document(target, PEER_COPIES_DOCUMENT)?.unwrap_or_default();
         if let Some(earlier) = documents::read_document::<Arrivals>(target, arrivals::DOCUMENT_NAME)? {
             // The entries of the index of `salvaged` look like those of `pending`.
             arrivals.row_ids.retain(|_, _| earlier_versions.is_empty());
             arrivals.devices.extend(earlier.devices);
+            for (peer, copies) in earlier.peer_copies {
+                arrivals.peer_copies.entry(peer).or_default().extend(copies.iter());
+            }
         }
         let relayed: BTreeMap<_, _> = documents::read_document(target, RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
         arrivals.devices = [unchecked_devices, relayed, log.devices, arrivals.devices].into_iter().flatten().collect();
@@ -266,6 +270,7 @@ pub fn rebuild_files(directory: &Path, monitor: &Monitor) -> Result<()> {
         super::vfs::reserve_checksum_bytes(&target);
         database::configure_connection(&target, files::BULK_CACHE_KIB)?;
         salvage_image(&image, directory, monitor.get_witness(), Scope::Rebuild, &target)?;
+        image.confirm_damage()?;
         Ok(target)
     })
 }

@@ -174,9 +174,9 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
     *unsynced_commit = None;
     let read = |buffer: *mut c_void, length: usize, offset: u64| {
         let code = unsafe { call_parent!(file, xRead, buffer, length as c_int, offset as i64) };
-        // The parent's code for `EIO`. The repair reads the page again, and rebuilds the store only if that fails too.
+        // The parent's code for `EIO`.
         if let (Some(monitor), ffi::SQLITE_IOERR_CORRUPTFS) = (&monitor, code) {
-            monitor.set_damaged(true);
+            monitor.record_failed_read();
         }
         code
     };

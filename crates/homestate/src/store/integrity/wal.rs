@@ -8,8 +8,8 @@ use std::{fs::File, io};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    image::read_bytes_at,
     page::{PAGE_BYTES, read_u32},
+    read_errors::FailedReads,
 };
 
 const HEADER_BYTES: usize = 32;
@@ -48,6 +48,7 @@ pub struct WalEnd {
 #[derive(Default)]
 pub(super) struct Wal {
     pub file: Option<File>,
+    pub failed_reads: FailedReads,
     pub salt: Option<Salt>,
     /// Those written since the last restart. Older ones have another salt.
     pub frames: Vec<Frame>,
@@ -97,14 +98,15 @@ pub(super) fn read_wal(file: File, expected_salt: Option<Salt>) -> io::Result<Wa
     if frame_count == 0 {
         return Ok(Wal::default());
     }
-    read_bytes_at(&file, &mut header, 0)?;
+    let failed_reads = FailedReads::default();
+    failed_reads.read_bytes_at(Some(&file), &mut header, 0)?;
     // A frame continues the previous checksum as stored or, if that is what was damaged, as computed.
     let mut previous = [read_pair(&header, 24), extend_checksum([0, 0], &header[..24])];
     let mut is_recoverable = previous[0] == previous[1];
     let (mut salt, mut current_count) = (is_recoverable.then(|| read_pair(&header, 16)).or(expected_salt), 0);
     for index in 0..frame_count {
         let offset = (HEADER_BYTES + index * FRAME_BYTES) as u64;
-        read_bytes_at(&file, &mut bytes, offset)?;
+        failed_reads.read_bytes_at(Some(&file), &mut bytes, offset)?;
         let compute = |start| extend_checksum(extend_checksum(start, &bytes[..8]), &bytes[FRAME_HEADER_BYTES..]);
         let (stored, computed) = (read_pair(&bytes, 16), compute(previous[0]));
         // Zeros after zeros match their checksum, but no page has the number 0.
@@ -120,5 +122,5 @@ pub(super) fn read_wal(file: File, expected_salt: Option<Salt>) -> io::Result<Wa
         frames.push(Frame { page_number, page_count, offset, is_valid, is_recoverable });
     }
     frames.truncate(current_count);
-    Ok(Wal { file: Some(file), salt, frames })
+    Ok(Wal { file: Some(file), failed_reads, salt, frames })
 }

@@ -15,7 +15,10 @@ use std::{
 use homestate_core::{Position, knowledge::VersionVector};
 use serde::{Deserialize, Serialize};
 
-use super::wal::WalEnd;
+use super::{
+    read_errors::read_bytes_at,
+    wal::{Salt, WalEnd},
+};
 
 pub(super) const COPY_FILE: &str = "store.commit";
 /// One sector, which is written whole or not at all.
@@ -47,18 +50,25 @@ pub(super) struct CommitRecord {
     pub wal: Option<WalStatus>,
     /// See [`super::wal_frames`].
     pub wal_digest: u64,
+    /// The WAL that the copy names, if an earlier release's lock file has been restored beside it.
+    pub replaced_salt: Option<Salt>,
     /// A page has failed its check since the last repair.
     pub is_damaged: bool,
 }
 
 impl CommitRecord {
-    /// Returns `None` if neither file has an intact record.
-    pub fn load(lock_file: &File, copy_path: &Path) -> Option<Self> {
-        let copy = File::open(copy_path).ok().and_then(|file| Self::read_file(&file));
-        match (Self::read_file(lock_file), copy) {
-            (Some(record), copy) if !copy.as_ref().is_some_and(|copy| copy.extends(&record)) => Some(record),
-            (_, copy) => copy.map(|copy| Self { wal: None, ..copy }),
-        }
+    /// Returns `None` if both files are damaged or missing. Fails if neither has a record and one cannot be read.
+    pub fn load(lock_file: &File, copy_path: &Path) -> io::Result<Option<Self>> {
+        let copy = super::open_existing(copy_path).and_then(|file| file.as_ref().map_or(Ok(None), Self::read_file));
+        Ok(match (Self::read_file(lock_file), copy) {
+            (Ok(Some(record)), Ok(Some(copy))) if !copy.extends(&record) => match (record.wal, copy.wal) {
+                (None, Some(WalStatus::Required(end))) => Some(Self { replaced_salt: Some(end.salt), ..record }),
+                _ => Some(record),
+            },
+            (_, Ok(Some(copy))) => Some(Self { wal: None, ..copy }),
+            (Ok(Some(record)), _) => Some(record),
+            (record, copy) => record.and(copy)?,
+        })
     }
 
     /// Reports whether this record names a later commit in the same WAL as `other`.
@@ -67,12 +77,12 @@ impl CommitRecord {
             if end.salt == other_end.salt && end.frame_count > other_end.frame_count)
     }
 
-    fn read_file(file: &File) -> Option<Self> {
+    fn read_file(file: &File) -> io::Result<Option<Self>> {
         let mut bytes = [0; RECORD_BYTES];
-        file.read_exact_at(&mut bytes, 0).ok()?;
-        let (witness, is_damaged) = super::decode_checked(&bytes)?;
+        read_bytes_at(file, &mut bytes, 0)?;
         let (wal, wal_digest) = super::decode_checked(&bytes[WAL_STATUS_OFFSET..]).unwrap_or_default();
-        Some(Self { witness, wal, wal_digest, is_damaged })
+        let build_record = |(witness, is_damaged)| Self { witness, wal, wal_digest, replaced_salt: None, is_damaged };
+        Ok(super::decode_checked(&bytes).map(build_record))
     }
 
     pub fn write_file(&self, file: &File, sync_to_disk: bool) -> io::Result<()> {

@@ -110,3 +110,23 @@ fn store_that_lost_a_commit_leaves_its_cancellation_to_the_gate() {
     world.submit(PHONE, build_payment("first"));
     assert_held(&world.get_store(PHONE).cancel_action("first").unwrap(), Reason::Cancelling);
 }
+
+#[test]
+fn write_of_the_gate_does_not_end_a_repairs_wait_for_its_submitter() {
+    let mut world = ArchivedWorld::new(World::create());
+    let (fresh_from, writes) = (
+        vec![get_device_id(WATCH)],
+        vec![homestate::action::ActionWrite { key: "booking".into(), value: Some("booked".into()) }],
+    );
+    assert_held(
+        &world.submit_and_sync(PHONE, Action { fresh_from, writes, ..Action::new("trip", "book") }),
+        Reason::FreshFrom,
+    );
+    world.get_store(PHONE).put("document", "max=1000").unwrap();
+    world.sync_peers(PHONE, LAPTOP);
+    world.get_store(LAPTOP).put("reference", "document").unwrap();
+    world.sync(WATCH);
+    damage_text(&mut world, LAPTOP, "max=1000");
+    world.sync(LAPTOP);
+    assert_eq!(["booking", "reference"].map(|key| world.log.get_item(key).unwrap().is_absent()), [false, true]);
+}

@@ -212,3 +212,53 @@ fn a_checkpoint_by_another_sqlite_client_is_no_damage_and_hides_none() {
     laptop.open_files(&files);
     assert!(matches!(laptop.get_store().get("rule"), Err(Error::Damaged(_))));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_database_that_cannot_be_read_for_a_while_is_not_replaced() {
+    let mut laptop = Laptop::create();
+    laptop.get_store().put("rule", "never").unwrap();
+    let (files, path) = (laptop.close_store(), laptop.directory.path().join(DATABASE));
+    fs::remove_file(&path).unwrap();
+    // The first addresses of this process are not mapped, so each read fails with `EIO`.
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(Store::open(&laptop.directory, &build_options(&mut laptop.network)), Err(Error::Io(_))));
+    }
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, &files[DATABASE]).unwrap();
+    laptop.open_files(&laptop.copy_files());
+    assert_eq!(read_values(laptop.get_store(), "rule"), ["never"]);
+}
+
+#[test]
+fn a_new_epoch_in_a_lost_wal_is_no_cloud_restore() {
+    let mut laptop = Laptop::create();
+    laptop.network.restart_cloud(None);
+    laptop.network.stores[PHONE].put("rule", "never").unwrap();
+    laptop.network.sync_all();
+    let mut files = laptop.copy_files();
+    files.remove(WAL);
+    laptop.open_files(&files);
+    // No peer repairs a store whose log has forked.
+    laptop.network.try_sync(LAPTOP, Some(PHONE)).unwrap();
+    assert_eq!(read_values(laptop.get_store(), "rule"), ["never"]);
+}
+
+#[test]
+fn a_backup_of_the_previous_release_ignores_the_wal_of_an_older_one() {
+    // The leftover WAL ends before, at and after the backup's commit count.
+    for wal_commit_count in [1, 3, 5] {
+        let mut laptop = Laptop::create();
+        let older_backup = laptop.close_store();
+        laptop.open_files(&older_backup);
+        (0..3).for_each(|index| _ = laptop.get_store().put(&format!("rule/{index}"), "saved").unwrap());
+        let (expected, mut backup) = (read_items(laptop.get_store()).unwrap(), laptop.close_store());
+        backup.remove(LOCK_COPY);
+        backup.get_mut(LOCK).unwrap()[472..].fill(0);
+        laptop.open_files(&older_backup);
+        (0..wal_commit_count).for_each(|_| _ = laptop.get_store().put("note", "leftover").unwrap());
+        laptop.open_files(&laptop.copy_files().into_iter().chain(backup).collect());
+        assert!(read_items(laptop.get_store()).unwrap() == expected, "wal_commit_count {wal_commit_count}");
+    }
+}

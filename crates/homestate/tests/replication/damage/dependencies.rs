@@ -74,3 +74,29 @@ fn the_wait_ends_when_the_author_has_lost_the_dependency_too() {
     assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["earlier", "reference"]);
     assert_eq!(network.stores[HUB].get_losses().unwrap().write_count, 1);
 }
+
+#[test]
+fn a_write_waits_for_its_devices_own_damaged_one_that_a_peer_has() {
+    let mut network = Network::new(4);
+    network.sync_all();
+    network.stores[PHONE].put("document", "max=1000").unwrap();
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    network.stores[PHONE].put("reference", "document").unwrap();
+    damage_text(&mut network, PHONE, "max=1000");
+    assert!(sync_and_list_keys(&mut network, [PHONE, PHONE]).is_empty());
+    assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "reference"]);
+}
+
+#[test]
+fn a_store_without_revocations_accepts_only_a_peer_that_has_its_whole_log() {
+    let mut network = Network::new(3);
+    network.sync_all();
+    network.stores[PHONE].put("rule", "never").unwrap();
+    [PHONE, HUB].into_iter().for_each(|index| network.sync_cloud(index));
+    network.stores[PHONE].write(|transaction| transaction.delete_document("revocations")).unwrap();
+    let options = network.build_options();
+    network.replace_store(PHONE, network.stores[PHONE].salvage_to_memory(&options, |_| {}).unwrap());
+    assert!(matches!(network.try_sync(PHONE, Some(LAPTOP)), Err(Error::Damaged(_))));
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    assert_eq!(read_values(&network.stores[PHONE], "rule"), ["never"]);
+}

@@ -20,7 +20,7 @@ waits or loses something saves such a write, so two damaged stores do not wait f
 `an_own_write_waits_for_its_damaged_dependency_and_the_error_names_the_device`, `waiting_writes_survive_a_second_rebuild` and
 `the_wait_ends_when_the_author_has_lost_the_dependency_too`. They fail without the fix.
 
-**Left.** The device's own writes after a destroyed write of its own are uploaded without it, because no replica is known to
-have that one.
+**Left.** The device's own writes after a destroyed write of its own are uploaded without it, unless
+[a peer has acknowledged it](repair-ignores-peer-with-own-write.md).
 
 **Cost.** A store whose own write waits answers `Damaged`, with the devices to sync or remove.

@@ -9,7 +9,8 @@ uploaded that device's write.
 same mistake let a rebuilt store sync with a cluster that a restore had replaced.
 
 **Fix.** The removed devices and the last restore are a document, which changes in the commit that shows them and has a copy in
-`store.identity`. A rebuilt store that has no current copy accepts only the cloud. A removed peer does not start a rebuild.
+`store.identity`. A rebuilt store that has no current copy accepts only
+[a peer with its whole log](peer-cannot-repair-upgraded-store.md). A removed peer does not start a rebuild.
 
 **Test.** `rebuilt_store_refuses_a_removed_peer_and_a_replaced_cluster`. It fails without the fix.
 

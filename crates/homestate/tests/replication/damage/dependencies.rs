@@ -71,7 +71,9 @@ fn waiting_writes_survive_a_second_rebuild() {
 fn the_wait_ends_when_the_author_has_lost_the_dependency_too() {
     let mut network = lose_relayed_document(HUB, false);
     damage_text(&mut network, PHONE, "max=1000");
-    assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["earlier", "reference"]);
+    assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]), ["earlier"], "the laptop still has it");
+    damage_text(&mut network, LAPTOP, "max=1000");
+    assert_eq!(sync_and_list_keys(&mut network, [LAPTOP, HUB]), ["earlier", "reference"]);
     assert_eq!(network.stores[HUB].get_losses().unwrap().write_count, 1);
 }
 

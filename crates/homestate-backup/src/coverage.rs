@@ -1,28 +1,40 @@
 //! Decides whether a replay that ends at a time has every write that was committed by then.
 
+use std::collections::BTreeMap;
+
 use homestate_core::Position;
 use homestate_storage::ArchiveSession;
 
-use crate::{Repository, Result, UNKNOWN_TIME_MS, error::ignore_damage, layout::locate_coverage};
+use crate::{
+    Repository, Result, UNKNOWN_TIME_MS,
+    error::ignore_damage,
+    layout::{StreamId, locate_coverage},
+};
 
-/// A list of commit times that starts with a known one has at most this many. Its last then stands for all later ones.
+/// A list of commit times that starts with a known one has at most this many. Its last then stands for all later ones,
+/// and its first also for the writes of an earlier leader.
 const UNMARKED_TIME_LIMIT: usize = 64;
 
 /// An increment that was read after the replay's time.
 pub(crate) struct LateIncrement {
+    pub stream: StreamId,
     pub applied_index: u64,
     pub after: Position,
     pub through: Position,
     pub commit_times: Vec<(Position, u64)>,
+    /// An epoch starts after its first write.
+    pub has_leader_change: bool,
 }
 
 impl LateIncrement {
-    /// Returns the commit time of the write that follows `head`, if it is known.
-    fn get_next_time_ms(&self, head: Position) -> Option<u64> {
+    /// Returns the commit time of the write that follows `head`, if it is known. `previous_stream` has the shard's
+    /// preceding section.
+    fn get_next_time_ms(&self, head: Position, previous_stream: Option<StreamId>) -> Option<u64> {
         let times = &self.commit_times;
         let index = times.iter().position(|(position, _)| *position > head).filter(|_| self.after <= head)?;
-        let is_truncated = index + 1 == UNMARKED_TIME_LIMIT && times[0].1 != UNKNOWN_TIME_MS;
-        Some(times[index].1).filter(|time_ms| *time_ms != UNKNOWN_TIME_MS && !is_truncated)
+        let may_span_leaders = index == 0 && (self.has_leader_change || previous_stream != Some(self.stream));
+        let is_unreliable = times[0].1 != UNKNOWN_TIME_MS && (may_span_leaders || index + 1 == UNMARKED_TIME_LIMIT);
+        Some(times[index].1).filter(|time_ms| *time_ms != UNKNOWN_TIME_MS && !is_unreliable)
     }
 }
 
@@ -32,8 +44,12 @@ pub(crate) struct Coverage {
     pub increments: Vec<LateIncrement>,
     /// The lowest Raft index at which the household had nothing to archive.
     pub idle_index: Option<u64>,
-    /// Its log ends with `increments`.
+    /// Its log ends with `increments`, but may have been restored outside the session.
     pub is_deleted: bool,
+    /// The session has that restore, after the replay's time.
+    pub has_later_restore: bool,
+    /// By Raft index, the stream of each section of the shard.
+    pub streams: BTreeMap<u64, StreamId>,
 }
 
 impl Coverage {
@@ -42,9 +58,12 @@ impl Coverage {
     pub fn is_head_exact(&self, head: Position, time_ms: u64) -> Option<bool> {
         let later = self.increments.iter().filter(|increment| increment.through > head);
         let Some(next_index) = later.map(|increment| increment.applied_index).min() else {
-            return (self.is_deleted || self.idle_index.is_some()).then_some(true);
+            return (self.has_later_restore || self.idle_index.is_some()).then_some(true);
         };
-        let is_next_later = self.increments.iter().any(|increment| increment.get_next_time_ms(head) > Some(time_ms));
+        let is_next_later = self.increments.iter().any(|increment| {
+            let previous_stream = self.streams.range(..increment.applied_index).next_back().map(|(_, stream)| *stream);
+            increment.get_next_time_ms(head, previous_stream) > Some(time_ms)
+        });
         Some(is_next_later || self.idle_index.is_some_and(|index| index < next_index))
     }
 }

@@ -7,11 +7,19 @@ use homestate_core::{
     Error, HouseholdId, Position,
     item::{Item, LiveVersion},
     record::Record,
+    restore::RESTORE_KEY,
     system::is_system_key,
 };
 use homestate_storage::RestoreStep;
 
-use crate::{BackupError, ReplayOptions, Repository, Result, replay::ReplayedHousehold};
+use crate::{
+    BackupError, ReplayOptions, Repository, Result,
+    error::Gaps,
+    history::Base,
+    image::HouseholdImage,
+    layout::Manifest,
+    replay::{ReplayScope, ReplayedHousehold},
+};
 
 impl Repository {
     /// Returns the user items, in key order, as they were at Unix time `time_ms`, or fails if the location cannot show
@@ -25,34 +33,75 @@ impl Repository {
     ) -> Result<Vec<Item>> {
         let ReplayedHousehold { image, coverage, session, is_session_open, next_manifest, base_time_ms, .. } =
             self.replay_household(household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
-        let (is_unchanged, is_complete) = match next_manifest {
-            Some(next) => (
-                next.households.iter().any(|backup| backup.id == household && backup.head == image.head),
-                // A restore continued from the session's end.
-                session.is_some_and(|session| session.generation < next.generation),
-            ),
-            None => (current_head.is_some_and(|head| head <= image.head.position), current_head.is_none()),
+        let is_unchanged = match &next_manifest {
+            Some(next) => next.households.iter().any(|backup| backup.id == household && backup.head == image.head),
+            None => current_head.is_some_and(|head| head <= image.head.position),
         };
-        let is_exact = match coverage.is_head_exact(image.head.position, time_ms) {
+        let is_exact = match (coverage.is_head_exact(image.head.position, time_ms), next_manifest) {
             _ if is_unchanged || time_ms == base_time_ms => true,
-            Some(is_exact) => is_exact,
-            None => is_session_open && is_complete || self.has_coverage(household.shard, session, time_ms).await?,
+            (Some(is_exact), _) => is_exact,
+            _ if !is_session_open => self.has_coverage(household.shard, session, time_ms).await?,
+            (None, None) => current_head.is_none(),
+            (None, Some(next)) if coverage.is_deleted => next.deleted_households.contains(&household),
+            (None, Some(next)) => {
+                session.is_some_and(|session| session.generation < next.generation)
+                    && self.is_restored_unchanged(household, image.head.position, next, spool_directory).await?
+            }
         };
         if !is_exact {
             return Err(BackupError::InexactTime { household, time_ms, base_time_ms });
         }
         let mut versions = BTreeMap::new();
-        let apply_step = |step| {
+        self.visit_records(household, &image, |record| apply_record(&mut versions, record)).await?;
+        let items = versions.into_iter().map(|(key, versions)| Item::new(key, versions));
+        Ok(items.filter(|item| !item.is_absent()).collect())
+    }
+
+    /// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a
+    /// store's report.
+    async fn is_restored_unchanged(
+        &self,
+        household: HouseholdId,
+        head: Position,
+        manifest: Manifest,
+        spool_directory: &Path,
+    ) -> Result<bool> {
+        let Some(backup) = manifest.households.iter().find(|backup| backup.id == household) else { return Ok(false) };
+        let (mut restore_end, mut first_user_write) = (backup.head.position, Position::MAX);
+        let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
+        let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
+        let image = self.replay_shard(household.shard, base, scope, None, spool_directory).await?;
+        let Some(image) = image.households.get(&household) else { return Ok(false) };
+        let visit_record = |record: &Record| {
+            Ok(record.visit_writes(|position, entry, _| {
+                // Each report follows its store's upload, and changes this item.
+                if entry.header.key == RESTORE_KEY {
+                    restore_end = restore_end.max(position);
+                } else if position > head && !is_system_key(entry.header.key) {
+                    first_user_write = first_user_write.min(position);
+                }
+                Ok::<_, Error>(())
+            })?)
+        };
+        self.visit_records(household, image, visit_record).await?;
+        Ok(first_user_write > restore_end)
+    }
+
+    async fn visit_records(
+        &self,
+        household: HouseholdId,
+        image: &HouseholdImage,
+        mut visit_record: impl FnMut(&Record) -> Result<()>,
+    ) -> Result<()> {
+        let visit_step = |step| {
             std::future::ready(match step {
                 RestoreStep::Records { records, .. } | RestoreStep::Tail { records, .. } => {
-                    records.iter().try_for_each(|record| apply_record(&mut versions, record))
+                    records.iter().try_for_each(&mut visit_record)
                 }
                 _ => Ok(()),
             })
         };
-        image.emit_steps(self, household, apply_step).await?;
-        let items = versions.into_iter().map(|(key, versions)| Item::new(key, versions));
-        Ok(items.filter(|item| !item.is_absent()).collect())
+        image.emit_steps(self, household, visit_step).await
     }
 }
 

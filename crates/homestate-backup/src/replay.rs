@@ -24,7 +24,7 @@ use crate::{
     error::Gaps,
     history::Base,
     image::{HouseholdImage, Part, Source, Spool},
-    layout::{Manifest, locate_segments},
+    layout::{Manifest, StreamId, locate_segments},
     repository::run_blocking,
     segment::{IncrementEnd, Section, Segment},
 };
@@ -101,10 +101,11 @@ struct Tail {
 
 impl Tail {
     /// `is_idle`: the selected household had nothing to archive when `section` was read.
-    fn add_section(&mut self, section: Section, base_index: u64, is_idle: bool) -> Result<()> {
+    fn add_section(&mut self, stream: StreamId, section: Section, base_index: u64, is_idle: bool) -> Result<()> {
         let ReplayScope { household: selected, until_ms, .. } = self.scope;
         let is_selected = |household| selected.is_none_or(|selected| selected == household);
         let is_late = until_ms.is_some_and(|until_ms| section.read_at_ms > until_ms);
+        self.coverage.streams.extend(until_ms.map(|_| (section.applied_index, stream)));
         if is_late && is_idle && section.read_at_ms != UNKNOWN_TIME_MS {
             let index = self.coverage.idle_index.get_or_insert(u64::MAX);
             *index = section.applied_index.min(*index);
@@ -120,12 +121,16 @@ impl Tail {
             let records = self.spool.append_value(&piece.records)?;
             parts.push(Part { after: piece.after, through: piece.through, records });
             if let Some(end) = piece.end.as_ref().filter(|_| is_late && section.applied_index > base_index) {
-                let commit_times = match end {
-                    IncrementEnd::Consecutive { commit_times, .. } => commit_times.clone(),
-                    IncrementEnd::Compacted(_) => Vec::new(),
-                };
                 let (applied_index, after, through) = (section.applied_index, parts[0].after, piece.through);
-                self.coverage.increments.push(LateIncrement { applied_index, after, through, commit_times });
+                let (commit_times, has_leader_change) = match end {
+                    IncrementEnd::Consecutive { commit_times, epochs } => {
+                        (commit_times.clone(), epochs.iter().any(|epoch| epoch.first_position > after + 1))
+                    }
+                    IncrementEnd::Compacted(_) => Default::default(),
+                };
+                let increment =
+                    LateIncrement { stream, applied_index, after, through, commit_times, has_leader_change };
+                self.coverage.increments.push(increment);
             }
             let (head, epochs, state) = match piece.end {
                 None => {
@@ -160,8 +165,9 @@ impl Tail {
             let increments = self.increments.get(&household).into_iter().flatten();
             let last_index = increments.map(|increment| increment.applied_index).max().unwrap_or(0);
             let deletion = self.deletions.get(&household).and_then(|indexes| indexes.range(last_index + 1..).next());
-            self.coverage.increments.retain(|late| deletion.is_none_or(|index| late.applied_index < *index));
-            image.coverage = Coverage { is_deleted: deletion.is_some(), ..self.coverage };
+            let is_restored = |late: &mut LateIncrement| deletion.is_some_and(|index| late.applied_index >= *index);
+            let has_later_restore = self.coverage.increments.extract_if(.., is_restored).count() > 0;
+            image.coverage = Coverage { is_deleted: deletion.is_some(), has_later_restore, ..self.coverage };
         }
         let last_deletions = self.deletions.iter().filter_map(|(id, indexes)| Some((*id, *indexes.last()?)));
         image.applied_indexes.extend(last_deletions);
@@ -291,6 +297,12 @@ impl Repository {
         // The log of a deleted household may be archived after a manifest that has the deletion.
         let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
         let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
+        // A session with one stream has had one leader.
+        if base.stream_offsets.len() == 1 {
+            tail.coverage.streams.extend(base.stream_offsets.keys().map(|stream| (0, *stream)));
+        } else if found.ranges.len() == 1 {
+            tail.coverage.streams.extend(found.ranges.keys().map(|stream| (0, *stream)));
+        }
         for (stream, range) in found.ranges {
             let reads = futures::stream::iter(range).map(|sequence| async move {
                 self.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await
@@ -302,7 +314,8 @@ impl Repository {
                 let is_idle = scope.household.is_some_and(|household| is_household_idle(&sections, household));
                 sections.retain(|section| section.shard == shard && Some(section.session) == session);
                 for section in sections {
-                    tail = run_blocking(move || tail.add_section(section, base_index, is_idle).map(|()| tail)).await?;
+                    tail = run_blocking(move || tail.add_section(stream, section, base_index, is_idle).map(|()| tail))
+                        .await?;
                 }
             }
         }

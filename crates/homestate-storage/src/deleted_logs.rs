@@ -7,20 +7,20 @@ use homestate_core::{HouseholdId, Position};
 use crate::{
     HouseholdHandle, Storage,
     household::Household,
-    storage::{Node, ShardState},
+    storage::{Node, Shard, ShardState},
 };
 
 /// The `restore_attempt` that hides a deleted log. No restore uses it.
 const DELETED_LOG_ATTEMPT: u64 = u64::MAX;
 
 impl ShardState {
-    fn get_deleted_log(&self, id: HouseholdId) -> Option<&Arc<Household>> {
+    pub fn get_deleted_log(&self, id: HouseholdId) -> Option<&Arc<Household>> {
         self.households.get(&id).filter(|household| household.state.lock().restore_attempt == Some(DELETED_LOG_ATTEMPT))
     }
 
-    /// Removes the deleted logs among `ids` that no session will archive. The caller retires them.
-    pub fn discard_deleted_logs(&mut self, mut ids: Vec<HouseholdId>) -> Vec<Arc<Household>> {
-        ids.retain(|id| self.get_deleted_log(*id).is_some() && !self.record.is_deletion_unarchived(*id));
+    /// Removes the deleted logs among `ids` whose deletion is archived, or all with `is_forced`. The caller retires them.
+    pub fn discard_deleted_logs(&mut self, mut ids: Vec<HouseholdId>, is_forced: bool) -> Vec<Arc<Household>> {
+        ids.retain(|id| self.get_deleted_log(*id).is_some() && (is_forced || !self.record.is_deletion_unarchived(*id)));
         ids.iter().for_each(|id| self.record.remove_archived_position(*id));
         self.changed_households.extend(&ids);
         ids.iter().filter_map(|id| self.households.remove(id)).collect()
@@ -37,12 +37,21 @@ impl Storage {
 }
 
 impl Node {
+    /// Discards the logs that a release without deleted logs has received in a snapshot, and kept beyond their archiving.
+    pub fn discard_archived_logs(&self, shard: &Shard) {
+        let mut state = shard.state.lock();
+        let ids = state.households.keys().copied().collect();
+        let removed = state.discard_deleted_logs(ids, false);
+        drop(state);
+        removed.into_iter().for_each(|household| self.retire_household(household));
+    }
+
     /// Deletes the household by the Raft entry at `index`, and returns whether it existed.
     pub fn apply_deletion(&self, shard: &mut ShardState, id: HouseholdId, index: u64) -> bool {
         if shard.get_deleted_log(id).is_some() {
             return false;
         }
-        if !shard.record.has_archive() || !shard.is_visible(id) {
+        if !shard.record.has_had_archive() || !shard.is_visible(id) {
             return shard.delete_household(id, index).map(|household| self.retire_household(household)).is_some();
         }
         shard.record.add_tombstone(id, index);
@@ -67,5 +76,22 @@ impl Node {
         let household = shard.get_deleted_log(id).filter(|_| !self.is_damaged(id))?.clone();
         let head = household.state.lock().head.position;
         (head > archived_position).then(|| HouseholdHandle { node: self.clone(), household })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{RestoreEntry, RestoreStep};
+
+    #[test]
+    fn opening_discards_a_deleted_log_whose_deletion_is_archived() {
+        let (directory, id) = (tempfile::tempdir().unwrap(), HouseholdId { shard: 0, suffix: 1 });
+        let storage = Storage::open(directory.path(), Default::default()).unwrap();
+        storage.apply_restore(1, id, RestoreEntry { attempt: DELETED_LOG_ATTEMPT, step: RestoreStep::Begin }).unwrap();
+        storage.checkpoint().unwrap();
+        drop(storage);
+        Storage::open(directory.path(), Default::default()).unwrap().run_maintenance().unwrap();
+        assert_eq!(std::fs::read_dir(directory.path().join("households")).unwrap().count(), 0);
     }
 }

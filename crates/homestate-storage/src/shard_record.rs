@@ -85,6 +85,13 @@ pub enum ShardChange {
     RecordIdleChecks(Vec<IdleCheck>),
 }
 
+impl ShardChange {
+    /// Discards the deleted logs of a shard without a session, because none will follow. It stops no real session, so
+    /// a release without deleted logs ignores it.
+    pub const DISCARD_DELETED_LOGS: Self =
+        Self::StopArchive(ArchiveSession { archive_id: 0, generation: Generation(0) });
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ShardRecord {
     status: ShardStatus,
@@ -104,6 +111,11 @@ impl ShardRecord {
         self.status.session.is_some()
     }
 
+    /// Also true between two sessions.
+    pub fn has_had_archive(&self) -> bool {
+        self.has_archive() || self.stream_lengths.is_some()
+    }
+
     pub fn add_tombstone(&mut self, household: HouseholdId, index: u64) {
         self.tombstones.insert(household);
         self.idle_checks.set_time(household, None);
@@ -121,7 +133,7 @@ impl ShardRecord {
     }
 
     pub fn is_deletion_unarchived(&self, household: HouseholdId) -> bool {
-        self.has_archive() && self.unarchived_deletions.contains_key(&household)
+        self.unarchived_deletions.contains_key(&household)
     }
 
     fn record_idle_check(&mut self, IdleCheck { household, head, next_time_ms }: IdleCheck) {
@@ -174,8 +186,8 @@ impl Storage {
         let mut removed = Vec::new();
         self.node.apply_entry(shard, index, |state| {
             state.is_record_changed = true;
-            let deletions = state.record.unarchived_deletions.keys().copied();
-            let deleted_ids = if state.record.has_archive() { deletions.collect() } else { Vec::new() };
+            let deleted_ids = state.record.unarchived_deletions.keys().copied().collect();
+            let is_discard_forced = change == ShardChange::DISCARD_DELETED_LOGS && !state.record.has_archive();
             let status = &mut state.record.status;
             match change {
                 ShardChange::RollBack => (status.phase, status.session) = (ShardPhase::RolledBack, None),
@@ -215,7 +227,7 @@ impl Storage {
                 ShardChange::StopArchive(session) => status.session = status.session.filter(|other| *other != session),
                 ShardChange::BeginRestore(_) | ShardChange::FinishRestore | ShardChange::StartArchive(..) => {}
             }
-            removed.extend(state.discard_deleted_logs(deleted_ids));
+            removed.extend(state.discard_deleted_logs(deleted_ids, is_discard_forced));
         });
         removed.into_iter().for_each(|household| self.node.retire_household(household));
     }
@@ -255,9 +267,18 @@ impl Storage {
         })
     }
 
-    /// Reports whether the shard has an archive that lacks the deletion of `household`.
+    /// Reports whether the shard has an archive that lacks the deletion of `household`, or keeps its log for the next.
     pub fn is_deletion_unarchived(&self, household: HouseholdId) -> bool {
-        self.with_shard(household.shard, |state| state.record.is_deletion_unarchived(household))
+        self.with_shard(household.shard, |state| {
+            state.record.is_deletion_unarchived(household)
+                && (state.record.has_archive() || state.get_deleted_log(household).is_some())
+        })
+    }
+
+    pub fn has_deleted_logs(&self, shard: u32) -> bool {
+        self.with_shard(shard, |state| {
+            state.record.unarchived_deletions.keys().any(|id| state.get_deleted_log(*id).is_some())
+        })
     }
 
     /// Reports whether `household` was deleted, even if it has been restored since.

@@ -144,6 +144,7 @@ impl Storage {
             _lock_file: lock_file,
         });
         node.reconcile_directories()?;
+        node.list_shards().iter().for_each(|(_, shard)| node.discard_archived_logs(shard));
         node.queue_due_jobs();
         Ok(Self { _threads: Arc::new(Threads::start(&node)?), node })
     }
@@ -378,6 +379,7 @@ impl Node {
             Some(shard) => self.shards.write().insert(number, shard),
             None => self.shards.write().remove(&number),
         };
+        self.find_shard(number).inspect(|shard| self.discard_archived_logs(shard));
         let old_households = old_shard.map(|shard| shard.state.lock().households.clone()).unwrap_or_default();
         old_households.into_values().for_each(|household| self.retire_household(household));
         self.mark_dirty();

@@ -53,3 +53,54 @@ async fn an_export_for_a_time_without_an_archive_fails_unless_the_household_is_u
         assert_eq!(node.export_items(time_ms).await.is_err(), is_changed);
     }
 }
+
+#[tokio::test]
+async fn an_export_before_a_restore_fails_if_that_kept_unarchived_writes() {
+    for has_unarchived_writes in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let mut node = start_archive(&directory).await;
+        if has_unarchived_writes {
+            node.write_items(0..5, 10);
+        }
+        let (time_ms, items) = (read_clock_ms(), node.list_user_items());
+        let mut node = node.create_survivor().restore(&node.expected).await;
+        node.write_items(0..5, 10);
+        node.archive_logs().await;
+        assert_eq!(node.export_items(time_ms).await.ok(), (!has_unarchived_writes).then_some(items));
+    }
+}
+
+#[tokio::test]
+async fn an_export_fails_for_a_household_that_returned_while_the_archive_was_stopped() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    node.delete_household().await;
+    node.export_items(read_clock_ms()).await.unwrap();
+    node.stop_archive(&directory).await;
+    let mut node = node.restore_household(ReplayOptions::default()).await;
+    node.write_items(0..5, 10);
+    let time_ms = read_clock_ms();
+    for _ in 0..2 {
+        assert!(matches!(node.export_items(time_ms).await, Err(BackupError::InexactTime { .. })));
+        node.back_up().await;
+    }
+}
+
+#[tokio::test]
+async fn the_first_of_unmarked_commit_times_counts_only_without_a_leader_change() {
+    for has_new_leader in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let mut node = start_archive(&directory).await;
+        node.write_items(0..5, 10);
+        node.archive_logs().await;
+        let (time_ms, items) = (read_clock_ms(), node.list_user_items());
+        node.write_items(0..5, 10);
+        if has_new_leader {
+            node.replace_stream();
+        }
+        // In such segments, a new leader recorded the time at which it loaded the household.
+        node.commit_times = vec![(node.storage.get_household(HOUSEHOLD).unwrap().get_head().position, read_clock_ms())];
+        node.archive_logs().await;
+        assert_eq!(node.export_items(time_ms).await.ok(), (!has_new_leader).then_some(items));
+    }
+}

@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, fs, sync::atomic::Ordering::Relaxed};
 
 use homestate_backup::*;
 use homestate_core::{Position, item::Item, log::LogSource, memory_log::MemoryLog, restore::ArchiveProgress};
-use homestate_storage::ShardChange;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tempfile::TempDir;
 
@@ -104,16 +103,11 @@ impl Model {
 
     /// The next backup starts another archive, at either location.
     async fn stop_archive(&mut self) {
-        let node = &mut self.node;
-        node.repository.mark_archive_stopped(node.archive_id).await.unwrap();
-        let change = ShardChange::StopArchive(node.storage.get_shard_status(SHARD).session.unwrap());
-        node.storage.apply_shard_change(SHARD, node.get_next_index(), change);
         if self.random.random() {
             self.directories.reverse();
             (self.reported_head, self.backed_up_head) = (0, 0);
         }
-        (node.archive_id, node.repository) = (read_clock_ms(), open_directory(&self.directories[0]));
-        node.replace_stream();
+        self.node.stop_archive(&self.directories[0]).await;
     }
 
     async fn restore_household(&mut self) {

@@ -51,7 +51,7 @@ pub struct Node {
     /// The append that began the household's generation.
     beginning: std::sync::Mutex<Option<Append>>,
     /// Each head that this leader committed, with its time, after the head at which it started.
-    commit_times: Vec<(Position, u64)>,
+    pub commit_times: Vec<(Position, u64)>,
     pub stream: tokio::sync::Mutex<(StreamWriter, Collector)>,
 }
 

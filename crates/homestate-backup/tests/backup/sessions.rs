@@ -22,12 +22,21 @@ fn list_shard_files(directory: &TempDir, name: &str) -> Vec<PathBuf> {
 }
 
 impl Node {
+    /// The next backup starts another archive in `next_directory`.
+    pub async fn stop_archive(&mut self, next_directory: &TempDir) {
+        self.repository.mark_archive_stopped(self.archive_id).await.unwrap();
+        let change = ShardChange::StopArchive(self.storage.get_shard_status(SHARD).session.unwrap());
+        self.storage.apply_shard_change(SHARD, self.get_next_index(), change);
+        (self.archive_id, self.repository) = (read_clock_ms(), open_directory(next_directory));
+        self.replace_stream();
+    }
+
     pub async fn delete_household(&self) {
         self.storage.delete_household(self.get_next_index(), HOUSEHOLD);
         self.archive_logs().await;
     }
 
-    async fn restore_household(self, options: ReplayOptions) -> Self {
+    pub async fn restore_household(self, options: ReplayOptions) -> Self {
         assert_eq!(self.repository.restore_household(&self, HOUSEHOLD, options).await.unwrap().restored_count, 1);
         let original = self.expected.clone();
         self.check_restored(&original)
@@ -292,4 +301,22 @@ async fn a_damaged_copy_of_a_surviving_replica_is_replaced_from_the_archive() {
     bytes[index..index + 512].fill(0);
     fs::write(path.unwrap(), bytes).unwrap();
     survivor.restore(&node.expected).await;
+}
+
+#[tokio::test]
+async fn the_next_session_archives_the_log_of_an_unarchived_deletion() {
+    for is_shard_restore in [false, true] {
+        let [first, second] = [(); 2].map(|()| TempDir::new().unwrap());
+        let mut node = start_archive(&first).await;
+        node.write_items(0..5, 10);
+        node.storage.delete_household(node.get_next_index(), HOUSEHOLD);
+        if is_shard_restore {
+            node = node.create_survivor();
+            node.try_restore(ReplayOptions::default()).await.unwrap();
+        } else {
+            node.stop_archive(&second).await;
+            node.back_up().await;
+        }
+        node.restore_household(ReplayOptions::default()).await;
+    }
 }

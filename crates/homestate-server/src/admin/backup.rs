@@ -50,7 +50,7 @@ pub async fn start_backup(
         Some(_) if !is_archive && !move_archive => None,
         previous => {
             if let Some(previous) = previous {
-                node.stop_archive(previous).await?;
+                node.prepare_archive_stop(&previous).await?;
             }
             Some(node.create_archive(location.clone(), ArchivePhase::Starting).await?)
         }

@@ -130,6 +130,10 @@ pub async fn restore_shard(
     let (name, task_node) = (format!("restore {shard} {plan:?}"), node.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
+        if let Some(household) = plan.household.filter(|household| household.shard == shard) {
+            // The deletion may wait for a session's first backup, which needs the shard's lock.
+            node.wait_until_archived(household, 0).await;
+        }
         let (target, setting) = (NodeShard::acquire(&node, shard).await?, require_archive(&node, &plan).await?);
         let options =
             ReplayOptions { backup: plan.is_backup_chosen.then_some(plan.backup), allows_gaps: plan.allow_gaps };

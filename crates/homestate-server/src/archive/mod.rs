@@ -45,6 +45,8 @@ pub(crate) struct Archive {
     progress: watch::Sender<()>,
     is_flush_requested: AtomicBool,
     flush_request: Notify,
+    /// Without an archive, the supervisor ends such a wait by discarding the log.
+    deletion_wait: Notify,
     /// The archive has everything that this node had committed by this time. `None` while no writer runs.
     current_at: Mutex<Option<Instant>>,
     /// The led shards that a restore elsewhere has replaced.
@@ -89,6 +91,7 @@ impl Node {
             // Every flush that starts from now on continues until it has the position.
             if !std::mem::replace(&mut is_requested, true) {
                 self.archive.request_flush();
+                self.archive.deletion_wait.notify_one();
             }
             let _ = progress.changed().await;
         }

@@ -146,7 +146,7 @@ impl Node {
         self.set_setting(ARCHIVE_RECORD, &ArchiveSetting { phase, ..setting }).await
     }
 
-    /// Replaces a stopped archive, if any, with one at `location`, and returns its id.
+    /// Replaces the archive, if any, with one at `location`, and returns its id.
     pub(crate) async fn create_archive(&self, location: String, phase: ArchivePhase) -> NodeResult<u64> {
         let id = SystemClock.get_wall_time_ms().max(self.get_archive_setting().map_or(0, |previous| previous.id + 1));
         tracing::info!(id, location, "starting an archive");
@@ -199,14 +199,20 @@ impl Node {
     /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
     /// Otherwise [`Self::mark_stopped_archive`] writes it later.
     pub(crate) async fn stop_archive(&self, setting: ArchiveSetting) -> NodeResult<bool> {
+        let is_marked = self.prepare_archive_stop(&setting).await?;
+        self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
+    }
+
+    /// As [`Self::stop_archive`], but the caller replaces the setting. So no shard discards its deleted logs.
+    pub(crate) async fn prepare_archive_stop(&self, setting: &ArchiveSetting) -> NodeResult<bool> {
         // The mark precedes the stop, so it is written only if the metadata group can commit that.
         self.consensus.change_cluster(ClusterChange::Read).await?;
-        let is_marked = timeout(STOP_MARK_TIMEOUT, write_stop_mark(&setting)).await == Ok(true);
+        let is_marked = timeout(STOP_MARK_TIMEOUT, write_stop_mark(setting)).await == Ok(true);
         if !is_marked {
-            self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), &setting).await?;
+            self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), setting).await?;
         }
         tracing::warn!(id = setting.id, location = setting.location, is_marked, "stopping the archive");
-        self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
+        Ok(is_marked)
     }
 
     /// Returns the keys of the stopped archives whose locations lack a record of that.

@@ -62,6 +62,11 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         let mut unarchived_shards = Vec::new();
         let led = led_shards.borrow_and_update().clone();
         for (shard, term) in led {
+            if active.is_none() && node.storage.has_deleted_logs(shard) {
+                let entry = Entry::ChangeShard(ShardChange::DISCARD_DELETED_LOGS).encode();
+                let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
+                node.archive.progress.send_replace(());
+            }
             let (status, Some(setting)) = (node.storage.get_shard_status(shard), &setting) else { break };
             match status.session {
                 Some(session) if session.archive_id < setting.id + u64::from(active.is_none()) => {
@@ -83,6 +88,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             result = maps.changed() => if result.is_err() { return },
             result = led_shards.changed() => if result.is_err() { return },
             () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() => {}
+            () = node.archive.deletion_wait.notified(), if writer_id.is_none() => {}
         }
     }
 }

@@ -152,3 +152,29 @@ async fn deletion_removes_what_a_failed_household_restore_left() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletion_during_an_outage_ends_with_a_move_or_a_stop_of_the_archive() {
+    let (cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    first.back_up(&cluster).await;
+    for (location, remedy) in [(&first, format!("move-archive {}", second.option)), (&second, "stop-archive".into())] {
+        location.unmount();
+        let household = cluster.create_household().await;
+        let (client, path) =
+            (cluster.admin.clone().with_retry_timeout(Duration::ZERO), format!("/v1/admin/households/{household}"));
+        wait_until("the deletion applies and its command fails", async || {
+            client
+                .call::<Value>(Method::DELETE, &path, &())
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("the archive lacks")
+        })
+        .await;
+        expect_success(&format!("cluster {remedy}"), cluster.get_path()).await;
+        wait_for_success(&cluster, &format!("household delete --household {household} --yes")).await;
+        if remedy != "stop-archive" {
+            expect_success(&format!("cluster restore --household {household}"), cluster.get_path()).await;
+        }
+    }
+}

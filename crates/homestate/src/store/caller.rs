@@ -238,7 +238,8 @@ impl StoreTransaction<'_> {
             return Ok(());
         }
         self.record_basis(&write.key, &write.basis);
-        self.record_origin(&write.key, Origin::Write(version), &write.basis.supersedes)
+        let origin = if write.value.is_some() { Origin::Put(version) } else { Origin::Delete(version) };
+        self.record_origin(&write.key, origin, &write.basis.supersedes)
     }
 
     /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That
@@ -281,8 +282,8 @@ impl StoreTransaction<'_> {
         };
         for origin in self.list_origins(key)? {
             match origin {
-                Origin::Write(own) if own == version => return Ok(true),
-                Origin::Write(_) => {}
+                Origin::Put(own) | Origin::Delete(own) if own == version => return Ok(true),
+                Origin::Put(_) | Origin::Delete(_) => {}
                 Origin::Action { request_id } => request_ids.push(request_id.into()),
             }
         }

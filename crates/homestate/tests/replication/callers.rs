@@ -152,3 +152,14 @@ fn a_caller_that_read_nothing_keeps_the_conflict_of_other_callers() {
     }
     assert_eq!(store.get("seat/a").unwrap().item.versions.len(), 3);
 }
+
+#[test]
+fn a_named_caller_supersedes_all_puts_of_its_predecessor() {
+    let network = create_network();
+    let store = &network.stores[LAPTOP];
+    let lines: String = (0..40_000).map(|key| format!("{{\"key\": \"{key}\", \"value\": \"\"}}\n")).collect();
+    for _ in 0..2 {
+        store.import_as(Some(Arc::new(Caller::with_name(b"planner", 16))), lines.as_bytes()).unwrap();
+    }
+    assert_eq!(store.get_status().unwrap().conflict_count, 0);
+}

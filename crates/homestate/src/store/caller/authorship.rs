@@ -1,23 +1,23 @@
 //! Stores which named caller wrote a version, so that the caller supersedes its own writes after a restart too.
 //!
-//! The records are a hash table of bounded size. A lost record causes a conflict, but no overwrite.
+//! The records are a hash table by key. A lost record causes a conflict, but no overwrite.
 
 use homestate_core::Version;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::StoreTransaction;
 use crate::Result;
 
-const BUCKET_COUNT: u64 = 2048;
-const MAX_BUCKET_LENGTH: usize = 16;
-/// Earlier ones may still be held, or the last may be refused.
-const MAX_ACTIONS_PER_KEY: usize = 8;
+const BUCKET_COUNT: u64 = 16_384;
+/// Per bucket. Deletes and actions would otherwise outgrow the live items.
+const MAX_EVICTABLE_COUNT: usize = 16;
 
 /// The cause of a version. The gate assigns an action's versions later.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) enum Origin {
-    Write(Version),
+    Put(Version),
+    Delete(Version),
     Action { request_id: String },
 }
 
@@ -29,7 +29,7 @@ impl StoreTransaction<'_> {
     fn read_bucket(&self, key: &str) -> Result<Option<(u64, String, Bucket)>> {
         let Some(name_hash) = self.get_caller().name_hash else { return Ok(None) };
         let hash = xxh3_64_with_seed(key.as_bytes(), name_hash);
-        let bucket_name = format!("authorship/{}", hash % BUCKET_COUNT);
+        let bucket_name = format!("authorship/{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT);
         let bucket = self.read_document(&bucket_name)?.unwrap_or_default();
         Ok(Some((hash, bucket_name, bucket)))
     }
@@ -41,13 +41,12 @@ impl StoreTransaction<'_> {
         if bucket.contains(&entry) {
             return Ok(());
         }
-        bucket.retain(|(_, earlier)| !matches!(earlier, Origin::Write(version) if superseded.contains(version)));
+        bucket.retain(|(_, earlier)| !matches!(earlier, Origin::Put(version) | Origin::Delete(version) if superseded.contains(version)));
         bucket.push(entry);
-        let is_action = |entry: &(u64, Origin)| entry.0 == hash && matches!(entry.1, Origin::Action { .. });
-        if bucket.iter().filter(|entry| is_action(entry)).count() > MAX_ACTIONS_PER_KEY {
-            bucket.extract_if(.., |entry| is_action(entry)).next();
+        let is_evictable = |(_, origin): &(u64, Origin)| !matches!(origin, Origin::Put(_));
+        if bucket.iter().filter(|entry| is_evictable(entry)).count() > MAX_EVICTABLE_COUNT {
+            bucket.extract_if(.., |entry| is_evictable(entry)).next();
         }
-        bucket.drain(..bucket.len().saturating_sub(MAX_BUCKET_LENGTH));
         self.write_document(&bucket_name, &bucket)
     }
 

@@ -18,6 +18,5 @@ crate. All failed without the fix, except `flag_brings_back_no_value_that_an_own
 itself. The simulator does not change the policy in a lost period.
 
 **Cost.** A held household's files grow with its writes, and its deleted values are erased only after the hold. Such a
-report scans the log up to three more times. A policy that is reported after an override applies only to later writes. A
-replaced value cannot return if the log lacks it: after a second restore during the hold, or on a node of an earlier
-release that has compacted it. A put is then flagged with a delete.
+report scans the log up to three more times. A policy that is reported after an override applies only to later writes. A value from before the fork cannot return
+if a node of an earlier release has compacted it during the hold. A put is then flagged with a delete.

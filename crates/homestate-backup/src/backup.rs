@@ -156,7 +156,7 @@ impl Repository {
                 return Ok(previous);
             }
             if is_extensible(&previous, household.get_stored_bytes())
-                && run_blocking(move || Ok(handle.lock()?.contains_cursor(previous_head)?)).await?
+                && run_blocking(move || accepts_increment(&handle, previous_head)).await?
             {
                 (reader, chunks) = (IncrementReader::new(previous_head.position, true), previous.chunks);
             }
@@ -189,6 +189,12 @@ fn is_expired(previous: &HouseholdBackup, sequence: u64) -> bool {
     let directory = locate_data(previous.id.shard);
     let mut names = previous.iter_objects().filter_map(|object| directory.parse_name(&object.name));
     names.any(|[written_at_ms, _]| sequence.saturating_sub(written_at_ms) > max_age_ms)
+}
+
+/// A held household is uploaded in full, with the superseded writes that a report may bring back.
+fn accepts_increment(household: &HouseholdHandle, previous_head: Cursor) -> Result<bool> {
+    let mut log = household.lock()?;
+    Ok(log.contains_cursor(previous_head)? && homestate_core::restore::get_awaited_devices(&mut log)?.is_none())
 }
 
 fn is_extensible(previous: &HouseholdBackup, stored_bytes: u64) -> bool {

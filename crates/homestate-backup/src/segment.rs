@@ -1,6 +1,8 @@
 //! The content of a stream's objects, and how a household's log is cut into pieces for them.
 
-use homestate_core::{HouseholdId, Position, knowledge::Epoch, log::LogSource, record::Record, wire::encode_positions};
+use homestate_core::{
+    HouseholdId, Position, knowledge::Epoch, log::LogSource, record::Record, restore, wire::encode_positions,
+};
 use homestate_storage::ArchiveSession;
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +79,10 @@ impl IncrementReader {
         }
         let epochs = log.get_epochs()?;
         let end = if self.needs_state {
-            let live_positions = encode_positions(&log.get_live_positions()?);
+            // An earlier increment may lack a superseded write.
+            let positions =
+                if self.start == 0 { restore::list_retained_positions(log)? } else { log.get_live_positions()? };
+            let live_positions = encode_positions(&positions);
             IncrementEnd::Compacted(HouseholdState { epochs, actors: log.get_actor_changes(0)?, live_positions })
         } else {
             IncrementEnd::Consecutive { epochs: epochs.get_range(self.start, head).to_vec(), commit_times: Vec::new() }

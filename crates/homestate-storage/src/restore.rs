@@ -33,7 +33,7 @@ pub struct RestoreEntry {
 pub enum RestoreStep {
     /// Discards any earlier attempt. It does not apply if the household exists.
     Begin,
-    /// Live writes only, because nothing in the log would supersede any other.
+    /// Each write is live, or is superseded by another of these records.
     Records {
         after: Position,
         records: Vec<Record>,

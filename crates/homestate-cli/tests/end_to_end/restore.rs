@@ -245,3 +245,28 @@ fn held_submission_is_not_answered_with_the_reported_commit_of_other_content() {
         assert_eq!(status, 400, "{body}");
     });
 }
+
+#[test]
+fn backup_during_the_hold_has_the_value_that_a_forbidden_write_replaced() {
+    let mut fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "rule/seat", "owner"]);
+    laptop.call(&["sync"]);
+    run_backup_command(&fixture, "backup");
+    laptop.call(&["sync"]);
+    interrupt_archive(&fixture);
+    let policy_path = fixture.get_path("policy.json");
+    fs::write(&policy_path, json!({ "writers": { "rule/": { "roles": ["owner"] } } }).to_string()).unwrap();
+    laptop.call(&["policy", "set", policy_path.to_str().unwrap()]);
+    laptop.call(&["sync"]);
+    erase_disks_and_restore(&mut fixture);
+    for value in ["draft", "service"] {
+        build_client(&fixture, 0, &fixture.household).post("put", json!({ "key": "rule/seat", "value": value }));
+        run_backup_command(&fixture, "backup");
+    }
+    erase_disks_and_restore(&mut fixture);
+    let item = build_client(&fixture, 0, &fixture.household).post("get", json!({ "key": "rule/seat" }));
+    assert_eq!(item["versions"].as_array().unwrap().len(), 1, "{item}");
+    laptop.call(&["sync"]);
+    assert_eq!(laptop.get_values("rule/seat"), ["owner", "service"]);
+}

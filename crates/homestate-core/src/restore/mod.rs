@@ -16,6 +16,7 @@
 
 mod activation;
 mod archive;
+mod history;
 mod incomplete;
 mod state;
 
@@ -30,6 +31,7 @@ pub(crate) use self::{
 pub use self::{
     activation::{find_next_deactivation_ms, list_active_devices},
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
+    history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };

@@ -37,9 +37,15 @@ impl AcceptedWrites {
         }
     }
 
+    pub fn build_rules(&self, overlay: &mut Overlay<'_>, purge_horizon: Position) -> Result<MarkerRules> {
+        let (stored, removed_devices) = self.find_unseen_rules(overlay)?;
+        let policy = stored.map(|stored| stored.policy).unwrap_or_default().into();
+        Ok(MarkerRules { purge_horizon, removed_devices, policy })
+    }
+
     /// Returns the rules for such writes. Their log has applied each policy and removal that the device has seen, and
     /// those since the restore are later than the writes. Any other is from a log that an earlier restore lost.
-    pub fn build_rules(&self, overlay: &mut Overlay<'_>, purge_horizon: Position) -> Result<MarkerRules> {
+    pub fn find_unseen_rules(&self, overlay: &mut Overlay<'_>) -> Result<(Option<StoredPolicy>, Vec<DeviceId>)> {
         let is_applicable = |item: &Item, time_ms: i64| {
             time_ms <= self.restore_time_ms && !item.versions.iter().all(|live| self.seen.contains(live.version))
         };
@@ -54,7 +60,6 @@ impl AcceptedWrites {
         let item = overlay.get_item(POLICY_KEY)?;
         let stored =
             system::decode_item(&item, StoredPolicy::merge)?.filter(|stored| is_applicable(&item, stored.set_at_ms));
-        let policy = stored.map(|stored| stored.policy).unwrap_or_default().into();
-        Ok(MarkerRules { purge_horizon, removed_devices, policy })
+        Ok((stored, removed_devices))
     }
 }

@@ -151,7 +151,10 @@ impl Evaluator<'_> {
             if !self.append_uploaded_writes(&reupload.principal, &rules, batch)? {
                 break;
             }
-            upload::delete_batch(&mut self.overlay, device, index)?;
+            // The recheck may need a value of which the log has only the version.
+            if !self.household.restore.is_held() {
+                upload::delete_batch(&mut self.overlay, device, index)?;
+            }
             reupload.appended_batch_count += 1;
         }
         write_private(&mut self.overlay, REUPLOAD_KEY, &reupload)

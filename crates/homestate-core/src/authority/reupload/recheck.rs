@@ -1,14 +1,17 @@
 //! Flags the writes since the restore that a reported policy or removal forbids, as if the report had preceded them.
 //!
-//! The values that those writes replaced come from the log, which is not compacted during a hold. An item that has
-//! its markers gets no more, so a new leader starts the recheck again.
+//! The values that those writes replaced come from the log, which is not compacted during a hold, or else from the
+//! report. An item that has its markers gets no more, so a new leader starts the recheck again.
+//!
+//! An upload omits superseded writes, so after two restores a forbidden write may not name the value that it replaced.
+//! That value is live on the store that reports the policy. If the policy came first, the repair retires it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Repair, Reupload, repair::STEP_BYTES};
+use super::{Repair, Reupload, accepted::AcceptedWrites, repair::STEP_BYTES, upload};
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
     authority::overlay::Overlay,
@@ -16,7 +19,7 @@ use crate::{
     contract::{POLICY_KEY, StoredPolicy},
     item::LiveVersion,
     membership,
-    record::Record,
+    record::{Positions, Record},
     restore::RestoreState,
     system::{self, is_system_key},
     view::ItemView,
@@ -25,21 +28,26 @@ use crate::{
 /// One step looks up at most this many items.
 const MAX_STEP_ITEMS: usize = 1024;
 
-/// Each is one scan of the log.
+/// Each is one scan of the log, or of a batch of the upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Pass {
     FindForbiddenWrites,
     ExcludeSupersededValues,
     CopyValues,
+    CopyUploadedValues { batch_index: u64 },
 }
 
 #[derive(Debug)]
 pub(super) struct Recheck {
-    /// The reported policy, until the scan passes a later one.
+    /// The upload has brought `policy` and `removed_devices`. Otherwise they are those that its device has not seen.
+    is_reported: bool,
+    /// It applies until the scan passes a later one.
     policy: Option<StoredPolicy>,
-    /// The devices whose removal the upload has brought.
     removed_devices: Vec<DeviceId>,
     principals: FxHashMap<DeviceId, Principal>,
+    reupload: Reupload,
+    /// The batches of `reupload` that may have replaced values. It is 0 unless what is live on the device may return.
+    batch_count: u64,
     /// `None` after the last scan.
     pass: Option<Pass>,
     scanned_position: Position,
@@ -50,16 +58,24 @@ pub(super) struct Recheck {
     keys: BTreeSet<String>,
     /// The versions whose values must stay beside those writes.
     replaced_versions: FxHashSet<Version>,
+    /// The versions of `keys` that an allowed put or delete supersedes.
+    excluded_versions: FxHashSet<Version>,
 }
 
 impl Recheck {
-    /// Returns `None` if the upload has neither a policy nor a removal. A policy that is reported after the hold
+    /// Returns `None` if no policy or removal is new to either side. A policy that is reported after the hold
     /// applies only to later writes, because the earlier ones are confirmed.
     pub fn start(overlay: &mut Overlay<'_>, reupload: &Reupload, restore: &RestoreState) -> Result<Option<Self>> {
         let mut uploaded = overlay.get_item(POLICY_KEY)?;
         uploaded.versions.retain(|live| restore.is_held() && live.position > Some(reupload.start_position));
         let policy = system::decode_item(&uploaded, StoredPolicy::merge)?;
         let removed_devices = membership::list_devices_removed_after(overlay, reupload.start_position)?;
+        let is_reported = policy.is_some() || !removed_devices.is_empty();
+        let (policy, removed_devices) = match is_reported || !restore.is_held() {
+            true => (policy, removed_devices),
+            false => AcceptedWrites::load(overlay, reupload.principal.device, restore.start_time_ms)?
+                .find_unseen_rules(overlay)?,
+        };
         if policy.is_none() && removed_devices.is_empty() {
             return Ok(None);
         }
@@ -67,36 +83,50 @@ impl Recheck {
         let principals =
             devices.iter().map(|record| record.get_principal()).chain([Principal::for_cloud(Role::Member)]);
         Ok(Some(Self {
+            is_reported,
             policy,
             removed_devices,
             principals: principals.map(|principal| (principal.device, principal)).collect(),
+            reupload: reupload.clone(),
+            batch_count: if is_reported && restore.is_held() { reupload.batch_count } else { 0 },
             pass: Some(Pass::FindForbiddenWrites),
-            scanned_position: restore.start_position,
+            scanned_position: if is_reported { restore.start_position } else { reupload.start_position },
             end_position: overlay.log.get_head()?.position,
             forbidden_writes: FxHashMap::default(),
             keys: BTreeSet::new(),
             replaced_versions: FxHashSet::default(),
+            excluded_versions: FxHashSet::default(),
         }))
     }
 
     /// Fills an empty round after the scan of `repair`, and returns whether it was the last.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>, repair: &Repair) -> Result<bool> {
         let Some(pass) = self.pass else { return self.flag_remaining_puts(overlay) };
-        let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
+        let records = match pass {
+            Pass::CopyUploadedValues { batch_index } => {
+                let batch = upload::read_batch(overlay, self.reupload.principal.device, batch_index)?;
+                self.end_position = batch.get_write_count() as Position;
+                vec![Record { positions: Positions::new_contiguous(1, batch.get_write_count()), batch }]
+            }
+            _ => overlay.log.read_records(self.scanned_position, STEP_BYTES)?,
+        };
         let mut last_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         match pass {
             Pass::FindForbiddenWrites => self.find_forbidden_writes(overlay, repair, &records)?,
             Pass::ExcludeSupersededValues => self.exclude_superseded_values(&records),
-            Pass::CopyValues => last_position = self.copy_values(overlay, &records)?.unwrap_or(last_position),
+            _ => last_position = self.copy_values(overlay, repair, &records)?.unwrap_or(last_position),
         }
         self.scanned_position = last_position;
         if last_position >= self.end_position {
-            self.scanned_position = 0;
+            (self.scanned_position, self.end_position) = (0, overlay.log.get_head()?.position);
+            let select_batch =
+                |batch_index| (batch_index < self.batch_count).then_some(Pass::CopyUploadedValues { batch_index });
             self.pass = match pass {
-                _ if self.replaced_versions.is_empty() => None,
+                _ if self.keys.is_empty() => None,
                 Pass::FindForbiddenWrites => Some(Pass::ExcludeSupersededValues),
                 Pass::ExcludeSupersededValues => Some(Pass::CopyValues),
-                Pass::CopyValues => None,
+                Pass::CopyValues => select_batch(0),
+                Pass::CopyUploadedValues { batch_index } => select_batch(batch_index + 1),
             };
         }
         Ok(self.pass.is_none() && self.keys.is_empty())
@@ -110,7 +140,9 @@ impl Recheck {
                 self.policy = self.policy.take().map(|policy| policy.merge(other));
             }
             // The log that had the policy or the removal has itself checked the writes to which it gave a position.
-            if repair.was_positioned_on_device(header.version) || !self.is_forbidden(overlay, position, &header)? {
+            if (self.is_reported && repair.was_positioned_on_device(header.version))
+                || !self.is_forbidden(overlay, position, &header)?
+            {
                 continue;
             }
             let mut replaced = Vec::new();
@@ -125,7 +157,7 @@ impl Recheck {
             replaced.dedup();
             if repair.was_live(position) {
                 self.keys.insert(header.key.to_owned());
-                self.replaced_versions.extend(&replaced);
+                self.replaced_versions.extend(replaced.iter().filter(|_| self.is_reported));
             }
             self.forbidden_writes.insert(header.version, replaced);
         }
@@ -151,20 +183,37 @@ impl Recheck {
 
     /// A value that an allowed write supersedes too does not return.
     fn exclude_superseded_values(&mut self, records: &[Record]) {
-        for (_, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
-            if !self.forbidden_writes.contains_key(&header.version) {
+        for (position, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
+            if !self.keys.contains(header.key) || self.forbidden_writes.contains_key(&header.version) {
+                continue;
+            }
+            if (header.device, header.operation) != (DeviceId::CLOUD, Operation::Retire) {
+                self.excluded_versions.extend(header.supersedes);
+            } else if !self.is_reported && position > self.reupload.start_position {
+                self.replaced_versions.extend(header.supersedes);
+            } else {
                 header.supersedes.iter().for_each(|version| _ = self.replaced_versions.remove(version));
             }
         }
     }
 
     /// Adds a marker for each replaced value in `records`. Returns the position after which the round had no room.
-    fn copy_values(&mut self, overlay: &mut Overlay<'_>, records: &[Record]) -> Result<Option<Position>> {
+    fn copy_values(
+        &mut self,
+        overlay: &mut Overlay<'_>,
+        repair: &Repair,
+        records: &[Record],
+    ) -> Result<Option<Position>> {
         let (mut stop_position, mut copies, mut item_count) = (None, FxHashSet::default(), 0);
         let is_selected = |position, Entry { header, .. }: &Entry<'_>| {
+            let is_live_on_device =
+                || repair.is_seen_on_device(header.version) && !repair.is_superseded_on_device(header.version);
             position > self.scanned_position
                 && header.operation == Operation::Put
-                && self.replaced_versions.contains(&header.version)
+                && self.keys.contains(header.key)
+                && !self.forbidden_writes.contains_key(&header.version)
+                && !self.excluded_versions.contains(&header.version)
+                && (self.replaced_versions.contains(&header.version) || (self.batch_count > 0 && is_live_on_device()))
         };
         visit_values(records, is_selected, |position, key, value| {
             if !overlay.has_room() || item_count == MAX_STEP_ITEMS {

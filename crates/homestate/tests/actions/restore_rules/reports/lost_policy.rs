@@ -187,3 +187,23 @@ fn joining_device_gets_the_latest_of_concurrent_policies() {
     assert!(world.log.get_item(contract::POLICY_KEY).unwrap().is_conflict());
     assert_eq!(world.send_as_operator(request).unwrap(), expected);
 }
+
+#[test]
+fn replaced_value_returns_although_a_second_restore_has_lost_the_write_that_names_it() {
+    for order in [[LAPTOP, WATCH], [WATCH, LAPTOP]] {
+        let mut world = create_world(&["rule/seat"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.sync(LAPTOP);
+        world.restore();
+        for value in ["draft", "kim"] {
+            world.get_store(WATCH).put("rule/seat", value).unwrap();
+            world.sync(WATCH);
+        }
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        let mut values = list_values(&mut world, "rule/seat");
+        // The upload flags the put with a delete before the value is found.
+        values.retain(|value| value != "<deleted>");
+        assert_eq!(values, ["kim", "owner"], "{order:?}");
+    }
+}

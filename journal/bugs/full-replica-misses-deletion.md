@@ -6,8 +6,9 @@
 - **Cause:** A follower took entries with no regard to its free space. Once a write had failed it took neither entries
   nor snapshots, and files were deleted only after a checkpoint, which needs space.
 - **Fix:** A follower leaves a quarter of the reserve while the other voters have a quorum, and a leader in that state
-  hands over. The leader offers such a follower a snapshot every 10 s. The follower refuses one that cannot fit, and
-  otherwise deletes as much of its old copy as it takes, the deleted households first. A checkpoint that fails on a full
+  hands over. The leader offers such a follower a snapshot every 10 s. The follower frees the files of the households
+  that were deleted before it, and refuses it if it does not fit then. (It also deleted live households at first, which
+  [lost data](paused-replicas-discard-their-copies.md).) A checkpoint that fails on a full
   disk deletes the files of the removed households.
 - **Test:** `replica_takes_no_more_than_its_disk_holds_and_catches_up_once_it_has_room` and
   `replica_that_can_write_no_entry_takes_a_snapshot_that_fits` in the consensus simulation, and

@@ -50,23 +50,26 @@ impl Node {
         Ok(FreeSpace { free_bytes, reserve_bytes, usable_bytes })
     }
 
-    /// Makes room for a copy of `required_bytes` that replaces `households`, by deleting as few of them as it takes, in
-    /// order. It deletes none if the copy would not fit anyway.
-    pub fn free_space_for_copy(&self, required_bytes: u64, households: &[Arc<Household>]) -> Result<()> {
+    /// Discards the files of `deleted_households`, in order, until a copy of `required_bytes` fits, and fails if it
+    /// does not fit then.
+    ///
+    /// A committed entry must have deleted each of them. The transfer can be abandoned, and this replica still counts
+    /// for the quorum of every entry that it has acknowledged.
+    pub fn free_space_for_copy(&self, required_bytes: u64, deleted_households: &[Arc<Household>]) -> Result<()> {
         let count_bytes = |household: &Arc<Household>| {
             let state = household.state.lock();
             state.written.get_stored_bytes() + state.iter_unwritten().map(Frame::get_memory_bytes).sum::<usize>() as u64
         };
         let usable_bytes =
-            self.read_free_space()?.usable_bytes.saturating_add(households.iter().map(count_bytes).sum());
-        if required_bytes > usable_bytes {
-            return Err(StorageError::NoSpace { required_bytes, usable_bytes });
-        }
-        for household in households {
+            self.read_free_space()?.usable_bytes.saturating_add(deleted_households.iter().map(count_bytes).sum());
+        for household in deleted_households {
             if required_bytes < self.read_free_space()?.usable_bytes {
                 break;
             }
             self.discard_files(household)?;
+        }
+        if required_bytes > usable_bytes {
+            return Err(StorageError::NoSpace { required_bytes, usable_bytes });
         }
         Ok(())
     }

@@ -100,7 +100,7 @@ impl Storage {
     }
 
     /// Starts receiving the stream of a [`ShardExport`]. The shard is unchanged until `finish`, unless the disk cannot
-    /// hold both copies: households then lose their files, and are damaged.
+    /// hold both copies: households that were deleted before the export then lose their files, and are damaged.
     pub fn import_shard(&self, shard: u32) -> ShardImport {
         ShardImport {
             node: self.node.clone(),
@@ -250,16 +250,23 @@ impl ShardImport {
         Ok(consumed_bytes)
     }
 
-    /// The households that the copy lacks are the first to be deleted, and then the largest.
-    fn claim_space(&mut self, required_bytes: u64, copied_ids: &BTreeSet<HouseholdId>) -> Result<()> {
+    /// Returns the local households that a committed entry up to `copy_index` deletes, largest first.
+    fn list_deleted_households(&self, copy_index: u64, copied_ids: &BTreeSet<HouseholdId>) -> Vec<Arc<Household>> {
         let shard = self.node.find_shard(self.shard).unwrap_or_default();
-        let mut replaced = Vec::from_iter(shard.state.lock().households.values().cloned());
-        replaced.retain(|household| self.repaired_household.is_none_or(|id| id == household.id));
-        replaced.sort_by_cached_key(|household| {
-            let stored_bytes = household.state.lock().written.get_stored_bytes();
-            (copied_ids.contains(&household.id), std::cmp::Reverse(stored_bytes))
-        });
-        self.node.free_space_for_copy(required_bytes, &replaced)?;
+        let state = shard.state.lock();
+        // The copy of a repair lacks live households, and so may one that this replica has overtaken.
+        if self.repaired_household.is_some() || copy_index < state.applied_index {
+            return Vec::new();
+        }
+        let mut households = Vec::from_iter(state.households.values().cloned());
+        drop(state);
+        households.retain(|household| !copied_ids.contains(&household.id));
+        households.sort_by_cached_key(|household| std::cmp::Reverse(household.state.lock().written.get_stored_bytes()));
+        households
+    }
+
+    fn claim_space(&mut self, required_bytes: u64, copy_index: u64, copied_ids: &BTreeSet<HouseholdId>) -> Result<()> {
+        self.node.free_space_for_copy(required_bytes, &self.list_deleted_households(copy_index, copied_ids))?;
         self.claimed_bytes = required_bytes;
         self.node.incoming_bytes.fetch_add(required_bytes, Relaxed);
         Ok(())
@@ -275,7 +282,7 @@ impl ShardImport {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
         let required_bytes = households.iter().flat_map(|(_, _, files)| files).map(|file| file.length).sum();
-        self.claim_space(required_bytes, &households.iter().map(|(id, _, _)| *id).collect())?;
+        self.claim_space(required_bytes, applied_index, &households.iter().map(|(id, _, _)| *id).collect())?;
         let contents = Contents {
             applied_index,
             is_verified: false,

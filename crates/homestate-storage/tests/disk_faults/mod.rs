@@ -4,7 +4,7 @@ use std::{ops::Range, path::Path, sync::Arc, time::Duration};
 
 use homestate_core::{HouseholdId, memory_log::MemoryLog, view::ItemView};
 use homestate_fs::{FileSystem, MemoryFileSystem};
-use homestate_storage::{Storage, StorageOptions};
+use homestate_storage::{ShardExport, Storage, StorageError, StorageOptions};
 
 use crate::support::*;
 
@@ -72,6 +72,11 @@ impl Replica {
 
     fn set_free_bytes(&self, free_bytes: usize) {
         self.disk.set_capacity(self.disk.count_used_bytes() + free_bytes);
+    }
+
+    fn assert_snapshot_is_refused(&self, export: &ShardExport) {
+        let result = self.storage.import_shard(SHARD).write_chunk(0, &export.read_chunk(0, usize::MAX).unwrap());
+        assert!(matches!(result, Err(StorageError::NoSpace { .. })), "expected NoSpace, got {result:?}");
     }
 
     fn assert_items(&mut self, storage: &Storage) {
@@ -155,25 +160,46 @@ fn deletion_of_a_household_frees_a_disk_that_has_no_room_for_a_checkpoint() {
 }
 
 #[test]
-fn snapshot_replaces_an_outdated_copy_that_leaves_no_room_for_it() {
+fn snapshot_without_room_for_both_copies_is_refused_and_deletes_no_acknowledged_entry() {
     let (mut source, mut target) = (Replica::create(72), Replica::create(64));
     target.put_items(64..66);
     target.set_free_bytes(100 << 10);
     let export = source.storage.export_shard(SHARD).unwrap();
-    target.storage.import_shard(SHARD).write_chunk(0, &export.read_chunk(0, usize::MAX).unwrap()).unwrap();
+    target.assert_snapshot_is_refused(&export);
 
-    // The interrupted transfer leaves a household that takes entries and serves nothing, also after a restart.
     target.put_items(66..67);
     target.storage.checkpoint().unwrap();
-    for storage in [&target.storage, &open_storage(&target.disk.copy_after_power_loss(0))] {
-        let household = storage.get_household(HOUSEHOLD).unwrap();
-        assert!(household.lock().is_err());
-        assert_eq!((household.get_head().position, storage.list_damaged_households()), (67, vec![HOUSEHOLD]));
-    }
+    target.assert_items(&target.storage.clone());
+    target.assert_items(&open_storage(&target.disk.copy_after_power_loss(0)));
+
+    target.set_free_bytes(1 << 20);
     let mut import = target.storage.import_shard(SHARD);
     copy_stream(&export, &mut import);
     import.finish().unwrap();
     source.assert_items(&target.storage);
+}
+
+#[test]
+fn refused_snapshot_frees_only_the_households_that_were_deleted_before_its_index() {
+    let (source, mut target) = (Replica::create(64), Replica::create(64));
+    let export_before_creation = source.storage.export_shard(SHARD).unwrap();
+    source.create_other_household();
+    target.create_other_household();
+    target.storage.checkpoint().unwrap();
+    target.set_free_bytes(100 << 10);
+    target.assert_snapshot_is_refused(&export_before_creation);
+    assert_eq!((target.storage.list_damaged_households(), has_value(&target.disk, u64::MAX)), (vec![], true));
+
+    assert!(source.storage.delete_household(source.get_next_index(), OTHER));
+    target.assert_snapshot_is_refused(&source.storage.export_shard(SHARD).unwrap());
+    target.storage.checkpoint().unwrap();
+    assert!(!has_value(&target.disk, u64::MAX));
+    let deletion_index = target.get_next_index();
+    for storage in [target.storage.clone(), open_storage(&target.disk.copy_after_power_loss(0))] {
+        assert!(storage.get_household(OTHER).unwrap().lock().is_err());
+        assert!(storage.delete_household(deletion_index, OTHER));
+        target.assert_items(&storage);
+    }
 }
 
 #[test]

@@ -64,6 +64,8 @@ pub struct Context<'a> {
     pub now_ms: i64,
     /// The devices that have an open session and have sent their backlog.
     pub connected_devices: &'a [DeviceId],
+    /// Until then, the devices that were connected to the previous leader may still be reconnecting.
+    pub reconnect_deadline_ms: i64,
     /// Every restore brings back the log through this position. [`Position::MAX`] if the cluster has no archive.
     pub archived_position: Position,
 }

@@ -171,7 +171,10 @@ impl Features {
     /// [`Message::Diverged`] lists only the last epochs up to the device's cursor. A device that shares none of them rewinds
     /// to before the first, and its next `Hello` gets the earlier ones.
     pub const RECENT_EPOCHS: Self = Self(2);
-    pub const SUPPORTED: Self = Self(Self::ORDERED_CHANGES.0 | Self::RECENT_EPOCHS.0);
+    /// The authority may answer a submission once with [`crate::contract::Response::Done`], if its executor contradicts a
+    /// newer policy. The device repeats it when it has the log through that position.
+    pub const POLICY_REFRESH: Self = Self(4);
+    pub const SUPPORTED: Self = Self(Self::POLICY_REFRESH.0 | Self::ORDERED_CHANGES.0 | Self::RECENT_EPOCHS.0);
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

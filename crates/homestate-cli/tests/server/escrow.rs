@@ -103,3 +103,20 @@ async fn period_follows_a_step_of_the_median_clock_only_once_it_is_confirmed() {
     .await;
     assert!(get_period_count() <= 11);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn simultaneous_changes_of_one_device_do_not_overtake_each_other_repeatedly() {
+    const CHANGE_COUNT: u64 = 100;
+    let cluster = Cluster::start().await;
+    let device = join_device(&cluster, "phone").await;
+    let (leader, _) = cluster.find_leader_and_follower(device.get_household_id()).await;
+    let mut tasks = tokio::task::JoinSet::new();
+    for limit in 0..CHANGE_COUNT {
+        let (device, period) = (device.clone(), homestate::action::PeriodLength::Week);
+        tasks.spawn(async move { device.set_budget_limit("travel", limit, "EUR", period).await.unwrap() });
+    }
+    tasks.join_all().await;
+    // A request has about 40 bytes.
+    let byte_count = cluster.read_metric(leader, "session_received_bytes_total").await;
+    assert!(byte_count < 400 * CHANGE_COUNT, "{byte_count} bytes");
+}

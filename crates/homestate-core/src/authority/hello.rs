@@ -98,6 +98,7 @@ impl Evaluator<'_> {
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
         let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
+        session.features = features;
         let partial = self.household.partial_uploads.describe_partial(&mut self.overlay, device)?;
         if partial.is_some() {
             download.log_sender.record_slow_upload();

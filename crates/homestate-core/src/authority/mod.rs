@@ -96,6 +96,8 @@ struct Household {
     pending_grant_position: Option<Position>,
     /// A restore from backup can fill an empty log between two rounds.
     was_log_empty: bool,
+    /// See [`crate::request::Context::reconnect_deadline_ms`].
+    reconnect_deadline_ms: i64,
 }
 
 impl Household {
@@ -120,6 +122,7 @@ impl Household {
             partial_uploads: PartialUploads::load(view)?,
             recent_writes: RecentWrites::new(view.get_head_position(), view.now_ms),
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
+            reconnect_deadline_ms: i64::MIN,
         })
     }
 
@@ -152,6 +155,7 @@ pub struct Authority {
     now_ms: i64,
     archive_progress: ArchiveProgress,
     store_idle_timeout_ms: u64,
+    reconnect_timeout_ms: u64,
     summary_age_ms: i64,
     max_round_bytes: u64,
     /// Its state at the start of a round.
@@ -173,10 +177,16 @@ impl Authority {
             now_ms: 0,
             archive_progress: ArchiveProgress::Disabled,
             store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
+            reconnect_timeout_ms: 0,
             summary_age_ms: DEFAULT_SUMMARY_AGE_MS,
             max_round_bytes: DEFAULT_MAX_ROUND_BYTES,
             growth: Growth::default(),
         }
+    }
+
+    /// Sets how long after the first round a spend waits for disconnected holders, if another epoch ends the log.
+    pub fn set_reconnect_timeout_ms(&mut self, timeout_ms: u64) {
+        self.reconnect_timeout_ms = timeout_ms;
     }
 
     /// Sets the size, at least 1, from which on a round takes no further step.
@@ -279,7 +289,13 @@ impl Authority {
         overlay.max_round_bytes = self.max_round_bytes;
         overlay.set_item_cache(std::mem::take(&mut self.item_cache));
         if self.household.as_ref().is_none_or(|household| household.was_log_empty) {
-            self.household = Some(Household::load(&mut overlay)?);
+            let household = self.household.insert(Household::load(&mut overlay)?);
+            if self.reconnect_timeout_ms > 0
+                && !household.was_log_empty
+                && overlay.get_knowledge()?.cursor.epoch != self.epoch
+            {
+                household.reconnect_deadline_ms = now_ms.saturating_add_unsigned(self.reconnect_timeout_ms);
+            }
             self.growth.forget_usage();
         }
         if self.is_reupload_running() {

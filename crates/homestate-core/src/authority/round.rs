@@ -281,7 +281,14 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Returns `None` if a later round answers the request.
-    fn evaluate_request(&mut self, session: &Session, id: u64, request: Request) -> Result<Option<Response>> {
+    fn evaluate_request(&mut self, session: &mut Session, id: u64, request: Request) -> Result<Option<Response>> {
+        if let Request::Contract(contract::Request::Submit { submission, .. }) = &request
+            && contract::has_outdated_executor(&mut self.overlay, session.principal.device, submission)?
+            && session.begin_policy_refresh(submission.content_hash)
+        {
+            let (position, now_ms) = (self.overlay.get_head_position(), self.get_time_ms());
+            return Ok(Some(Response::Contract(contract::Response::Done { position, now_ms })));
+        }
         let principal = &session.principal;
         if self.household.restore.is_held() {
             self.run_step(principal, |context| restore::check_request(context, &request))?;
@@ -345,6 +352,10 @@ impl<'a> Evaluator<'a> {
         self.run_restricted_step(principal, Restriction::None, step)
     }
 
+    fn get_time_ms(&self) -> i64 {
+        self.overlay.now_ms.max(self.household.restore.start_time_ms)
+    }
+
     /// Fails if the writes of `step` do not fit. So a retry of what is already stored is still answered.
     pub fn run_restricted_step<T>(
         &mut self,
@@ -353,12 +364,19 @@ impl<'a> Evaluator<'a> {
         step: impl FnOnce(&mut Context<'_>) -> Result<T>,
     ) -> Result<T> {
         self.overlay.purge_horizon = self.household.marker_rules.purge_horizon;
-        let now_ms = self.overlay.now_ms.max(self.household.restore.start_time_ms);
+        let (now_ms, reconnect_deadline_ms) = (self.get_time_ms(), self.household.reconnect_deadline_ms);
         let connected_devices = &self.connected_devices[..];
         let archived_position = self.archive_progress.get_position();
         let (growth, start_position) = (&mut self.growth, self.overlay.get_head_position());
         self.overlay.run_transaction(principal.device, |transaction| {
-            let output = step(&mut Context { transaction, principal, now_ms, connected_devices, archived_position })?;
+            let output = step(&mut Context {
+                transaction,
+                principal,
+                now_ms,
+                connected_devices,
+                reconnect_deadline_ms,
+                archived_position,
+            })?;
             growth.check_request(transaction, start_position, restriction).map(|()| output)
         })
     }

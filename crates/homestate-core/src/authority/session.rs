@@ -17,6 +17,9 @@ use crate::{
     wire::{CloseReason, FragmentKind, Message},
 };
 
+/// As many as a device holds actions.
+const MAX_POLICY_REFRESHES: usize = 10_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     /// Before `Hello`. After `Diverged`, everything up to the next `Hello` is dropped.
@@ -55,6 +58,9 @@ pub(super) struct Session {
     pub is_previewed: bool,
     /// For the upload at the front of `inbox`.
     pub copied_versions: CopiedVersions,
+    pub features: crate::wire::Features,
+    /// The content hashes of the actions that the device repeats after it has received a newer policy.
+    pub policy_refreshes: std::collections::BTreeSet<contract::ContentHash>,
 }
 
 impl Session {
@@ -78,6 +84,8 @@ impl Session {
             probe: Probe::default(),
             is_previewed: false,
             copied_versions: CopiedVersions::default(),
+            features: Default::default(),
+            policy_refreshes: Default::default(),
         }
     }
 
@@ -100,6 +108,14 @@ impl Session {
         if let Request::Contract(contract::Request::Submit { attempt, .. }) = request {
             attempt.age_ms = attempt.age_ms.saturating_add(now_ms.saturating_sub(self.hello_time_ms).max(0));
         }
+    }
+
+    /// Returns whether an action with an outdated executor gets the answer of `Features::POLICY_REFRESH`.
+    pub fn begin_policy_refresh(&mut self, content_hash: contract::ContentHash) -> bool {
+        self.features.contains(crate::wire::Features::POLICY_REFRESH)
+            && !self.policy_refreshes.remove(&content_hash)
+            && self.policy_refreshes.len() < MAX_POLICY_REFRESHES
+            && self.policy_refreshes.insert(content_hash)
     }
 
     pub fn close(&mut self, reason: CloseReason) {

@@ -14,6 +14,7 @@ use super::{
     idempotency::{build_idempotency_key, find_duplicate},
     outbox,
     permit::{Permit, request_permit},
+    policy::{POLICY_KEY, get_kind_policy},
     record::{apply_submitted_writes, get_record_or_hold, insert_record},
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
@@ -24,8 +25,10 @@ use super::{
 use crate::{
     DeviceId, Error, Position, Result,
     escrow::{self, Debit},
+    item::LiveVersion,
     request::Context,
     system,
+    view::ItemView,
 };
 
 /// Most recalls end within a round trip, so their hold is logged only after this long.
@@ -99,9 +102,23 @@ impl GateInput {
             content: Content { principal: context.principal.clone(), submission },
             attempt,
             expires_at_ms: None,
-            log_deadline_ms: context.now_ms.saturating_add(RECALL_LOG_DELAY_MS),
+            log_deadline_ms: context.now_ms.saturating_add(RECALL_LOG_DELAY_MS).max(context.reconnect_deadline_ms),
         })
     }
+}
+
+/// Reports whether a new submission of `device` has another executor than a policy that was set after it was prepared.
+pub(crate) fn has_outdated_executor(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    submission: &Submission,
+) -> Result<bool> {
+    let is_newer = |live: &LiveVersion| live.position > Some(submission.cursor.position);
+    Ok(view.get_item(POLICY_KEY)?.versions.iter().any(is_newer)
+        && get_kind_policy(view, &submission.kind)?
+            .and_then(|policy| policy.executor)
+            .is_some_and(|executor| executor != submission.executor)
+        && get_record_or_hold(view, &ActionId::new(&submission.request_id, device))?.is_none())
 }
 
 /// Decides or holds an action. `context` attributes user writes to its submitter.

@@ -49,6 +49,7 @@ mod write_basis;
 
 pub(crate) use self::{
     action::validate_name,
+    gate::has_outdated_executor,
     hold::HoldIndex,
     policy::StoredPolicy,
     record::find_charges,
@@ -76,7 +77,9 @@ pub use self::{
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
     permit::Permit,
-    policy::{GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_policy},
+    policy::{
+        GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_kind_policy, get_policy,
+    },
     record::{
         ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
         get_record_position, list_actions, resolve_action, write_record,

@@ -182,7 +182,7 @@ pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
     Ok(stored.map(|stored| stored.policy))
 }
 
-pub(super) fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<KindPolicy>> {
+pub fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<KindPolicy>> {
     Ok(get_policy(view)?.take_kind(kind))
 }
 

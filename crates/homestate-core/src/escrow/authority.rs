@@ -167,6 +167,7 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
         return Ok(Debit::UnknownBudget);
     };
     let (now_ms, connected_devices) = (context.now_ms, context.connected_devices);
+    let reconnect_deadline_ms = context.reconnect_deadline_ms;
     let charge = |ledger: &mut Ledger| {
         ledger.charged += spend.amount;
         Debit::Charged(Funding::Gate { period_start_ms: ledger.period.start_ms })
@@ -184,13 +185,15 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
         let connected = connected_devices.iter().collect::<BTreeSet<_>>().into_iter();
         let recallable: u64 = connected.filter_map(|&device| Some(ledger.get_active_account(device)?.share)).sum();
         let unreachable = ledger.get_outstanding().saturating_sub(recallable);
-        let obtainable = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(unreachable);
-        if spend.amount > available && spend.amount <= obtainable && now_ms < deadline_ms {
+        let unspent = ledger.definition.limit.saturating_sub(ledger.charged);
+        let needs_reconnect = spend.amount > unspent.saturating_sub(unreachable);
+        let wait_end_ms = if needs_reconnect { deadline_ms.min(reconnect_deadline_ms) } else { deadline_ms };
+        if spend.amount > available && spend.amount <= unspent && now_ms < wait_end_ms {
             // Without room the action waits for the other recalls, and its timeout starts with its own.
             if index.is_none() && ledger.reservations.len() < MAX_RESERVATIONS {
                 ledger.reservations.push(Reservation { action: action.clone(), amount: spend.amount, deadline_ms });
             }
-            return Ok(Debit::Recalling { timeout_ms: deadline_ms.abs_diff(now_ms) });
+            return Ok(Debit::Recalling { timeout_ms: wait_end_ms.abs_diff(now_ms) });
         }
         ledger.reservations.retain(|reservation| reservation.action != *action);
         Ok(if spend.amount <= available { charge(ledger) } else { Debit::Insufficient { available } })

@@ -240,6 +240,11 @@ impl Session {
         id
     }
 
+    /// Returns when the clock reading arrived for which the unanswered submission `id` waited. It was sent no earlier.
+    pub fn get_reading_uptime_ms(&self, id: u64) -> Option<u64> {
+        self.submission_ages.get_reading_uptime_ms(id)
+    }
+
     /// Queues a ping behind every write that the replica holds, and returns its id. So its
     /// [`Event::Pong`] shows a complete exchange.
     pub fn send_ping(&mut self) -> u64 {

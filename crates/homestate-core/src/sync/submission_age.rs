@@ -21,12 +21,11 @@ const ACCEPTED_ROUND_TRIP_MS: u64 = 500;
 #[derive(Clone, Copy, Debug)]
 enum QueueTime {
     /// With `clock_reader`, it awaits a reading.
-    Local {
-        uptime_ms: u64,
-        clock_reader: Option<HolderId>,
-    },
+    Local { uptime_ms: u64, clock_reader: Option<HolderId> },
     Cloud {
         time_ms: i64,
+        /// When the reading arrived.
+        reading_uptime_ms: u64,
     },
 }
 
@@ -68,6 +67,13 @@ impl SubmissionAges {
         if let QueueTime::Local { clock_reader, .. } = self.queue_times.get(&id)? { *clock_reader } else { None }
     }
 
+    pub fn get_reading_uptime_ms(&self, id: u64) -> Option<u64> {
+        match self.queue_times.get(&id)? {
+            QueueTime::Cloud { reading_uptime_ms, .. } => Some(*reading_uptime_ms),
+            QueueTime::Local { .. } => None,
+        }
+    }
+
     /// Returns the request for a reading, unless one is unanswered.
     pub fn poll_clock_request(&mut self, id: u64, holder: HolderId, now_ms: u64) -> Option<Request> {
         self.clock_request.is_none().then(|| {
@@ -90,6 +96,7 @@ impl SubmissionAges {
             *time = match result {
                 Ok(Response::Contract(contract::Response::Done { now_ms: cloud_ms, .. })) => QueueTime::Cloud {
                     time_ms: cloud_ms.saturating_sub_unsigned(sent_at_ms).saturating_add_unsigned(uptime_ms),
+                    reading_uptime_ms: now_ms,
                 },
                 _ => QueueTime::Local { uptime_ms, clock_reader: None },
             };
@@ -107,7 +114,7 @@ impl SubmissionAges {
                 Attempt { age_ms: attempt.age_ms.saturating_add_unsigned(end_ms.saturating_sub(uptime_ms)), ..*attempt }
             }
             // With an unbounded age, the gate takes `not_before_ms` for the time of submission.
-            QueueTime::Cloud { time_ms } => {
+            QueueTime::Cloud { time_ms, .. } => {
                 let latest_ms = self.latest_times_ms.get(&id).copied().unwrap_or(i64::MAX);
                 let not_before_ms =
                     attempt.not_before_ms.max(Some(time_ms.saturating_sub(attempt.age_ms).min(latest_ms)));

@@ -130,6 +130,7 @@ impl World {
             principal: &principal,
             now_ms,
             connected_devices,
+            reconnect_deadline_ms: i64::MIN,
             archived_position: u64::MAX,
         })
     }

@@ -59,13 +59,14 @@ impl Driver {
         household: HouseholdId,
         term: u64,
         epoch: EpochId,
+        reconnect_timeout_ms: u64,
         commands: mpsc::Receiver<Box<Command>>,
     ) -> Self {
         Self {
             node,
             household,
             term,
-            host: Host::new(household, epoch),
+            host: Host::new(household, epoch).with_reconnect_timeout_ms(reconnect_timeout_ms),
             commands,
             head_sender: None,
             start_time: Instant::now(),

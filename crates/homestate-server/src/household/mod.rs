@@ -9,7 +9,7 @@ pub mod host;
 mod node_io;
 mod query_locks;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use homestate_consensus::ShardId;
 use homestate_core::{
@@ -27,6 +27,8 @@ use self::driver::Driver;
 use crate::{Node, NodeResult, connection::Connection};
 
 const MAX_QUEUED_COMMANDS: usize = 1024;
+/// A device restarts its session within about 1 s of a leader change.
+const RECONNECT_TIMEOUT_MS: u64 = 2000;
 
 #[allow(clippy::large_enum_variant, reason = "a command is always boxed, which keeps an empty queue small")]
 pub(crate) enum Command {
@@ -56,6 +58,8 @@ pub(crate) enum SendError {
 
 struct LedShard {
     term: u64,
+    /// When the first command of `term` arrived.
+    start_time: Instant,
     /// Shared by the drivers that start in this term, and replaced when one fails.
     epoch: EpochId,
     /// Dropping a sender stops its driver.
@@ -78,7 +82,8 @@ impl Households {
     ) -> Result<(), SendError> {
         let mut shards = self.shards.lock();
         let Some(term) = node.get_led_term(household.shard) else { return Err(SendError::NotLeader(command)) };
-        let start_term = || LedShard { term, epoch: draw_epoch(), drivers: FxHashMap::default() };
+        let start_term =
+            || LedShard { term, start_time: Instant::now(), epoch: draw_epoch(), drivers: FxHashMap::default() };
         let shard = shards.entry(household.shard).or_insert_with(start_term);
         if shard.term != term {
             *shard = start_term();
@@ -98,7 +103,8 @@ impl Households {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let _ = sender.try_send(command);
         shard.drivers.insert(household, sender);
-        let driver = Driver::new(node.clone(), household, term, shard.epoch, receiver);
+        let reconnect_timeout_ms = RECONNECT_TIMEOUT_MS.saturating_sub(shard.start_time.elapsed().as_millis() as u64);
+        let driver = Driver::new(node.clone(), household, term, shard.epoch, reconnect_timeout_ms, receiver);
         drop(shards);
         node.executor.spawn(driver.run()).detach();
         Ok(())

@@ -3,8 +3,13 @@
 use std::time::{Duration, SystemTime};
 
 use homestate_core::contract::{Delivery, EffectResult, JsonText, Outcome};
-use hyper::{HeaderMap, StatusCode, header::RETRY_AFTER};
+use hyper::{
+    HeaderMap, StatusCode,
+    header::{CONTENT_ENCODING, RETRY_AFTER},
+};
 use serde::{Deserialize, de::IgnoredAny};
+
+const COMPRESSION_CODINGS: [&str; 7] = ["br", "compress", "deflate", "gzip", "x-compress", "x-gzip", "zstd"];
 
 /// The fields of a body. Any other is ignored.
 #[derive(Deserialize)]
@@ -45,6 +50,13 @@ pub(super) fn interpret_response(status: StatusCode, retry_after: Option<Duratio
         _ if matches!(status.as_u16(), 400 | 410 | 422) => Delivery::Final(Outcome::Unknown.into()),
         _ => Delivery::Inconclusive { result: Outcome::Unknown.into(), retry_after_ms },
     }
+}
+
+/// Reports whether `Content-Encoding` names a compression. Some targets put their character set there.
+pub(super) fn is_compressed(headers: &HeaderMap) -> bool {
+    let values = headers.get_all(CONTENT_ENCODING).iter().filter_map(|value| value.to_str().ok());
+    let mut codings = values.flat_map(|value| value.split(','));
+    codings.any(|coding| COMPRESSION_CODINGS.iter().any(|known| coding.trim().eq_ignore_ascii_case(known)))
 }
 
 /// Reads `Retry-After`, which is a number of seconds or an HTTP date.

@@ -156,7 +156,12 @@ async fn unencrypted_url_of_another_host_is_rejected() {
 
 #[tokio::test]
 async fn url_with_a_query_and_no_path_is_posted_to_and_an_encoded_body_is_unknown() {
-    for (encoding, expected) in [("identity", Outcome::Succeeded), ("gzip", Outcome::Unknown)] {
+    for (encoding, expected) in [
+        ("identity", Outcome::Succeeded),
+        ("UTF-8", Outcome::Succeeded),
+        ("gzip", Outcome::Unknown),
+        ("identity, BR", Outcome::Unknown),
+    ] {
         let (mut receiver, household) = (Receiver::start(&[], None).await, Household::create());
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         receiver.config.url = format!("http://{}?code=1", listener.local_addr().unwrap());

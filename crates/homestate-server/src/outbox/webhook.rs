@@ -25,7 +25,7 @@ use tower_service::Service;
 
 use super::{
     message::{Secrets, build_request},
-    response::{interpret_response, parse_retry_after},
+    response::{interpret_response, is_compressed, parse_retry_after},
 };
 
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
@@ -154,9 +154,7 @@ impl Target {
             Err(error) => return Err(error.into_error().into()),
         };
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.ok().map(|body| body.to_bytes());
-        let mut encodings = head.headers.get_all(hyper::header::CONTENT_ENCODING).iter();
-        let is_encoded = encodings.any(|encoding| !encoding.as_bytes().eq_ignore_ascii_case(b"identity"));
-        let body = body.filter(|body| body.is_empty() || !is_encoded);
+        let body = body.filter(|body| body.is_empty() || !is_compressed(&head.headers));
         let retry_after = parse_retry_after(&head.headers, SystemTime::now());
         let delivery = interpret_response(head.status, retry_after, body.as_deref());
         if !matches!(&delivery, Delivery::Final(result) if result.outcome != Outcome::Unknown) {

@@ -47,6 +47,8 @@ pub(crate) struct ActionRuntime {
     pub(super) effect_starts: Notify,
     /// Spawns the task that runs started effects.
     pub(super) effect_runner: Once,
+    /// Held while an owner's change is retried. It has the time and the id of the last one that applied on a retry.
+    pub(super) last_retried_change: tokio::sync::Mutex<Option<(tokio::time::Instant, u64)>>,
     /// Once set, a step sees no handler, and so starts no effect.
     are_effects_stopped: AtomicBool,
 }
@@ -127,6 +129,7 @@ impl ActionRuntime {
             changes,
             effect_starts: Notify::new(),
             effect_runner: Once::new(),
+            last_retried_change: Default::default(),
             are_effects_stopped: AtomicBool::new(false),
         }
     }

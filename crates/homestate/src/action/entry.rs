@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 
 use homestate_core::{
     DeviceId,
-    contract::{ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_record},
+    contract::{ActionId, ActionRecord, ActionState, ActionStatus, Executor, Submission, get_kind_policy, get_record},
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -60,6 +60,8 @@ pub(super) struct Entry {
     /// Grows in order of submission.
     pub id: u64,
     pub submission: Submission,
+    /// The caller named no executor. The content document shows that as [`Executor::Default`] in place of `none`.
+    pub has_default_executor: bool,
     pub progress: Progress,
     pub encoded_bytes: usize,
     /// The actions' revision before the submission, or 0 if an earlier process submitted it.
@@ -100,11 +102,16 @@ impl Entry {
         Ok(entries)
     }
 
-    fn new(id: u64, submission: Submission, progress: Progress) -> Result<Self> {
+    fn new(id: u64, mut submission: Submission, progress: Progress) -> Result<Self> {
+        let has_default_executor = submission.executor == Executor::Default;
+        if has_default_executor {
+            submission.executor = Executor::None;
+        }
         let encoded_bytes = postcard::serialize_with_flavor(&submission, postcard::ser_flavors::Size::default())?;
         Ok(Self {
             id,
             submission,
+            has_default_executor,
             progress,
             encoded_bytes,
             revision: 0,
@@ -116,12 +123,24 @@ impl Entry {
     pub fn insert(
         transaction: &StoreTransaction<'_>,
         id: u64,
-        submission: Submission,
+        mut submission: Submission,
+        has_default_executor: bool,
         progress: Progress,
     ) -> Result<Self> {
+        if has_default_executor && submission.executor == Executor::None {
+            submission.executor = Executor::Default;
+        }
         transaction.write_document(&build_document_name(CONTENT_PREFIX, id), &submission)?;
         transaction.write_document(&progress.build_document_name(id), &progress)?;
-        Self::new(id, submission, progress)
+        Ok(Self { has_default_executor, ..Self::new(id, submission, progress)? })
+    }
+
+    /// Gives a held action whose caller named no executor that of the replica's policy.
+    pub fn update_default_executor(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        let executor = get_kind_policy(transaction, &self.submission.kind)?.and_then(|policy| policy.executor);
+        let Some(executor) = executor.filter(|_| self.has_default_executor && self.is_held()) else { return Ok(()) };
+        self.submission.executor = executor;
+        transaction.write_document(&build_document_name(CONTENT_PREFIX, self.id), &self.submission)
     }
 
     /// Applies `event` to the phase, and saves it if it differs.

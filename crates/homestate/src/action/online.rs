@@ -282,24 +282,34 @@ impl Device {
 
     /// Applies `request` directly after the household's last change, so that a copy which arrives later is void.
     async fn send_owner_request(&self, request: contract::Request) -> Result<()> {
-        let (started_at, options) = (Instant::now(), &self.context.options);
+        let (mut started_at, options) = (Instant::now(), &self.context.options);
         let mut change = ChangeId { id: options.random.generate_u64(), previous_id: None };
         // Any other replica may be too many changes behind, and asks first.
         if self.get_sync_state().phase == ConnectionPhase::Synced {
             let read_id = |context: &Context| context.store.read(|view| Ok(ChangeId::read_last_id(view)?));
             change.previous_id = Some(self.context.spawn_blocking(read_id).await?);
         }
-        let mut connection = None;
+        let (mut connection, mut retry_guard) = (None, None::<tokio::sync::MutexGuard<'_, _>>);
         loop {
             // The request starts the connection, which clears the error of an earlier one.
             let hold_connection = async { _ = connection.get_or_insert_with(|| self.hold_connection()) };
             let (response, ()) = tokio::join!(biased; self.send_request(Request::Change(change, request.clone().into())), hold_connection);
-            let Response::Outdated { last_id, may_have_applied } = response? else { return Ok(()) };
+            let Response::Outdated { last_id, may_have_applied } = response? else {
+                retry_guard.iter_mut().for_each(|guard| **guard = Some((Instant::now(), change.id)));
+                return Ok(());
+            };
+            change.previous_id = Some(last_id);
+            // Simultaneous retries would overtake each other. The wait for successful ones is not part of the timeout.
+            if retry_guard.is_none() && !may_have_applied {
+                let last_change = **retry_guard.insert(self.actions.last_retried_change.lock().await);
+                if let Some((applied_at, id)) = last_change.filter(|(applied_at, _)| *applied_at > started_at) {
+                    (started_at, change.previous_id) = (applied_at, Some(id));
+                }
+            }
             if may_have_applied || started_at.elapsed() >= options.request_timeout {
                 let cause = "other changes of the policy or the budgets have overtaken it".to_owned();
                 return Err(Error::from_timeout("the request", started_at.elapsed(), cause));
             }
-            change.previous_id = Some(last_id);
         }
     }
 }

@@ -82,7 +82,14 @@ impl Store {
                 LocalDecision::Hold { cause, expiry_ms } => {
                     // Another instance of a restored store may have sent it.
                     let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
-                    let entry = insert_entry(step, entries, submission, phase, expiry_ms)?;
+                    let entry = insert_entry(
+                        step,
+                        entries,
+                        submission,
+                        action.executor == Executor::Default,
+                        phase,
+                        expiry_ms,
+                    )?;
                     return step.publish_status(entry);
                 }
                 // A refusal would tell the caller that no effect ran.
@@ -110,7 +117,7 @@ impl Store {
                             is_replicated: true,
                             effect: EffectPhase::Pending,
                         };
-                        let entry = insert_entry(step, entries, submission, phase, 0)?;
+                        let entry = insert_entry(step, entries, submission, false, phase, 0)?;
                         step.start_effect(entry)?;
                     } else {
                         step.holder.record_guarded_change(step.transaction)?;
@@ -196,7 +203,7 @@ pub(super) fn track_submission(
     submission: Submission,
 ) -> Result<()> {
     step.output.needs_session = true;
-    insert_entry(step, entries, submission, Phase::Sent(build_sent_cause()), i64::MAX).map(drop)
+    insert_entry(step, entries, submission, false, Phase::Sent(build_sent_cause()), i64::MAX).map(drop)
 }
 
 fn build_sent_cause() -> Cause {
@@ -207,6 +214,7 @@ fn insert_entry<'a>(
     step: &mut Step<'_, '_>,
     entries: &'a mut Vec<Entry>,
     submission: Submission,
+    has_default_executor: bool,
     phase: Phase,
     expiry_ms: i64,
 ) -> Result<&'a mut Entry> {
@@ -239,7 +247,7 @@ fn insert_entry<'a>(
     entries.push(Entry {
         revision: step.revision,
         is_live,
-        ..Entry::insert(step.transaction, id, submission, progress)?
+        ..Entry::insert(step.transaction, id, submission, has_default_executor, progress)?
     });
     Ok(entries.last_mut().expect("pushed above"))
 }

@@ -125,3 +125,16 @@ fn expired_action_without_a_handler_is_refused_although_the_policy_has_raised_th
     world.set_policy(r#"{"kinds": {"book": {"expires_in_s": 86400}}}"#);
     assert_refused(&world.get_status(PHONE, "taxi"), Reason::Expired);
 }
+
+#[test]
+fn clock_reading_does_not_count_against_the_lifetime_of_a_permit() {
+    let mut world = World::create();
+    world.connect(PHONE);
+    world.get_store(PHONE).submit_action(Action { executor: Executor::Device, ..build_action(3600) }).unwrap();
+    for _ in 0..10 {
+        let messages = world.take_cloud_messages(PHONE);
+        world.advance_time(6_000);
+        world.step_device(PHONE, messages);
+    }
+    assert!(world.run_effects(PHONE));
+}

@@ -119,3 +119,22 @@ fn unauthorized_write_keeps_every_version_that_it_supersedes() {
         assert_eq!(get_sorted_values(&world, LAPTOP, "rule/seat"), ["aisle", "member", "window"], "case {case}");
     }
 }
+
+#[test]
+fn default_executor_follows_a_policy_that_the_submitter_lacked() {
+    for (executor, is_restarted) in [(Executor::Default, false), (Executor::Default, true), (Executor::None, true)] {
+        let mut world = World::create();
+        let policy = serde_json::from_str(r#"{"kinds": {"book": {"executor": "device"}}}"#).unwrap();
+        world.send_request(Request::SetPolicy(policy)).unwrap();
+        world.submit(LAPTOP, Action { executor, ..Action::new("trip", "book") });
+        if is_restarted {
+            world.restart_device(LAPTOP);
+        }
+        world.sync(LAPTOP);
+        let status = world.get_status(LAPTOP, "trip");
+        match executor {
+            Executor::Default => assert_eq!(status.outcome, Some(Outcome::Succeeded), "{status:?}"),
+            _ => assert_refused(&status, Reason::Policy),
+        }
+    }
+}

@@ -140,6 +140,12 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         }
     }
 
+    /// See [`Authority::set_reconnect_timeout_ms`].
+    pub fn with_reconnect_timeout_ms(mut self, timeout_ms: u64) -> Self {
+        self.authority.set_reconnect_timeout_ms(timeout_ms);
+        self
+    }
+
     /// Returns a lower bound of the end of the log.
     pub fn get_head(&self) -> Position {
         self.head

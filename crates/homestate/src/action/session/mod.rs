@@ -92,6 +92,8 @@ enum Wait {
     Permit { cursor_position: Position },
     /// The action's record is too large for a reply, and the log through this position has it.
     Record { position: Position },
+    /// The action's executor contradicts a policy that the log through this position has.
+    Policy { position: Position },
     /// The answer was a transient error. The request is repeated at this uptime, for which a sync does not wait.
     Retry { deadline_ms: u64 },
     /// The answer was a permanent error, or a cancellation that stands.
@@ -257,6 +259,9 @@ impl ActionSession {
         // Under the lock, so that no later change by another thread counts as handled.
         self.unhandled_changes = Some(store.watch_actions());
         let Some(session) = session else { return Ok(()) };
+        for (id, sent) in self.in_flight.iter_mut().filter(|(_, sent)| sent.clock_reader.is_some()) {
+            sent.sent_at.uptime_ms = session.get_reading_uptime_ms(*id).unwrap_or(sent.sent_at.uptime_ms);
+        }
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
@@ -330,8 +335,9 @@ impl ActionSession {
         };
         let reply = match result {
             Ok(request::Response::Contract(Response::Gate { reply, .. })) => reply,
-            Ok(request::Response::Contract(Response::Done { position, .. })) if request.is_lookup => {
-                self.waiting.insert(request_id, (Wait::Record { position }, false));
+            Ok(request::Response::Contract(Response::Done { position, .. })) if !request.is_cancellation => {
+                let wait = if request.is_lookup { Wait::Record { position } } else { Wait::Policy { position } };
+                self.waiting.insert(request_id, (wait, false));
                 return Ok(());
             }
             // The submission follows.

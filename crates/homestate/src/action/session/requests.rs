@@ -12,7 +12,12 @@ use homestate_core::{
 use super::{ActionSession, SentRequest, Wait};
 use crate::{
     Result,
-    action::{coordinator::Step, entry::Entry, phase::Phase, progress::awaits_permit},
+    action::{
+        coordinator::Step,
+        entry::Entry,
+        phase::Phase,
+        progress::{awaits_permit, set_hold_cause},
+    },
 };
 
 /// Of the live actions, and of the backlog.
@@ -148,7 +153,7 @@ impl ActionSession {
     }
 
     /// Removes the waits that are over, and those of the actions that have ended.
-    fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &[Entry], cursor_position: Position) -> Result<()> {
+    fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry], cursor_position: Position) -> Result<()> {
         if self.waiting.is_empty() {
             return Ok(());
         }
@@ -172,12 +177,17 @@ impl ActionSession {
                 }
                 Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
                 Wait::Permit { cursor_position: position } => *position != cursor_position,
-                Wait::Record { position } => cursor_position >= *position,
+                Wait::Record { position } | Wait::Policy { position } => cursor_position >= *position,
                 Wait::Retry { deadline_ms } => *deadline_ms <= step.now.boot_time.uptime_ms,
                 Wait::NextSession => false,
             };
             if !is_over {
                 self.waiting.insert(request_id, (wait, is_cancellation));
+            } else if let Wait::Policy { .. } = wait {
+                entry.update_default_executor(step.transaction)?;
+                if !step.can_execute(&entry.submission) && !entry.progress.phase.is_cancelling() {
+                    set_hold_cause(step, entry, contract::build_no_handler_cause())?;
+                }
             }
         }
         Ok(())

@@ -18,5 +18,4 @@ refuse held actions after any change of it, and does not cover `remember`.
 **Test.** Both tests of `mcp/delegation.rs` failed before the fix.
 
 **Cost.** Each write that a model saves adds a system tombstone, which counts as an unsynced write. An earlier node ignores the
-declaration, and so does the recheck after a restore that lost the policy. An `--allow-write` prefix has at most 987 bytes. The
-MCP server needs a daemon of its own release.
+declaration. An `--allow-write` prefix has at most 987 bytes. The MCP server needs a daemon of its own release.

@@ -17,6 +17,7 @@ use crate::{
     authority::overlay::Overlay,
     batch::{Entry, Operation, WriteHeader},
     contract::{POLICY_KEY, StoredPolicy},
+    delegation::{Delegation, DelegationScope},
     item::LiveVersion,
     membership,
     record::{Positions, Record},
@@ -45,6 +46,7 @@ pub(super) struct Recheck {
     policy: Option<StoredPolicy>,
     removed_devices: Vec<DeviceId>,
     principals: FxHashMap<DeviceId, Principal>,
+    scope: DelegationScope,
     reupload: Reupload,
     /// The batches of `reupload` that may have replaced values. It is 0 unless what is live on the device may return.
     batch_count: u64,
@@ -89,6 +91,7 @@ impl Recheck {
             principals: principals.map(|principal| (principal.device, principal)).collect(),
             reupload: reupload.clone(),
             batch_count: if is_reported && restore.is_held() { reupload.batch_count } else { 0 },
+            scope: DelegationScope::default(),
             pass: Some(Pass::FindForbiddenWrites),
             scanned_position: if is_reported { restore.start_position } else { reupload.start_position },
             end_position: overlay.log.get_head()?.position,
@@ -139,9 +142,10 @@ impl Recheck {
             if let Some(other) = policies.remove(&position) {
                 self.policy = self.policy.take().map(|policy| policy.merge(other));
             }
+            let delegation = self.scope.visit_write(&header);
             // The log that had the policy or the removal has itself checked the writes to which it gave a position.
             if (self.is_reported && repair.was_positioned_on_device(header.version))
-                || !self.is_forbidden(overlay, position, &header)?
+                || !self.is_forbidden(overlay, position, &header, delegation)?
             {
                 continue;
             }
@@ -164,14 +168,24 @@ impl Recheck {
         Ok(())
     }
 
-    fn is_forbidden(&self, overlay: &mut Overlay<'_>, position: Position, header: &WriteHeader<'_>) -> Result<bool> {
+    fn is_forbidden(
+        &self,
+        overlay: &mut Overlay<'_>,
+        position: Position,
+        header: &WriteHeader<'_>,
+        delegation: Option<Delegation>,
+    ) -> Result<bool> {
         if is_system_key(header.key) {
             return Ok(false);
         }
         let is_delete = header.operation == Operation::Delete;
         let is_violation =
             self.policy.as_ref().zip(self.principals.get(&header.device)).is_some_and(|(stored, principal)| {
-                stored.policy.find_write_violation(principal, header.key, is_delete).is_some()
+                stored
+                    .policy
+                    .find_write_violation(principal, header.key, is_delete)
+                    .or_else(|| delegation?.find_violation(&stored.policy, principal, header.key, is_delete))
+                    .is_some()
             });
         if header.device != DeviceId::CLOUD {
             return Ok(is_violation || self.removed_devices.contains(&header.device));

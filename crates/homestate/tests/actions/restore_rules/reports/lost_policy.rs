@@ -207,3 +207,20 @@ fn replaced_value_returns_although_a_second_restore_has_lost_the_write_that_name
         assert_eq!(values, ["kim", "owner"], "{order:?}");
     }
 }
+
+#[test]
+fn write_that_only_a_model_may_not_make_is_flagged() {
+    let mut world = create_world(&["rule/model", "rule/owner"], "old");
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    let store = world.get_store(PHONE);
+    let saved = store.write(|transaction| {
+        homestate::core::delegation::Delegation::default().declare_for_writes(transaction, 1)?;
+        transaction.save_transaction(&[homestate::Write::put("rule/model", "new")])
+    });
+    saved.and_then(|_| store.put("rule/owner", "new")).unwrap();
+    world.restore();
+    [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(list_values(&mut world, "rule/model"), ["new", "old"]);
+    assert_eq!(list_values(&mut world, "rule/owner"), ["new"]);
+}

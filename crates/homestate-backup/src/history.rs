@@ -8,11 +8,7 @@ use std::collections::BTreeSet;
 use homestate_core::restore::Generation;
 use homestate_storage::ArchiveSession;
 
-use crate::{
-    BackupError, BackupSummary, ReplayOptions, Repository, Result,
-    error::{Gaps, ignore_damage},
-    layout::*,
-};
+use crate::{BackupError, BackupSummary, ReplayOptions, Repository, Result, error::Gaps, layout::*};
 
 /// The generation and then the archive's id, which is 0 for the generation alone. A later session is greater.
 type SessionKey = [u64; 2];
@@ -54,18 +50,20 @@ pub(crate) struct History<'a> {
 impl Repository {
     pub(crate) async fn open_history(&self, shard: u32, options: ReplayOptions) -> Result<History<'_>> {
         // Each trace is written after a manifest, so it is listed before the manifests.
-        let summary = match self.read_summary(options.backup).await {
-            Err(BackupError::NotFound(_) | BackupError::Damaged { .. }) if options.backup.is_none() => None,
+        let newest_summary = match self.read_summary(None).await {
+            Err(BackupError::NotFound(_) | BackupError::Damaged { .. }) => None,
             result => Some(result?),
         };
+        let summary = if options.backup.is_some() { Some(self.read_summary(options.backup).await?) } else { None };
         let served = self.list_numbers(&locate_served_generations(shard)).await?;
         let mut expected_sessions: BTreeSet<_> = served.into_iter().map(|[generation]| [generation, 0]).collect();
         for directory in locate_registrations(shard) {
             let registrations = self.list_numbers(&directory).await?.into_iter();
             expected_sessions.extend(registrations.map(|[archive_id, generation, ..]| [generation, archive_id]));
         }
-        let named_id = summary.as_ref().and_then(|summary| *summary.manifests.get(shard as usize)?);
-        let ids: BTreeSet<_> = self.list_numbers(&locate_manifests(shard)).await?.into_iter().chain(named_id).collect();
+        let [named_id, newest_id] = [summary, newest_summary].map(|summary| *summary?.manifests.get(shard as usize)?);
+        let listed_ids = self.list_numbers(&locate_manifests(shard)).await?;
+        let ids: BTreeSet<_> = listed_ids.into_iter().chain(named_id).chain(newest_id).collect();
         expected_sessions.extend(ids.iter().map(|[generation, _]| [*generation, 0]));
 
         let mut legacy_summaries = self.list_legacy_summaries().await?;
@@ -123,14 +121,17 @@ impl History<'_> {
         until_ms: u64,
         is_sufficient: impl Fn(&Manifest) -> bool,
     ) -> Result<Option<Base>> {
-        let mut selected = None::<Manifest>;
+        let (mut selected, mut later_damage) = (None::<Manifest>, None);
         while let Some((source, is_later)) = self.unread_sources.pop() {
             let result = match &source {
                 ManifestSource::Legacy(summary) => self.repository.read_legacy_manifest(summary, self.shard).await,
                 ManifestSource::Current(id) => self.repository.read_manifest(self.shard, *id).await,
             };
-            let manifest = if is_later { ignore_damage(result) } else { self.gaps.tolerate_result(result) };
-            let Some(manifest) = manifest? else { continue };
+            if is_later && matches!(result, Err(BackupError::Damaged { .. })) {
+                later_damage = later_damage.or(result.err().filter(|_| selected.is_none()));
+                continue;
+            }
+            let Some(manifest) = self.gaps.tolerate_result(result)? else { continue };
             if selected.as_ref().is_some_and(|selected| selected.session != manifest.session) {
                 self.unread_sources.push((source, is_later));
                 break;
@@ -150,6 +151,11 @@ impl History<'_> {
             if is_final {
                 break;
             }
+        }
+        // The segments of a stopped archive cannot replace a later manifest.
+        let session = selected.as_ref().and_then(|manifest| manifest.session);
+        if session.is_some_and(|session| self.stopped_archives.contains(&session.archive_id)) {
+            later_damage.map(|error| self.gaps.tolerate_error(error)).transpose()?;
         }
         Ok(selected.map(|manifest| {
             let is_running =

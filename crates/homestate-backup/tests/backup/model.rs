@@ -188,7 +188,7 @@ impl Model {
         }
         if let Some(head) = target.get_restored_head() {
             let expected_head = self.reported_head.max(if options.backup.is_none() { self.backed_up_head } else { 0 });
-            assert!(head >= expected_head, "restored {head} of {expected_head}");
+            assert!(head >= expected_head, "restored {head} of {expected_head} with {options:?} without {lost_path:?}");
             target.check_restored(&self.logs[&head]);
             self.outcomes.push("restore of a copy");
         }

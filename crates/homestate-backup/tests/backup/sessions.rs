@@ -320,3 +320,16 @@ async fn the_next_session_archives_the_log_of_an_unarchived_deletion() {
         node.restore_household(ReplayOptions::default()).await;
     }
 }
+
+#[tokio::test]
+async fn an_older_backup_of_a_stopped_archive_does_not_replace_a_lost_later_manifest() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    let (backup, _) = node.back_up().await;
+    node.stop_archive(&directory).await;
+    node.write_items(0..5, 10);
+    node.back_up().await;
+    fs::remove_file(list_shard_files(&directory, "manifests").pop().unwrap()).unwrap();
+    let result = node.repository.verify_shard(SHARD, Some(backup), None, directory.path()).await;
+    assert!(matches!(result, Err(BackupError::Damaged { .. })), "{result:?}");
+}

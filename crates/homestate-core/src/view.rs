@@ -11,11 +11,6 @@ use crate::{
 /// Bounds the memory of [`ItemView::fetch_items`] on a view that does not know its values' sizes.
 const DEFAULT_FETCH_ITEMS: usize = 256;
 
-/// Returns the XOR of an epoch and the actor under which its authority writes for `device`.
-pub(crate) fn get_actor_mask(device: DeviceId) -> u64 {
-    device.0.rotate_left(29)
-}
-
 /// A consistent view of one household's items, on a device or at the authority.
 pub trait ItemView {
     /// Returns the writes that this view shows. At the authority every write has a position.
@@ -104,7 +99,8 @@ pub trait ItemView {
     /// Reports whether the authority made the write for a request of `device`. Only then is its actor derived from the
     /// epoch of its `position`. An uploaded write and a marker have other actors.
     fn is_requested_write(&mut self, version: Version, device: DeviceId, position: Option<Position>) -> Result<bool> {
-        let epoch = EpochId(version.actor.0 ^ get_actor_mask(device));
+        // The derivation is an XOR, and so its own inverse.
+        let epoch = EpochId(ActorId::for_authority(EpochId(version.actor.0), device).0);
         position.map_or(Ok(false), |position| self.contains_cursor(Cursor { epoch, position }))
     }
 

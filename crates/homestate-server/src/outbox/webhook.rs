@@ -15,7 +15,7 @@ use homestate_core::{
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{StatusCode, Uri, client::conn::http1};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::{HttpConnector, dns::GaiResolver};
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
@@ -211,5 +211,55 @@ fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnecto
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    Ok(HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().build())
+    let connector = build_tcp_connector(GaiResolver::new(), Duration::from_secs(config.timeout_s));
+    Ok(HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(connector))
+}
+
+/// `hyper-util` divides the connect timeout among the addresses of a name, so each of them is tried.
+fn build_tcp_connector<R>(resolver: R, timeout: Duration) -> HttpConnector<R> {
+    let mut connector = HttpConnector::new_with_resolver(resolver);
+    connector.enforce_http(false);
+    connector.set_connect_timeout(Some(timeout.min(MAX_CONNECT_TIMEOUT)));
+    connector
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::{future::Ready, io, net::SocketAddr, task::Poll};
+
+    use hyper_util::client::legacy::connect::dns::Name;
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+    use super::*;
+
+    #[derive(Clone)]
+    struct FixedResolver(Vec<SocketAddr>);
+
+    impl Service<Name> for FixedResolver {
+        type Response = std::vec::IntoIter<SocketAddr>;
+        type Error = io::Error;
+        type Future = Ready<io::Result<Self::Response>>;
+
+        fn poll_ready(&mut self, _: &mut std::task::Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn call(&mut self, _: Name) -> Self::Future {
+            std::future::ready(Ok(self.0.clone().into_iter()))
+        }
+    }
+
+    #[tokio::test]
+    async fn second_address_is_tried_while_the_first_drops_packets() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listeners = [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        // Linux drops each SYN while the accept queue is full.
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let mut connector = build_tcp_connector(FixedResolver(addresses.into()), MAX_CONNECT_TIMEOUT);
+        let connect = connector.call(Uri::from_static("http://target.test/"));
+        let stream = timeout(3 * MAX_CONNECT_TIMEOUT, connect).await.unwrap().unwrap();
+        assert_eq!(stream.inner().peer_addr().unwrap(), addresses[1]);
+    }
 }

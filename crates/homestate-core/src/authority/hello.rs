@@ -94,6 +94,9 @@ impl Evaluator<'_> {
             let upload =
                 Upload::open(&mut self.overlay, device, hello.knowledge.cursor.position, actors, manifest_hash)?;
             queue_reply(Message::Staged(upload.get_last_versions().clone()));
+            if upload.includes_duplicates {
+                hello.knowledge.unpositioned = Default::default();
+            }
             session.reupload = Some(Box::new(upload));
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;

@@ -43,6 +43,9 @@ pub struct Upload {
     /// The versions of the progress item when this session last read or wrote it.
     progress_versions: Vec<Version>,
     has_stored_batch: bool,
+    /// The device is not told which writes the log has. Its report may bring a policy or a removal, whose recheck needs the
+    /// values that the log has only as superseded versions.
+    pub includes_duplicates: bool,
 }
 
 fn build_key(device: DeviceId, name: impl std::fmt::Display) -> String {
@@ -97,7 +100,21 @@ impl Upload {
             progress.fork = progress.fork.min(fork);
         }
         let progress_versions = overlay.get_item(&build_progress_key(device))?.get_version_ids();
-        Ok(Self { device, actors, manifest_hash, progress, progress_versions, has_stored_batch: false })
+        let mut includes_duplicates = false;
+        if crate::restore::get_state(overlay)?.is_held() {
+            for entry in actors.iter().filter(|entry| entry.device == DeviceId::CLOUD) {
+                includes_duplicates |= entry.sequence > overlay.get_highest_sequence(entry.actor)?;
+            }
+        }
+        Ok(Self {
+            device,
+            actors,
+            manifest_hash,
+            progress,
+            progress_versions,
+            has_stored_batch: false,
+            includes_duplicates,
+        })
     }
 
     pub fn get_last_versions(&self) -> &VersionVector {

@@ -224,3 +224,21 @@ fn write_that_only_a_model_may_not_make_is_flagged() {
     assert_eq!(list_values(&mut world, "rule/model"), ["new", "old"]);
     assert_eq!(list_values(&mut world, "rule/owner"), ["new"]);
 }
+
+#[test]
+fn replaced_value_that_the_log_lacks_returns_from_the_report() {
+    let mut world = create_world(&[], "");
+    // The rules are not in the first batch of the laptop's upload.
+    (0..24).for_each(|index| _ = world.get_store(LAPTOP).put(&format!("note/{index}"), [0; 250_000]).unwrap());
+    ["rule/edited", "rule/deleted"].into_iter().for_each(|key| _ = world.get_store(LAPTOP).put(key, "owner").unwrap());
+    world.sync_all();
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    world.get_store(WATCH).put("rule/edited", "kim").unwrap();
+    world.get_store(WATCH).delete("rule/deleted").unwrap();
+    world.restore();
+    world.sync(WATCH);
+    world.log.compact().unwrap();
+    assert_eq!(list_values(&mut world, "rule/edited"), ["kim", "owner"]);
+    assert_eq!(list_values(&mut world, "rule/deleted"), ["<deleted>", "owner"]);
+}

@@ -28,8 +28,7 @@ pub fn check_actions(registers: &Registers, report: &mut Report) {
         };
         // The other decision on a waived action may replace a refusal, and never a commit that the submitter knows.
         let may_change = record.is_waived && *decision != ActionState::Committed || may_repeat(household, record);
-        let is_changed = |state: &ActionState| *state != ActionState::Held && state != decision && !may_change;
-        if let Some((_, state)) = record.replies.iter().find(|(_, state)| is_changed(state)) {
+        if let Some((decision, state)) = find_changed_decision(record).filter(|_| !may_change) {
             report.add_finding(Category::P3, format!("action {id} was decided as {decision:?}, then as {state:?}"));
         }
         if let ActionState::Refused(reason) = decision {
@@ -146,7 +145,7 @@ fn is_refusal_justified(
             transaction.start_ns <= decided_ns
                 && (transaction.status != Status::Rejected || may_follow_lost_commit(household, record, other))
         }),
-        RefusalReason::Other(_) => {
+        RefusalReason::Other(_) | RefusalReason::Policy(_) => {
             let is_removed = household.removals.iter().any(|(device, removal)| {
                 let is_named = record.fresh_from.iter().any(|named| named.is_none_or(|named| named == *device));
                 (*device == action.device || is_named) && removal.start_ns <= decided_ns
@@ -154,6 +153,22 @@ fn is_refusal_justified(
             action.expects_refusal || is_removed || may_have_invalid_read()
         }
     }
+}
+
+/// Returns the first two decisions of `record` that differ in more than the absence of a policy's detail.
+fn find_changed_decision<'a>(record: &ActionRecord<'a>) -> Option<(&'a ActionState, &'a ActionState)> {
+    use {ActionState::Refused, RefusalReason::Policy};
+    let mut decisions = record.replies.iter().map(|(_, state)| *state).filter(|state| **state != ActionState::Held);
+    let mut expected = decisions.next()?;
+    for state in decisions {
+        match (expected, state) {
+            (Refused(Policy(None)), Refused(Policy(_))) => expected = state,
+            (Refused(Policy(_)), Refused(Policy(None))) => {}
+            _ if state != expected => return Some((expected, state)),
+            _ => {}
+        }
+    }
+    None
 }
 
 /// Returns true if the gate can have committed `other`, then decided `record`, and lost that commit in a restore

@@ -288,7 +288,8 @@ async fn a_silent_store_is_another_location() {
     let environment = environment.map(|(name, value)| (format!("AWS_{name}"), value.to_owned()));
     let (repository, silent) = (open_directory(&directory), Repository::open("s3://bucket", environment).unwrap());
     repository.acquire_ownership(1).await.unwrap();
-    // The client's own attempts take 60 s.
-    let comparison = repository.is_same_location(&silent, Duration::from_millis(100));
-    assert!(!tokio::time::timeout(Duration::from_secs(55), comparison).await.unwrap().unwrap());
+    assert!(!repository.is_same_location(&silent, Duration::from_millis(100)).await.unwrap());
+    // Without the timeout, the client connects again before it gives up.
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.incoming().map_while(Result::ok).count() <= 1);
 }

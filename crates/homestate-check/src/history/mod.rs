@@ -255,4 +255,6 @@ pub enum RefusalReason {
     OverBudget,
     Duplicate,
     Other(String),
+    /// Justified like `Other`. It has the detail, which the summary of an old action lacks.
+    Policy(Option<String>),
 }

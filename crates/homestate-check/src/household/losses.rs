@@ -11,7 +11,7 @@ use crate::history::{Operation, Replica, SyncDirection, Version};
 /// One repair's permission to omit a write.
 struct Absence {
     damage_ns: u64,
-    /// The store that wrote it, if the repaired one only relayed it. That store keeps it, and so does every final state.
+    /// Another store that wrote it, or an intact one that had it. That store keeps it, and so does every final state.
     holder: Option<Replica>,
 }
 
@@ -48,19 +48,20 @@ impl Losses {
         for (index, write) in household.writes.iter().enumerate().filter(|_| !lost.is_empty()) {
             let transaction = household.get_transaction(index);
             let is_own = household.is_same_device(transaction.client, store);
-            // The store may have had the only copy of a gate's write, whose version no status has shown.
+            // The store may have had the only copy of a gate's write.
             let is_lost_by_gate = household.find_lost_interval(transaction).is_some()
                 && transaction.start_ns < damage_ns
-                && write.version.map_or(has_unknown_version, |version| lost.contains(&version));
+                && write.version.is_some_and(|version| lost.contains(&version));
             // The repair downloads such a write again, whatever it reports.
             if transaction.client == store && transaction.end_ns < upload_ns && !is_lost_by_gate {
                 continue;
             }
             // The report of a later repair names a rewritten write by its new version.
             let may_be_renamed = is_own && has_unknown_version && earlier_rewritten.contains(&index);
-            if is_lost_by_gate || may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
+            if may_be_renamed || write.version.is_some_and(|version| lost.contains(&version)) {
                 let holder = Some(transaction.client)
-                    .filter(|&client| !is_own && !is_lost_by_gate && !household.is_retired(client));
+                    .filter(|&client| !is_own && !is_lost_by_gate && !household.is_retired(client))
+                    .or_else(|| find_intact_holder(household, write.version?, damage_ns));
                 self.absences.entry(index).or_default().push(Absence { damage_ns, holder });
             } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
                 self.rewritten.insert(index);
@@ -100,6 +101,23 @@ impl Losses {
     pub fn may_have_lost_action(&self, store: Replica, times_ns: RangeInclusive<u64>) -> bool {
         self.repairs.iter().any(|(replica, damage_ns, _)| *replica == store && times_ns.contains(damage_ns))
     }
+}
+
+/// Returns a store that had claimed `version` by `time_ns`, and that never loses data and is never retired.
+fn find_intact_holder(household: &Household, version: Version, time_ns: u64) -> Option<Replica> {
+    let is_repaired = |store| {
+        household.events.iter().any(
+            |event| matches!(event.operation, Operation::DeviceRepaired { device, .. } if Replica::Device(device) == store),
+        )
+    };
+    let covers_version = |last: &Version| last.actor == version.actor && last.sequence >= version.sequence;
+    let mut holders = household.events.iter().filter_map(|event| match &event.operation {
+        Operation::Progress { replica: store @ Replica::Device(_), versions } if event.end_ns <= time_ns => {
+            versions.iter().any(covers_version).then_some(*store)
+        }
+        _ => None,
+    });
+    holders.find(|&store| !household.is_retired(store) && !is_repaired(store))
 }
 
 /// Returns the start of the last upload of `store` that completed before `time_ns`, or 0 if a restore may have lost it.

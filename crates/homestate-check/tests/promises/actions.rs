@@ -213,3 +213,17 @@ fn blind_action_write_supersedes_what_its_device_held_at_submission() {
     assert_eq!(run(false, false), [P1]);
     assert_eq!(run(true, true), [P1]);
 }
+
+#[test]
+fn policy_detail_may_be_absent_and_never_changes() {
+    let run = |details: &[Option<&str>]| {
+        let mut scenario = Scenario::new();
+        let action = scenario.run_action(Action { expects_refusal: true, ..build_action(LAPTOP, &[]) }, Held);
+        for detail in details {
+            scenario.reply(action, Refused(RefusalReason::Policy(detail.map(str::to_owned))));
+        }
+        scenario.check()
+    };
+    assert_eq!(run(&[None, Some("a"), None, Some("a")]), []);
+    assert_eq!(run(&[None, Some("a"), None, Some("b")]), [P3]);
+}

@@ -114,3 +114,20 @@ fn superseded_value_may_return_only_on_the_key_of_a_lost_write() {
     assert_eq!(run("a"), []);
     assert_eq!(run("b"), [P2]);
 }
+
+#[test]
+fn reported_write_must_come_from_an_intact_store_that_has_it() {
+    let run = |is_phone_intact: bool| {
+        let mut scenario = Scenario::new();
+        let write = scenario.put(LAPTOP, "a", None);
+        scenario.record(Operation::Progress { replica: Replica::Device(PHONE), versions: vec![write.version] });
+        record_repair(&mut scenario, LAPTOP, &[&write]);
+        if !is_phone_intact {
+            record_repair(&mut scenario, PHONE, &[&write]);
+        }
+        scenario.record_final_states(&[LAPTOP, PHONE], &[]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(false), []);
+    assert_eq!(run(true), [P1]);
+}

@@ -35,7 +35,9 @@ fn commands_fail_while_the_daemon_is_stopped() {
     let [hub] = fixture.join_owners(["hub"]);
     hub.set_up_contracts();
     let daemon = hub.start_daemon(&[]);
-    let stop_command = format!("kill -STOP {}", daemon.get_pid());
+    // The threads stop after `kill` returns.
+    let stop_command =
+        format!("kill -STOP {0}; while grep -qv ') T ' /proc/{0}/task/*/stat; do sleep 0.02; done", daemon.get_pid());
     let interrupted = hub.submit_action(&hub.plan_booking("interrupted"), &["--exec", &stop_command]);
     interrupted.expect_error("did not respond");
     hub.run(&["put", "seat", "aisle"]).expect_error("the request was not sent");

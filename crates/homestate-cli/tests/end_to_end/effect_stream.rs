@@ -29,35 +29,61 @@ fn build_action(request_id: &str) -> Value {
     json!({ "request_id": request_id, "kind": "call", "executor": "device" })
 }
 
+/// Repeats `run_attempt` with a longer timeout in seconds until it returns `true`, because it has reached its case.
+fn retry_with_longer_timeouts(run_attempt: impl FnMut(u64) -> bool) {
+    assert!([2, 4, 8, 16, 32, 64].into_iter().any(run_attempt), "no attempt reached the tested case");
+}
+
 #[test]
 fn submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout() {
-    let fixture = Fixture::start();
-    let [laptop] = fixture.join_owners(["laptop"]);
-    laptop.submit_action(&build_action("held"), &["--offline"]).expect_json(3);
-    laptop.submit_action(&build_action("own"), &["--timeout=100", "--exec", RECORDING_HANDLER]).expect_json(0);
-    laptop.run(&["action", "status", "held"]).expect_json(3);
-    wait_until("a sync has started the effect", || {
-        laptop.run(&["sync", "--timeout=3", "--exec", "cat >> effects.jsonl; sleep 4; exit 10"]);
-        fixture.read_effects() == ["own", "held"]
-            || laptop.run(&["action", "status", "held"]).stdout.contains("not_run")
+    retry_with_longer_timeouts(|timeout_s| {
+        let fixture = Fixture::start();
+        let [laptop] = fixture.join_owners(["laptop"]);
+        laptop.submit_action(&build_action("held"), &["--offline"]).expect_json(3);
+        laptop.submit_action(&build_action("own"), &["--timeout=100", "--exec", RECORDING_HANDLER]).expect_json(0);
+        laptop.run(&["action", "status", "held"]).expect_json(3);
+        let handler = format!("{RECORDING_HANDLER}; sleep {}; exit 10", timeout_s + 1);
+        laptop.run(&["sync", &format!("--timeout={timeout_s}"), "--exec-timeout=600", "--exec", &handler]);
+        // A permit that arrives after the timeout is not used.
+        if fixture.read_effects() == ["own"] {
+            let status = laptop.run(&["action", "status", "held"]);
+            assert!(status.exit_code == Some(3) || status.expect_json(0)["outcome"] == "not_run", "{status:?}");
+            return false;
+        }
+        assert_eq!(fixture.read_effects(), ["own", "held"]);
+        assert_eq!(laptop.call(&["action", "status", "held"])["outcome"], "failed");
+        true
     });
-    // A permit that arrives after the timeout is not used.
-    let expected = if fixture.read_effects().len() == 2 { "failed" } else { "not_run" };
-    assert_eq!(laptop.call(&["action", "status", "held"])["outcome"], expected);
 }
 
 #[test]
 fn sync_leaves_no_effect_unknown_that_it_has_not_run() {
-    let fixture = Fixture::start();
-    let [hub] = fixture.join_owners(["hub"]);
-    let _daemon = hub.start_daemon(&[]);
-    hub.submit_action(&build_action("slow"), &["--offline"]).expect_json(3);
-    std::thread::scope(|scope| {
-        let sync = scope.spawn(|| hub.run(&["sync", "--timeout=2", "--exec", "cat >> effects.jsonl; sleep 6"]));
-        wait_until("the effect runs", || fixture.get_path("effects.jsonl").exists() || sync.is_finished());
-        std::thread::sleep(std::time::Duration::from_secs(3));
-        let status = hub.submit_action(&build_action("late"), &[]).stdout;
-        assert!(status.contains("state") && !status.contains("unknown"), "{status}");
+    retry_with_longer_timeouts(|timeout_s| {
+        let fixture = Fixture::start();
+        let [hub] = fixture.join_owners(["hub"]);
+        let _daemon = hub.start_daemon(&[]);
+        hub.submit_action(&build_action("slow"), &["--offline"]).expect_json(3);
+        // Only the first effect blocks, until the test removes the directory.
+        let handler =
+            format!("{RECORDING_HANDLER}; mkdir running || exit 0; while [ -d running ]; do sleep 0.02; done");
+        let arguments = ["sync", &format!("--timeout={timeout_s}"), "--exec-timeout=600", "--exec", &handler];
+        let mut sync = Process(hub.build_command(PROGRAM).args(arguments).spawn().unwrap());
+        let marker_path = fixture.get_path("running");
+        wait_until("the effect runs", || marker_path.exists() || sync.0.try_wait().unwrap().is_some());
+        if !marker_path.exists() {
+            return false;
+        }
+        std::thread::sleep(std::time::Duration::from_secs(2 * timeout_s));
+        hub.submit_action(&build_action("late"), &["--timeout=100"]);
+        std::fs::remove_dir(marker_path).unwrap();
+        wait_until("sync has exited", || sync.0.try_wait().unwrap().is_some());
+        // A sync that closes its stream late runs the second effect too.
+        let was_closed = fixture.read_effects() == ["slow"];
+        assert_eq!(hub.call(&["action", "status", "slow"])["outcome"], "succeeded");
+        let (exit_code, field, expected) =
+            if was_closed { (3, "reason", "no_handler") } else { (0, "outcome", "succeeded") };
+        assert_eq!(hub.run(&["action", "status", "late"]).expect_json(exit_code)[field], expected);
+        was_closed
     });
 }
 

@@ -1,6 +1,6 @@
 //! Storage quotas, and nodes whose file systems really fill.
 
-use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+use std::{fs, process::Command};
 
 use homestate_server::launcher::ClusterOptions;
 use serde_json::{Value, json};
@@ -114,9 +114,10 @@ fn start_on_small_disks(disk_mib: u32) -> Option<Fixture> {
             format!("mount -t tmpfs -o size={disk_mib}m none {}; ", path.display())
         };
         let (mounts, path) = ((1..=3).map(mount_disk).collect::<String>(), directory.get_path().join("run-node"));
-        fs::write(&path, format!("#!/bin/sh\nexec unshare -rm sh -ec '{mounts}exec \"$0\" \"$@\"' {PROGRAM} \"$@\"\n"))
-            .unwrap();
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).unwrap();
+        let script = format!("#!/bin/sh\nexec unshare -rm sh -ec '{mounts}exec \"$0\" \"$@\"' {PROGRAM} \"$@\"\n");
+        // A subprocess writes it. Another test's fork would inherit a descriptor of this process, and cause `ETXTBSY`.
+        let arguments = ["-ec", r#"printf %s "$0" > "$1"; chmod 700 "$1""#, &script];
+        assert!(Command::new("sh").args(arguments).arg(&path).status().unwrap().success());
         path
     }))
 }

@@ -182,11 +182,19 @@ async fn item_with_many_versions_is_read_whole_and_within_the_memory_budget() {
         let (value, id) = (format!("{index:04}").repeat(250_000), index.to_string());
         service.call("put", json!({ "key": "key", "value": value, "replaces": token, "request_id": id })).await;
     }
+    let process_directory = PathBuf::from(format!("/proc/{}", cluster.get_pid(service.node)));
+    let read_peak_mib = || {
+        let status = fs::read_to_string(process_directory.join("status")).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+        peak.trim().parse::<u64>().unwrap() >> 10
+    };
+    // What the puts leave in the allocator's arenas depends on the threads that ran them.
+    let initial_mib = read_peak_mib();
     let mut streams = join_all((0..24).map(|_| service.send_request("GET", "get?key=key", ""))).await;
-    join_all(streams.iter_mut().map(read_status)).await;
-    let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(service.node))).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
-    assert!(peak.trim().parse::<u64>().unwrap() < 640 << 10, "the peak is {peak} KiB");
+    let statuses = join_all(streams.iter_mut().map(read_status)).await;
+    let peak_mib = read_peak_mib();
+    assert!(statuses.contains(&200), "{statuses:?}");
+    assert!(peak_mib < initial_mib + 256, "the reads raised the peak from {initial_mib} to {peak_mib} MiB");
     drop(streams);
 
     let count_versions = |item: &Value| item["versions"].as_array().unwrap().len();

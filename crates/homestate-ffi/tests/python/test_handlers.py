@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from typing import Any
 
@@ -178,13 +179,12 @@ def test_handler_uses_the_device_while_close_waits_for_it(laptop: Device) -> Non
 
 
 def test_close_ends_a_watch_and_releases_the_store(laptop: Device) -> None:
-    def watch_items() -> None:
+    changes = laptop.watch(timeout_s=TIMEOUT_S)
+    with ThreadPoolExecutor() as pool:
+        watcher = pool.submit(lambda: list(changes))
+        # The result is the same if `close` precedes the first wait.
+        time.sleep(0.05)
+        laptop.close()
+        Device("laptop").close()
         with pytest.raises(homestate.InvalidInputError, match="closed"):
-            list(laptop.watch())
-
-    watcher = threading.Thread(target=watch_items)
-    watcher.start()
-    time.sleep(0.05)
-    laptop.close()
-    Device("laptop").close()
-    watcher.join()
+            watcher.result()

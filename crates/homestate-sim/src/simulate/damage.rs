@@ -64,6 +64,15 @@ impl Household {
         }
         self.history.count_event("device.damage");
         self.close_connections(|connection| connection.involves_device(index));
+        // The checker waives no write that one of these stores keeps.
+        for (_, other) in self
+            .devices
+            .iter()
+            .enumerate()
+            .filter(|(other_index, other)| *other_index != index && other.damage_ns.is_none())
+        {
+            other.record_progress(cloud.was_restored(), &mut self.history)?;
+        }
         let (device, random) = (&mut self.devices[index], &mut self.random);
         self.history.log(format_args!("the store of {:?} is damaged", device.get_replica()));
         device.damaged_versions = list_shared_versions(&device.store)?;
@@ -108,6 +117,8 @@ impl Household {
         }
         if losses.write_count > 0 {
             self.history.count_event("device.lost_writes");
+        }
+        if losses.write_count > 0 || losses.is_incomplete {
             // A put is refused if its token names a lost write.
             device.reads.clear();
         }

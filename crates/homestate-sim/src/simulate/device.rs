@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homestate::{
     BootTime, Clock, DeviceId, Options, Principal, ReadToken, SeededRandom, Store,
     action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard, UnavailableGuard},
@@ -91,6 +91,8 @@ pub struct SimulatedDevice {
     pub damage_ns: Option<u64>,
     /// The writes that the store had seen at its last damage, except the pending ones of its own device.
     pub damaged_versions: BTreeSet<homestate::Version>,
+    /// The generation and the time in ms at which the last repair ended the store's sessions, for each time that it did.
+    pub repair_restarts: Vec<(u64, u64)>,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
@@ -146,6 +148,7 @@ impl SimulatedDevice {
             forgotten_actions: Vec::new(),
             damage_ns: None,
             damaged_versions: Default::default(),
+            repair_restarts: Vec::new(),
         }
     }
 
@@ -197,6 +200,19 @@ impl SimulatedDevice {
     pub fn salvage_store(&mut self, seed: u64, damage: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let options = build_options(&self.clock, self.guard.clone(), seed);
         self.store = register_handler(self.store.salvage_to_memory(&options, damage)?);
+        self.repair_restarts.clear();
+        Ok(())
+    }
+
+    /// For each restore, a repair may end its sessions once to start a reupload, and once to download again after it.
+    pub fn record_repair_restart(&mut self, generation: u64, now_ms: u64) -> Result<()> {
+        self.repair_restarts.push((generation, now_ms));
+        let count = self.repair_restarts.iter().filter(|(earlier, _)| *earlier == generation).count();
+        ensure!(
+            count <= 2,
+            "the repair of store {} restarted {count} times in generation {generation}",
+            self.history_index
+        );
         Ok(())
     }
 

@@ -165,13 +165,29 @@ impl Household {
         {
             self.abandon_hold(cloud)?;
         }
-        // The operator ends a hold that awaits only stores that have lost data. It waives no other store's report.
-        let log = cloud.cluster.reference.get_log(self.id);
-        if is_held && restore::get_awaited_devices(log)? == Some(restore::list_incomplete_reports(log)?) {
-            self.request_override(cloud);
+        if is_held {
+            self.handle_incomplete_reports(cloud)?;
         }
         if !is_held && !self.may_hold_only_copy(cloud)? {
             self.holds.start_ns = None;
+        }
+        Ok(())
+    }
+
+    /// The operator ends a hold that awaits only stores that have lost data. It waives no other store's report.
+    fn handle_incomplete_reports(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let log = cloud.cluster.reference.get_log(self.id);
+        let listed_devices = restore::list_incomplete_reports(log)?;
+        for &id in &listed_devices {
+            let has_loss = |loss| self.holds.loss_times_ms.contains_key(&(id, loss));
+            let has_copy = self.devices.iter().any(|device| device.get_id() == id && device.has_copy);
+            ensure!(
+                has_loss(DataLoss::Backup) || has_loss(DataLoss::Repair) || has_copy,
+                "incomplete_reports lists device {id}, which has lost no data and has no copy"
+            );
+        }
+        if restore::get_awaited_devices(log)? == Some(listed_devices) {
+            self.request_override(cloud);
         }
         Ok(())
     }

@@ -73,6 +73,7 @@ impl Household {
                 }
                 if status.state == ActionState::Committed {
                     self.history.record(Operation::CommitLost { action });
+                    self.history.outcomes.record_lost_write_versions(&status);
                 }
                 self.history.log(format_args!("generation {generation} lost {status:?}"));
                 // A hold that knew the decision may still have ended without its writes.

@@ -176,8 +176,16 @@ impl Endpoint {
                 Ok(false)
             }
             // A repair that finds the cloud restored starts its sessions again.
-            Some(homestate::Error::Damaged(_)) if context.generation > 0 && device.store.is_repairing() => {
+            Some(homestate::Error::Damaged(cause))
+                if context.generation > 0 && device.store.is_repairing() && cause.contains("has yet to upload") =>
+            {
                 context.history.count_event("sync.repair_reupload");
+                device.record_repair_restart(context.generation, context.now_ms).map(|()| false)
+            }
+            Some(homestate::Error::Damaged(cause))
+                if device.repair_restarts.iter().any(|&(_, time_ms)| time_ms >= self.opened_ms)
+                    && cause.contains("rebuilt during this session") =>
+            {
                 Ok(false)
             }
             Some(homestate::Error::Closed(CloseReason::Overloaded { .. })) => {

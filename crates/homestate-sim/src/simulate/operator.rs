@@ -5,6 +5,7 @@ use homestate_consensus::NodeId;
 use homestate_core::{
     HouseholdId, Principal, Role,
     request::{Request, Response},
+    restore,
 };
 use homestate_server::NodeError;
 
@@ -17,6 +18,8 @@ struct Attempt {
     generation: u64,
     caller: Caller,
     start_ms: u64,
+    /// The household was in a restore hold at `start_ms`.
+    was_held: bool,
 }
 
 pub struct OperatorRequest {
@@ -50,7 +53,14 @@ impl OperatorRequest {
     pub fn repeat(&mut self, cloud: &mut Cloud) {
         let (generation, start_ms) = (self.generation.unwrap_or(cloud.cluster.generation), cloud.now_ms);
         let call = cloud.submit_call(generation, self.household, Principal::for_cloud(self.role), self.request.clone());
-        self.attempt = call.map(|(node, caller)| Attempt { node, generation, caller, start_ms });
+        let was_held = self.is_held(cloud, generation);
+        self.attempt = call.map(|(node, caller)| Attempt { node, generation, caller, start_ms, was_held });
+    }
+
+    fn is_held(&self, cloud: &mut Cloud, generation: u64) -> bool {
+        let cluster = cloud.iter_clusters().find(|cluster| cluster.generation == generation);
+        let household = cluster.and_then(|cluster| cluster.reference.households.get_mut(&self.household));
+        household.is_some_and(|household| matches!(restore::get_awaited_devices(&mut household.log), Ok(Some(_))))
     }
 
     /// Returns the node of the current attempt.
@@ -58,13 +68,14 @@ impl OperatorRequest {
         self.attempt.as_ref().map(|attempt| attempt.node)
     }
 
-    /// Returns the authority's answer, which may be an error.
+    /// Returns the authority's answer, which may be an error. Only a restore hold justifies `Unavailable`.
     pub fn poll_result(&mut self, cloud: &mut Cloud) -> Option<homestate_core::Result<Response>> {
         let generation = self.generation.unwrap_or(cloud.cluster.generation);
         if let Some(attempt) = self.attempt.as_ref().filter(|attempt| attempt.generation == generation) {
             match attempt.caller.take() {
                 Some(Ok(response)) => return Some(Ok(response)),
-                Some(Err(NodeError::Core(homestate_core::Error::Unavailable(_)))) => {}
+                Some(Err(NodeError::Core(homestate_core::Error::Unavailable(_))))
+                    if attempt.was_held || self.is_held(cloud, generation) => {}
                 Some(Err(NodeError::Core(error))) => return Some(Err(error)),
                 None if cloud.now_ms - attempt.start_ms < RESPONSE_TIMEOUT_MS => return None,
                 _ => {}

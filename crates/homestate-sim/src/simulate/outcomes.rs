@@ -168,6 +168,14 @@ impl OutcomeChecker {
         }
     }
 
+    /// Takes the versions from `status`, which a restore has lost, if no other status has shown any.
+    pub fn record_lost_write_versions(&mut self, status: &ActionStatus) {
+        let action = self.actions.get(&parse_action_id(&status.request_id));
+        if action.is_some_and(|action| action.write_versions.is_empty()) {
+            self.record_write_versions(status);
+        }
+    }
+
     /// Checks the decision of an action that was held.
     pub fn check_decision(&mut self, status: &ActionStatus) -> Result<()> {
         self.record_write_versions(status);

@@ -50,8 +50,9 @@ pub fn convert_state(status: &ActionStatus) -> history::ActionState {
             Some(Reason::Conflict) => RefusalReason::Conflict,
             Some(Reason::OverBudget) => RefusalReason::OverBudget,
             Some(Reason::Duplicate) => RefusalReason::Duplicate,
-            // A restored store knows of its cancellation, but not why. A summary keeps no detail either.
-            Some(Reason::Cancelled | Reason::Policy) => RefusalReason::Other(format!("{reason:?}")),
+            Some(Reason::Policy) => RefusalReason::Policy(status.detail.clone()),
+            // A restored store knows of its cancellation, but not why.
+            Some(Reason::Cancelled) => RefusalReason::Other(format!("{reason:?}")),
             _ => RefusalReason::Other(format!("{reason:?}: {}", status.detail.as_deref().unwrap_or_default())),
         }),
     }

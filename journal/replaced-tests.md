@@ -1,0 +1,55 @@
+# Tests and checks that were replaced or relaxed since fd4c218
+
+Each verdict is model-labelled, from a reading of the change by a model that did not write it. "Undeclared" means that
+the author had not listed the change.
+
+## Tests
+
+| Test | Change and reason | Verdict |
+|---|---|---|
+| `a_key_that_was_not_read_or_is_forgotten_is_overwritten` | Its second half asserted the bug, and became `a_write_that_arrives_after_a_forgotten_read_is_kept` | Accepted: stricter |
+| `a_deleted_household_stays_deleted_until_it_is_named` | It expected the last writes before a deletion to be lost, and expects them | Accepted: stricter |
+| `an_incomplete_or_damaged_backup_is_refused`, `flush_logs` | The setup takes ownership, and applies a deletion's progress as the writer does | Accepted: same assertions |
+| `a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal` | It required an upload without a dependency that the author still had. The write waits, unless the author lost it too | Accepted: the second case has the old assertions |
+| `store_that_is_damaged_during_its_upload_to_a_restored_cloud_syncs_again` | It tolerates two `Damaged` errors: one starts the reupload, and one follows a reupload that passed a damaged write | Same assertions, but only one error was declared |
+| `leader_with_an_older_map_does_not_move_its_shard_back_to_a_drained_node` | It required the announcement of a leader with an outdated map, which kept old tokens valid | Accepted: asserts the holders twice |
+| `reported_action_does_not_wait_for_a_device_that_was_removed_meanwhile` | It expects a refusal, because a removal does not satisfy `fresh_from` | Accepted: state and reason are exact |
+| `run_step` in the replication harness | The next preview starts at 0 after a prefix that yields none, as in the product | Accepted. The rare failure was not reproduced |
+| `restore_hold_and_rewind_continue_after_the_upgrade` | The store gets a guard, because a copy must not end a hold | Accepted: another test has the copy |
+| `what_a_failed_or_panicking_transaction_read_of_its_own_writes_is_forgotten` | It asserted the reuse of a rolled-back version, and asserts a new actor | Accepted: the value is exact |
+| `held_actions_that_become_due_together_may_exceed_an_entry` | A `Settle` releases the 5 actions, because a removal refuses them | Accepted: same sizes and assertions |
+| `concurrent_revocations_leave_every_shard_its_quorum` | It required exactly one revocation, but both were safe in 9 of 120 runs. It asserts the quorums | Accepted |
+| `written_off_holder_that_returns_is_not_charged_twice` | It expects 100 and not 400, because the report replaces the write-off | Accepted: the docs already said so |
+| `put_that_the_service_repeats_during_the_hold_is_stored_once`, and its counterpart in `summaries.rs` | Undeclared at first. They override the hold, because the repeated put gets 503 during it | Not as strict: the promise of writes during a hold is narrower. `docs/restore.md` states the exception, and `repeated_put_waits_for_the_report_of_its_first_version` tests it |
+| `the_wait_ends_when_the_author_has_lost_the_dependency_too` | The wait also lasts while a third store has the dependency, so the test damages that store too | Accepted: one more assertion, same final state |
+| `snapshot_replaces_an_outdated_copy_that_leaves_no_room_for_it` | It asserted the deletion of a live household. Two tests require the refusal, and that only deleted households are freed | Accepted: every item must survive, also a power loss. The import needs free space |
+| `stop_archive` in the backup model | Undeclared. It moved to `Node` | Accepted: same steps and random draws |
+| `a_caller_that_the_daemon_has_forgotten_supersedes_only_its_own_writes` | Undeclared. It also covers the writes of actions and reports | Accepted: stricter |
+
+## Simulator and checker
+
+| Check | Change and reason | Verdict | Correction |
+|---|---|---|---|
+| Override of a hold | The operator ends a hold that awaits only `incomplete_reports`, which does not end by itself | Not as strict: it trusted the product's list | Each listed device needs a simulated loss or a copy |
+| Detail of a `policy` refusal | Ignored, because a summary drops it (seeds 6088 and 6356) | Not as strict | Any two details must be equal |
+| `is_lost_by_gate` | Undeclared. A damaged store may have had the only copy of a gate's write | Too broad: one unknown version waived every versionless write | The repair must name the version, which the simulator takes from the lost log |
+| Unlisted losses | Undeclared. An incomplete report may omit what the cloud lacks | Too broad: an intact store may have it | A write that an intact store had at the damage must be in every final state |
+| `Damaged` in a session | Undeclared. A repair ends its sessions to start a reupload | Too broad: any number and cause | Two restarts for each repair and restore, and the sessions that were open then |
+| `Unavailable` for the operator or the service | Undeclared at first. Retried, because a hold answers with it | Not conditional on a hold | Retried only in a hold |
+| `record_sync_times` | Undeclared. Other devices write until a waiting repair ends, as the command line does after a sync | Not as strict: an idle library device makes no such write | None |
+| Tokens after a repair | The workload also drops them after an incomplete report that counts no write, because the store may refuse them (seed 101210) | Accepted: the refusal is documented | |
+| `record_repair_loss` | Undeclared. A repair that reports a loss waives its store's report | Accepted: that fault combination is new | |
+| `has_foreign_disk` in the consensus simulation | Undeclared. Exempts a node with another cluster's disk | Accepted: opt-in, and it panics if that node names a leader | |
+
+## Tests that depended on scheduling
+
+No second model has checked these changes, or the corrections above.
+
+| Test | Change and reason |
+|---|---|
+| `household_that_fills_the_disks_affects_only_itself_and_can_be_deleted` | A subprocess writes its script. Another thread's fork could inherit the open file, and `exec` failed once with `ETXTBSY` |
+| `item_with_many_versions_is_read_whole_and_within_the_memory_budget` | The reads may raise the peak by the budget of 256 MiB, and one must succeed. The limit of 640 MiB included the setup. Three runs rose by 75 to 77 MiB, from about 100 |
+| `a_silent_store_is_another_location` | It counts connections in place of a limit of 55 s |
+| `submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout`, `sync_leaves_no_effect_unknown_that_it_has_not_run` | They could pass without an effect. They double the timeout until the effect runs, and assert exact outcomes |
+| `commands_fail_while_the_daemon_is_stopped` | It waits until each thread has stopped, which is later than `kill` returns |
+| `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test |

@@ -10,4 +10,4 @@
 
 **Test.** `shard_restore_from_a_node_that_missed_rotations_keeps_no_revoked_credential`. It rotates the admin token too, and with the previous release's binary the restore did not start.
 
-**Cost and limits.** A shard restore from a directory with an outdated `service.token` or `authority.json` is refused. If the survivor missed only `--finish`, only the run that recreates the metadata group refuses.
+**Cost and limits.** A shard restore from a directory with an outdated `service.token` or `authority.json` is refused.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::{
     body::Body,
     extract::{Request, State},
-    http::{Method, header},
+    http::{Method, StatusCode, header},
     middleware::Next,
     response::Response,
 };
@@ -103,6 +103,16 @@ pub(crate) async fn recheck_token(
     let (parts, body) = request.into_parts();
     commit_archive_command(&node, &parts).await?;
     Ok(next.run(Request::from_parts(parts, body)).await)
+}
+
+/// Replaces status 401, which promises that nothing changed, for a request of which an earlier attempt may have run.
+pub(crate) fn check_repeated_response(response: Response) -> NodeResult<Response> {
+    if response.status() == StatusCode::UNAUTHORIZED {
+        return Err(NodeError::from_unavailable(
+            "the token was revoked during the request, which may have taken effect",
+        ));
+    }
+    Ok(response)
 }
 
 /// The admin requests that diagnose and repair a cluster in which no group has a leader.

@@ -126,6 +126,12 @@ impl Consensus {
         self.shared.read_cluster_time_ms()
     }
 
+    /// Whether cluster time may lack the duration of a stop of all nodes. Call it before
+    /// [`Self::get_cluster_time_ms`], because the time may step between the two calls.
+    pub fn may_cluster_time_be_behind(&self) -> bool {
+        self.shared.may_cluster_time_be_behind()
+    }
+
     /// The operator's assertion that it is now `time_ms`. Cluster time then follows a median that is within 10 minutes
     /// of that, however far ahead. It cannot be undone.
     pub async fn confirm_time(&self, time_ms: u64) -> Result<()> {

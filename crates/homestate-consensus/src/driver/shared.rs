@@ -121,6 +121,10 @@ impl Shared {
         *highest_ms
     }
 
+    pub fn may_cluster_time_be_behind(&self) -> bool {
+        self.cluster_clock.lock().0.may_be_behind()
+    }
+
     pub fn get_used_time_ms(&self) -> Option<u64> {
         self.cluster_clock.lock().1
     }

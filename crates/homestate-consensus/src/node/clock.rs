@@ -6,7 +6,8 @@
 //!
 //! After a stop of all nodes only the wall clocks know the downtime, and a step cannot be undone. So the time steps to
 //! the earliest clock among a majority of all members, which a minority of wrong clocks cannot put ahead. If that is
-//! short of the median, a further step needs every member.
+//! short of the median, a further step needs every member. The downtime has ended once the clocks of half of all
+//! members agree with the time, because those include a right one.
 
 use super::{Header, Time};
 
@@ -45,8 +46,10 @@ pub struct ClusterClock {
     stored_ms: u64,
     /// The median minus the time, while the median is not followed.
     error_ms: Option<i64>,
-    /// The time has stepped to the earliest clock after a downtime, and has not followed the median since.
+    /// The time has followed some clocks after a downtime, and fewer than half of all members have agreed with it.
     has_partial_step: bool,
+    /// How far a member's clock or the median is ahead, while that may be a downtime that the time lacks.
+    possible_lag_ms: Option<i64>,
 }
 
 impl ClusterClock {
@@ -58,7 +61,12 @@ impl ClusterClock {
     }
 
     pub fn get_error_ms(&self) -> Option<i64> {
-        self.error_ms
+        self.error_ms.or(self.possible_lag_ms)
+    }
+
+    /// Whether the time may lack a downtime, so that it cannot show that something has not expired.
+    pub fn may_be_behind(&self) -> bool {
+        self.possible_lag_ms.is_some()
     }
 
     pub(super) fn has_followed_median(&self) -> bool {
@@ -69,14 +77,15 @@ impl ClusterClock {
         self.has_partial_step
     }
 
-    /// Whether the median is ahead by what may be a downtime.
+    /// Whether the end of a downtime waits for the clocks of further members.
     pub(super) fn needs_member_clocks(&self) -> bool {
-        self.error_ms > Some(0) && (self.source == Source::Stored || self.has_partial_step)
+        self.may_be_behind() || self.has_partial_step
     }
 
-    /// Adopts the time of a peer. A node that has just started also learns whether a further step may follow.
+    /// Adopts the time of a peer. It also learns from the peer whether the downtime has ended.
     pub(super) fn receive_time(&mut self, time_ms: u64, header: &Header, monotonic_ms: u64) {
         self.has_partial_step |= self.source != Source::Median && header.extension.has_partial_clock_step;
+        self.has_partial_step &= !header.has_followed_median || header.extension.has_partial_clock_step;
         self.raise_time(time_ms, header.has_followed_median, monotonic_ms);
     }
 
@@ -138,8 +147,9 @@ impl ClusterClock {
         let middle_index = (offsets_ms.len() - 1) / 2;
         let median_ms = *offsets_ms.select_nth_unstable(middle_index).1;
         let may_follow_downtime = self.source == Source::Stored || self.has_partial_step;
+        let member_offsets_ms = if may_follow_downtime { list_member_offsets() } else { Vec::new() };
         if may_follow_downtime && median_ms.saturating_sub(self.highest_offset_ms) > MAX_STEP_MS {
-            self.step_to_earliest_clock(&list_member_offsets(), time.monotonic_ms);
+            self.step_to_earliest_clock(&member_offsets_ms, time.monotonic_ms);
         }
         let step_ms = median_ms.saturating_sub(self.highest_offset_ms);
         let is_plausible = self.source == Source::None || (-MAX_LAG_MS..=MAX_STEP_MS).contains(&step_ms);
@@ -157,7 +167,26 @@ impl ClusterClock {
         }
         if error_ms.is_none() {
             self.set_offset(median_ms, Source::Median, time.monotonic_ms);
+            self.has_partial_step = may_follow_downtime;
+        }
+        self.possible_lag_ms = None;
+        if may_follow_downtime {
+            self.check_downtime_end(&member_offsets_ms);
+        }
+    }
+
+    /// Ends the downtime if half of `member_offsets_ms` or the operator agree with the time, or sets `possible_lag_ms`.
+    fn check_downtime_end(&mut self, member_offsets_ms: &[Option<i64>]) {
+        let highest_ms = self.highest_offset_ms;
+        let steps_ms = member_offsets_ms.iter().flatten().map(|offset_ms| offset_ms.saturating_sub(highest_ms));
+        let agreeing_count = steps_ms.clone().filter(|step_ms| (-MAX_LAG_MS..=MAX_STEP_MS).contains(step_ms)).count();
+        let is_confirmed =
+            self.confirmed_offset_ms.is_some_and(|confirmed| confirmed.abs_diff(self.offset_ms) <= MAX_STEP_MS as u64);
+        if is_confirmed || agreeing_count * 2 >= member_offsets_ms.len().max(1) {
             self.has_partial_step = false;
+        } else {
+            let lag_ms = steps_ms.filter(|step_ms| (MAX_STEP_MS + 1..=MAX_DOWNTIME_MS).contains(step_ms)).min();
+            self.possible_lag_ms = lag_ms.or(self.error_ms.filter(|error_ms| *error_ms > 0));
         }
     }
 

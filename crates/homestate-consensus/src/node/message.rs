@@ -67,7 +67,7 @@ pub struct HeaderExtension {
     pub is_recipient_foreign: bool,
     /// The sender knows the leader of at least one group.
     pub knows_leader: bool,
-    /// After a stop of all nodes, cluster time has stepped to the earliest clock and is still behind the median.
+    /// After a stop of all nodes, cluster time has followed some clocks, and fewer than half of all members agree.
     pub has_partial_clock_step: bool,
     /// The sender drops the entries and snapshots of data shards.
     pub is_disk_full: bool,

@@ -197,3 +197,31 @@ fn downtime_ends_beside_a_dead_node_and_a_clock_in_1970() {
         assert!(error_ms.abs_diff(3 * DAY_MS) <= 100, "the time is off by {error_ms} ms");
     }
 }
+
+#[test]
+fn minority_of_slow_clocks_that_starts_first_does_not_end_the_downtime() {
+    for node_count in [5, 6] {
+        let (mut world, voters) = create_stopped_world(node_count);
+        let nodes = world.list_nodes();
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        set_clocks(&mut world, &voters[..2], 0);
+        start_nodes(&mut world, &voters);
+        start_nodes(&mut world, &nodes);
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        world.run_for(2_000);
+        assert_time(&mut world, 3 * DAY_MS, false);
+    }
+}
+
+#[test]
+fn step_of_every_clock_after_a_completed_restart_needs_confirmation() {
+    // Among 60 nodes, none has half of the members as its peers.
+    for node_count in [3, 60] {
+        let (mut world, _) = create_stopped_world(node_count);
+        let nodes = world.list_nodes();
+        start_nodes(&mut world, &nodes);
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        world.run_for(2_000);
+        assert_time(&mut world, 0, true);
+    }
+}

@@ -2,6 +2,7 @@
 
 use super::{
     SessionId,
+    downtime::TIME_POLL_INTERVAL_MS,
     growth::Restriction,
     round::Evaluator,
     session::{Phase, Session},
@@ -170,6 +171,11 @@ impl Evaluator<'_> {
 
     fn resume_stored_actions(&mut self, sessions: &[&mut Session]) -> Result<()> {
         let mut index = HoldIndex::load(&mut self.overlay)?;
+        if self.household.may_time_be_behind && !index.is_empty() {
+            let held = &mut self.household.held;
+            (held.is_index_empty, held.deadline_ms) = (false, Some(self.overlay.now_ms + TIME_POLL_INTERVAL_MS));
+            return Ok(());
+        }
         let (mut resumed_count, mut is_backlog_awaited) = (0, false);
         if !index.is_empty() {
             let operator = Principal::for_cloud(Role::Owner);

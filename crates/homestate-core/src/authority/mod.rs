@@ -17,6 +17,7 @@ mod archive;
 mod changes;
 mod continuation;
 mod download;
+mod downtime;
 mod generation;
 mod growth;
 mod held;
@@ -98,6 +99,8 @@ struct Household {
     was_log_empty: bool,
     /// See [`crate::request::Context::reconnect_deadline_ms`].
     reconnect_deadline_ms: i64,
+    /// The authority's value at the start of the round.
+    may_time_be_behind: bool,
 }
 
 impl Household {
@@ -123,6 +126,7 @@ impl Household {
             recent_writes: RecentWrites::new(view.get_head_position(), view.now_ms),
             was_log_empty: view.get_knowledge()?.cursor.position == 0,
             reconnect_deadline_ms: i64::MIN,
+            may_time_be_behind: false,
         })
     }
 
@@ -130,6 +134,7 @@ impl Household {
     fn reload(&mut self, view: &mut Overlay<'_>) -> Result<()> {
         let previous = std::mem::replace(self, Self::load(view)?);
         self.partial_uploads = previous.partial_uploads;
+        self.may_time_be_behind = previous.may_time_be_behind;
         self.held.adopt_requests(previous.held);
         Ok(())
     }
@@ -153,6 +158,7 @@ pub struct Authority {
     expected_head: Option<Cursor>,
     /// The time of the last round. It affects only pacing.
     now_ms: i64,
+    may_time_be_behind: bool,
     archive_progress: ArchiveProgress,
     store_idle_timeout_ms: u64,
     reconnect_timeout_ms: u64,
@@ -175,6 +181,7 @@ impl Authority {
             is_evaluation_requested: false,
             expected_head: None,
             now_ms: 0,
+            may_time_be_behind: false,
             archive_progress: ArchiveProgress::Disabled,
             store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
             reconnect_timeout_ms: 0,
@@ -298,6 +305,7 @@ impl Authority {
             }
             self.growth.forget_usage();
         }
+        self.household.as_mut().expect("loaded above").may_time_be_behind = self.may_time_be_behind;
         if self.is_reupload_running() {
             let household = self.household.as_mut().expect("loaded above");
             let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);

@@ -32,7 +32,10 @@ use hyper_util::{
 };
 
 use super::{LeaderSearch, Preamble, body::ForwardedBody, connect_to_node, wait_for_leader_change};
-use crate::{Node, NodeError, NodeResult, connection::Stream, http::FromNode, service_api::LargeAction};
+use crate::{
+    Node, NodeError, NodeResult, authentication::check_repeated_response, connection::Stream, http::FromNode,
+    service_api::LargeAction,
+};
 
 /// Served only to other nodes. The body is a [`Submission`] in `postcard`.
 pub(crate) const SUBMIT_PATH: &str = "/internal/submit";
@@ -91,7 +94,7 @@ async fn run_at_leader(
     body: Bytes,
     next: Next,
 ) -> NodeResult<Response> {
-    let mut search = LeaderSearch::new(node, household.shard);
+    let (mut search, mut is_repeated) = (LeaderSearch::new(node, household.shard), false);
     loop {
         let leader = search.find_next().await?;
         let response = if leader.node == node.get_id() {
@@ -105,8 +108,9 @@ async fn run_at_leader(
             && crate::service_api::is_idempotent(parts.uri.path(), &body)
             && search.confirm_leader_change().await;
         if !is_interrupted {
-            return Ok(response);
+            return if is_repeated { check_repeated_response(response) } else { Ok(response) };
         }
+        is_repeated = true;
     }
 }
 

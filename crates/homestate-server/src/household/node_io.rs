@@ -57,6 +57,10 @@ impl HostIo for NodeIo<'_> {
         &Limits::PRODUCTION
     }
 
+    fn may_time_be_behind(&self) -> bool {
+        self.node.consensus.may_cluster_time_be_behind()
+    }
+
     fn get_shard_time_ms(&self) -> NodeResult<i64> {
         self.node.get_time_ms(self.household.shard)
     }

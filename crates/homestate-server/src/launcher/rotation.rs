@@ -16,8 +16,9 @@ type Confirmation = Result<()>;
 
 impl ClusterDirectory {
     /// Makes the cluster accept a new token beside the current one, and writes it to the token's file. Until
-    /// [`Self::finish_token_rotation`], another call changes nothing.
-    pub async fn start_token_rotation(&self, api: Api) -> Result<()> {
+    /// [`Self::finish_token_rotation`], another call changes nothing. With `force`, it revokes the new token of a
+    /// rotation that another copy of the directory has started.
+    pub async fn start_token_rotation(&self, api: Api, force: bool) -> Result<()> {
         let mut operation = self.begin_operation(api.get_token_file())?;
         let (client, accepted, current) = self.begin_token_command(api).await?;
         let current_hash = TokenHash::compute(current.as_bytes());
@@ -27,8 +28,9 @@ impl ClusterDirectory {
         let token = operation.get_or_generate_successor(&current, || Ok(credentials::generate_token()))?;
         let hashes = [current_hash, TokenHash::compute(token.as_bytes())];
         ensure!(
-            accepted.len() == 1 || accepted == hashes,
-            "another copy of the cluster directory has started a rotation; use its {}",
+            force || accepted.len() == 1 || accepted == hashes,
+            "another copy of the cluster directory has started a rotation; use its {}, or if that copy is lost, revoke \
+             its new token with --force",
             api.get_token_file()
         );
         let confirmation = self.set_accepted_tokens(&client, api, &hashes).await?;

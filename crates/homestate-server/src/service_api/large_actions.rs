@@ -18,7 +18,7 @@ use homestate_core::HouseholdId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{NodeError, NodeResult};
+use crate::{NodeError, NodeResult, authentication::check_repeated_response};
 
 /// Only nodes send it.
 const TIMEOUT_HEADER: &str = "homestate-decision-timeout-ms";
@@ -85,7 +85,7 @@ impl LargeAction {
             poll_time = Instant::now() + POLL_INTERVAL;
             let timeout_ms = (self.deadline - Instant::now()).as_millis() as u64;
             parts.headers.insert(TIMEOUT_HEADER, timeout_ms.into());
-            response = send_request(parts.clone(), self.status_request.clone()).await?;
+            response = check_repeated_response(send_request(parts.clone(), self.status_request.clone()).await?)?;
         }
         Ok(response)
     }

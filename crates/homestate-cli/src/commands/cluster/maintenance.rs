@@ -25,6 +25,9 @@ pub struct RotateTokenArgs {
     /// Refuse the old token. Run it once every client has the new one
     #[arg(long)]
     finish: bool,
+    /// Replace a rotation that a lost copy of the cluster directory has started, and revoke its new token
+    #[arg(long, conflicts_with = "finish")]
+    force: bool,
 }
 
 pub async fn add_shards(cluster: ClusterArgs, total: u32) -> Result<Output> {
@@ -74,14 +77,14 @@ pub async fn confirm_clock(cluster: ClusterArgs) -> Result<Output> {
     Ok(Output::new(&json!({ "stepped": !errors_ms.is_empty() }), "Cluster time follows the nodes' clocks."))
 }
 
-pub async fn rotate_token(RotateTokenArgs { cluster, api, finish }: RotateTokenArgs) -> Result<Output> {
+pub async fn rotate_token(RotateTokenArgs { cluster, api, finish, force }: RotateTokenArgs) -> Result<Output> {
     let (directory, api) = (cluster.open_directory()?, serde_json::from_value::<Api>(api.into())?);
     let path = directory.get_path().join(api.get_token_file());
     let text = if finish {
         directory.finish_token_rotation(api).await?;
         format!("Only the token in {} is accepted.", path.display())
     } else {
-        directory.start_token_rotation(api).await?;
+        directory.start_token_rotation(api, force).await?;
         format!("The new token is in {}. Give it to its clients, then repeat this with --finish.", path.display())
     };
     Ok(Output::new(&json!({ "token_file": path, "old_token_accepted": !finish }), text))

@@ -142,3 +142,52 @@ async fn service_reads_the_current_period_of_an_idle_household() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_that_expired_during_a_downtime_runs_while_cluster_time_is_behind() {
+    let (mut cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let mut webhooks = crate::effects::start_receiver(&mut cluster).await;
+    let household = cluster.create_household().await;
+    let device = crate::effects::join_device(&cluster.admin, household, &root.path().join("device")).await;
+    let invite = cluster.admin.create_invite(household, "gisela", Role::Owner).await.unwrap();
+    let token = commands::read_token(cluster.get_path(), "service");
+    let format_submission = |request_id: &str, fresh_from: &[homestate::DeviceId]| {
+        let action = serde_json::json!({
+            "request_id": request_id, "kind": "send_mail", "executor": "cloud", "expires_in_s": 3600,
+            "fresh_from": fresh_from,
+        });
+        let body = serde_json::json!({ "action": action, "timeout_s": 1 }).to_string();
+        commands::format_request(&format!("POST /v1/households/{household}/action/submit"), &token, &body)
+    };
+    expect_success("cluster pause-outbox", cluster.get_path()).await;
+    for request in [format_submission("pending", &[]), format_submission("held", &[device.get_device_id()])] {
+        let connect = async || commands::connect_http(&cluster, 1).await;
+        assert_eq!(commands::send_until_available(connect, &request).await.0, 200);
+    }
+
+    // The clock of node 3 stands still during the downtime.
+    let controls = TestControls { clock_offset_ms: 34 * 86_400_000, ..Default::default() };
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=2).for_each(|node| cluster.processes.get_directory().write_test_controls(node, &controls).unwrap());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    expect_success("cluster resume-outbox", cluster.get_path()).await;
+    wait_until("the device synchronizes", async || device.sync().await.is_ok()).await;
+    let stream = commands::connect_http(&cluster, 1).await;
+    assert_eq!(commands::send_request(stream, &format_submission("new", &[])).await.0, 503);
+    let options = Options {
+        guard: std::sync::Arc::new(MemoryGuard::default()),
+        request_timeout: std::time::Duration::from_secs(3),
+        ..Options::default()
+    };
+    assert!(Device::join(root.path().join("late"), "late", &invite, options).await.is_err());
+
+    set_clock_offset(&cluster, &[3], controls.clock_offset_ms).await;
+    for (request_id, expected) in [("pending", r#""outcome":"not_run""#), ("held", r#""reason":"expired""#)] {
+        let path = format!("/v1/households/{household}/action/status?request_id={request_id}");
+        wait_until(expected, async || cluster.send_http_get(1, &path, Some(&token)).await.1.contains(expected)).await;
+    }
+    let connect = async || commands::connect_http(&cluster, 1).await;
+    assert_eq!(commands::send_until_available(connect, &format_submission("new", &[])).await.0, 200);
+    assert_eq!(tokio::time::timeout(TIME_LIMIT, webhooks.recv()).await.unwrap().unwrap(), "new");
+}

@@ -189,3 +189,60 @@ async fn shard_restore_from_a_node_that_missed_rotations_keeps_no_revoked_creden
         assert_eq!(send_until_available(async || connect_http(&cluster, 3).await, &request).await.0, expected);
     }
 }
+
+#[tokio::test]
+async fn repeated_shard_restore_refuses_a_node_that_missed_only_the_end_of_a_rotation() {
+    let mut cluster = Cluster::start().await;
+    let directory = cluster.get_path().to_owned();
+    expect_success("cluster rotate-token service", &directory).await;
+    wait_until("node 3 accepts both tokens", async || {
+        let configuration = cluster.admin.exclude_node(1).exclude_node(2).get_configuration().await;
+        configuration.is_ok_and(|configuration| configuration.service_tokens.len() == 2)
+    })
+    .await;
+    partition_nodes(&cluster, &[3]).await;
+    expect_success("cluster rotate-token service --finish", &directory).await;
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    for _ in 0..2 {
+        expect_refusal("cluster restore --stalled-shards", &directory, "--reset-credentials").await;
+    }
+    expect_success("cluster restore --stalled-shards --reset-credentials", &directory).await;
+    let expected = [TokenHash::compute(read_token(&directory, "service").as_bytes())];
+    assert_eq!(cluster.admin.get_configuration().await.unwrap().service_tokens, expected);
+}
+
+#[tokio::test]
+async fn forced_rotation_revokes_both_tokens_of_a_lost_directory() {
+    let mut cluster = Cluster::start().await;
+    let (lost_directory, old_token) = (copy_operator_files(&cluster), read_token(cluster.get_path(), "admin"));
+    expect_success("cluster rotate-token admin", lost_directory.path()).await;
+    expect_refusal("cluster rotate-token admin", cluster.get_path(), "--force").await;
+    expect_success("cluster rotate-token admin --force", cluster.get_path()).await;
+    expect_success("cluster rotate-token admin --finish", cluster.get_path()).await;
+    reload_directory(&mut cluster);
+    let [lost_token, new_token] = [lost_directory.path(), cluster.get_path()].map(|path| read_token(path, "admin"));
+    for (token, expected) in [(old_token, 401), (lost_token, 401), (new_token, 200)] {
+        let request = format_request("GET /v1/admin/cluster/configuration", &token, "");
+        assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waiting_submission_gets_503_when_the_next_leader_refuses_its_token() {
+    let (mut cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (household, old_token) = (cluster.create_household().await, read_token(cluster.get_path(), "service"));
+    let device = crate::effects::join_device(&cluster.admin, household, root.path()).await;
+    let action = json!({ "request_id": "held", "kind": "send_mail", "fresh_from": [device.get_device_id()] });
+    device.close().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let body = json!({ "action": action, "timeout_s": 3600 }).to_string();
+    let request = format_request(&format!("POST /v1/households/{household}/action/submit"), &old_token, &body);
+    let mut stream = connect_http(&cluster, follower).await;
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let path = format!("/v1/households/{household}/action/status?request_id=held");
+    wait_until("the action is held", async || cluster.send_http_get(follower, &path, Some(&old_token)).await.0 == 200)
+        .await;
+    rotate_token(cluster.get_path(), "service").await;
+    cluster.processes.kill_node(leader).unwrap();
+    assert_eq!(tokio::time::timeout(TIME_LIMIT, send_request(stream, "")).await.unwrap().0, 503);
+}

@@ -44,6 +44,11 @@ pub trait HostIo {
     /// Fails if the node no longer leads the shard.
     fn get_shard_time_ms(&self) -> NodeResult<i64>;
 
+    /// Reports whether a later [`Self::get_shard_time_ms`] may lack the duration of a stop of all nodes.
+    fn may_time_be_behind(&self) -> bool {
+        false
+    }
+
     /// Returns the fleet-wide directive.
     fn get_directive(&self) -> Option<Directive>;
 

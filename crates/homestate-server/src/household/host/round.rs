@@ -20,6 +20,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         {
             return Ok(());
         }
+        self.authority.set_time_may_be_behind(io.may_time_be_behind());
         let shard_time_ms = io.get_shard_time_ms()?;
         self.authority.set_archive_progress(io.get_archive_progress());
         self.authority.set_store_idle_timeout_ms(io.get_store_idle_timeout_ms());

@@ -28,6 +28,7 @@ struct StateMachineContents {
     is_checkpoint_failing: bool,
     /// For the payloads of all shards.
     capacity_bytes: Option<u64>,
+    max_transfer_bytes: Option<u64>,
 }
 
 /// A state machine whose state is the list of applied payloads. Clones share the state.
@@ -67,6 +68,11 @@ impl MemoryStateMachine {
 
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Refuses a snapshot or a repair above `max_transfer_bytes` for lack of space. `None` applies the capacity.
+    pub fn set_max_transfer_bytes(&self, max_transfer_bytes: Option<u64>) {
+        self.0.lock().max_transfer_bytes = max_transfer_bytes;
     }
 
     /// Fails every checkpoint, including the one that ends the installation of a snapshot.
@@ -191,7 +197,8 @@ impl SnapshotSink for MemorySink {
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError> {
         assert_eq!(offset, self.data.len() as u64, "chunks arrive in order, each once");
         self.data.extend_from_slice(data);
-        match self.state_machine.0.lock().capacity_bytes {
+        let contents = self.state_machine.0.lock();
+        match contents.max_transfer_bytes.or(contents.capacity_bytes) {
             Some(capacity_bytes) if self.data.len() as u64 > capacity_bytes => {
                 Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
             }

@@ -107,6 +107,8 @@ pub(super) struct Context {
     /// The state machine's value at the last tick, less the entries that were accepted since.
     pub usable_disk_bytes: u64,
     pub is_resigning: bool,
+    /// A part is still damaged after its repair was refused for lack of disk space.
+    pub has_refused_repair: bool,
     /// The known ready leader of each shard.
     pub leaders: BTreeMap<ShardId, Leader>,
     /// The bytes applied since the last checkpoint request, and the time of the last apply.
@@ -166,7 +168,10 @@ impl Context {
     }
 
     pub fn accepts_leadership(&self) -> bool {
-        !self.is_resigning && !self.health.is_disk_full && !self.map.has_different_settings(self.node)
+        !self.is_resigning
+            && !self.has_refused_repair
+            && !self.health.is_disk_full
+            && !self.map.has_different_settings(self.node)
     }
 
     pub fn has_full_disk(&self, node: NodeId) -> bool {

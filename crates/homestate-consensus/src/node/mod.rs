@@ -126,6 +126,7 @@ impl Node {
             disk_allowance_bytes: None,
             usable_disk_bytes: state_machine.get_usable_disk_bytes(),
             is_resigning: false,
+            has_refused_repair: false,
             leaders: BTreeMap::new(),
             applied_bytes: 0,
             last_apply_ms: time.monotonic_ms,
@@ -242,7 +243,7 @@ impl Node {
         let peers = &self.context.peers;
         let has_bad_network =
             peers.round_trip_ms > Some(self.context.options.slow_round_trip_ms) || peers.lost_peer_bits != 0;
-        if is_slow || has_bad_network || health.is_disk_full {
+        if is_slow || has_bad_network || health.is_disk_full || self.context.has_refused_repair {
             self.active_shards.extend(self.replicas.keys().copied());
         }
         self.context.health = health;

@@ -2,6 +2,7 @@
 //!
 //! The replica keeps its log, its vote and its leadership meanwhile, so damage costs the shard no quorum, and
 //! replicas that are damaged in different parts repair each other. The damaged node pulls one chunk at a time.
+//! A node that has no room for the copy hands over its leaderships until the part is repaired.
 //!
 //! The state machine records the part's changes from the start of a repair. The copy must be at least that new, and
 //! is installed only once this replica has applied as much, so the recorded changes bring it up to date.
@@ -55,6 +56,8 @@ struct Attempts {
     count: usize,
     next_ms: u64,
     expiry_count: u32,
+    /// The disk had no room for the copy at some attempt.
+    was_refused: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ impl Node {
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
         }
         self.repairs.attempts.retain(|part, _| context.health.damaged_parts.contains(part));
+        context.has_refused_repair = self.repairs.attempts.values().any(|attempts| attempts.was_refused);
         for transfer_id in self.repairs.incoming.keys().copied().collect::<Vec<_>>() {
             let incoming = &self.repairs.incoming[&transfer_id];
             let attempts = self.repairs.attempts.entry((incoming.shard, incoming.part)).or_default();
@@ -242,6 +246,10 @@ impl Node {
                 self.context.health.damaged_parts.remove(&(shard, part));
                 self.close_repair(transfer_id);
                 return self.start_repairs();
+            }
+            (TaskResult::TransferRefused { .. }, ..) => {
+                self.repairs.attempts.entry((shard, part)).or_default().was_refused = true;
+                return self.close_repair(transfer_id);
             }
             _ => return self.close_repair(transfer_id),
         }

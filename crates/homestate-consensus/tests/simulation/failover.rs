@@ -204,3 +204,24 @@ fn replica_that_can_write_no_entry_takes_a_snapshot_that_fits() {
     assert!(get_applied_index(&mut world, 3) < expected_index);
     world.wait_until("node 3 has caught up", 100, |world| get_applied_index(world, 3) == expected_index);
 }
+
+#[test]
+fn node_without_room_for_a_repair_does_not_lead_until_it_is_repaired() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    (0..10).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(30_000);
+    let damaged_node = world.get_leader(0).node;
+    let state_machine = world.get_machine(damaged_node).disk.state_machine.clone();
+    state_machine.set_max_transfer_bytes(Some(5_000));
+    state_machine.mark_part_damaged(0, 1);
+    world.run_for(5_000);
+    for _ in 0..120 {
+        assert_ne!(world.get_leader(0).node, damaged_node);
+        world.run_for(1_000);
+    }
+    state_machine.set_max_transfer_bytes(None);
+    world.wait_until("the repaired node leads", 100, |world| {
+        world.list_leaders(0).iter().any(|leader| leader.node == damaged_node)
+    });
+    world.wait_until_settled();
+}

@@ -227,18 +227,26 @@ pub(super) fn update_sync_waits(
     })
 }
 
-/// Makes each waiting action also await the `fresh_from` members that `next_policy` adds to its kind.
+/// Makes each waiting action also await the `fresh_from` members that `next_policy` adds to its kind, and stop
+/// awaiting the devices of those that it drops, unless the action names them itself.
 pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> Result<()> {
     let (policy, enrolled) = (get_policy(context.transaction)?, list_devices(context.transaction)?);
-    update_sync_waits(context, |_, waits| {
+    update_sync_waits(context, |context, waits| {
         for wait in &mut waits.open {
             let Subject::Action(action) = &wait.subject else { continue };
-            wait.devices.extend(select_devices(&enrolled, |record| {
+            let content = super::hold::get_content(context.transaction, &action.id)?;
+            for record in enrolled.iter().filter(|record| !record.is_removed() && record.device != action.id.device) {
                 let is_named = |policy: &Policy| {
                     policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))
                 };
-                record.device != action.id.device && is_named(next_policy) && !is_named(&policy)
-            }));
+                let is_explicit =
+                    content.as_ref().is_none_or(|content| content.submission.fresh_from.contains(&record.device));
+                match (is_named(&policy), is_named(next_policy)) {
+                    (false, true) => _ = wait.devices.insert(record.device),
+                    (true, false) if !is_explicit => _ = wait.devices.remove(&record.device),
+                    _ => {}
+                }
+            }
         }
         Ok(())
     })

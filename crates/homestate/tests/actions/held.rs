@@ -254,3 +254,18 @@ fn held_action_also_waits_for_a_member_that_the_policy_gains() {
     [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert_committed(&world.get_status(LAPTOP, "trip"));
 }
+
+#[test]
+fn held_action_stops_waiting_for_a_member_that_the_policy_drops_unless_it_names_the_device() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"book": {"fresh_from": ["kim"]}}}"#);
+    for (request_id, fresh_from) in [("policy", vec![]), ("named", vec![get_device_id(WATCH)])] {
+        let action = Action { fresh_from, ..Action::new(request_id, "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+    }
+    let policy = serde_json::from_str(r#"{"kinds": {"book": {}}}"#).unwrap();
+    world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+    world.sync(PHONE);
+    assert_committed(&world.get_status(PHONE, "policy"));
+    assert_held(&world.get_status(PHONE, "named"), Reason::FreshFrom);
+}

@@ -330,7 +330,8 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn get_modified_time(&self, path: &Path) -> io::Result<SystemTime> {
-        self.0.lock().find_inode(path).map(|_| self.get_time())
+        let mut state = self.0.lock();
+        state.find_inode(path).map(|_| state.time)
     }
 
     /// [`MemoryFileSystem::set_full`] does not show here, like a quota.

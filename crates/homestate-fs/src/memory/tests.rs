@@ -63,3 +63,9 @@ fn full_disk_allows_only_overwrites_and_a_stopped_machine_changes_nothing() {
     assert!(file.write_all_at(b"b", 0).is_err() && file_system.has_stopped());
     assert_eq!(file_system.get_location("/file").read_file().unwrap(), b"aon");
 }
+
+#[test]
+fn modified_time_of_an_existing_file_is_the_current_time() {
+    let (file_system, _) = create_synced_file(b"");
+    assert_eq!(file_system.get_modified_time(Path::new("/file")).unwrap(), file_system.get_time());
+}

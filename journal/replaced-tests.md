@@ -23,6 +23,7 @@ the author had not listed the change.
 | `put_that_the_service_repeats_during_the_hold_is_stored_once`, and its counterpart in `summaries.rs` | Undeclared at first. They override the hold, because the repeated put gets 503 during it | Not as strict: the promise of writes during a hold is narrower. `docs/restore.md` states the exception, and `repeated_put_waits_for_the_report_of_its_first_version` tests it |
 | `the_wait_ends_when_the_author_has_lost_the_dependency_too` | The wait also lasts while a third store has the dependency, so the test damages that store too | Accepted: one more assertion, same final state |
 | `snapshot_replaces_an_outdated_copy_that_leaves_no_room_for_it` | It asserted the deletion of a live household. Two tests require the refusal, and that only deleted households are freed | Accepted: every item must survive, also a power loss. The import needs free space |
+| The script `lost-rotation-blocks-token-rotation` | `forced_rotation_revokes_both_tokens_of_a_lost_directory` replaces it, because the cluster cannot tell a lost directory from a live one | Stricter on the result: both tokens get 401. It needs `--force`, so the script still fails |
 | `stop_archive` in the backup model | Undeclared. It moved to `Node` | Accepted: same steps and random draws |
 | `a_caller_that_the_daemon_has_forgotten_supersedes_only_its_own_writes` | Undeclared. It also covers the writes of actions and reports | Accepted: stricter |
 
@@ -36,10 +37,23 @@ the author had not listed the change.
 | Unlisted losses | Undeclared. An incomplete report may omit what the cloud lacks | Too broad: an intact store may have it | A write that an intact store had at the damage must be in every final state |
 | `Damaged` in a session | Undeclared. A repair ends its sessions to start a reupload | Too broad: any number and cause | Two restarts for each repair and restore, and the sessions that were open then |
 | `Unavailable` for the operator or the service | Undeclared at first. Retried, because a hold answers with it | Not conditional on a hold | Retried only in a hold |
-| `record_sync_times` | Undeclared. Other devices write until a waiting repair ends, as the command line does after a sync | Not as strict: an idle library device makes no such write | None |
+| `record_sync_times` | Undeclared. Other devices write until a waiting repair ends, as the command line does after a sync | Not as strict: an idle library device makes no such write | None. Without it, the repair in seed 816 never ends |
 | Tokens after a repair | The workload also drops them after an incomplete report that counts no write, because the store may refuse them (seed 101210) | Accepted: the refusal is documented | |
 | `record_repair_loss` | Undeclared. A repair that reports a loss waives its store's report | Accepted: that fault combination is new | |
 | `has_foreign_disk` in the consensus simulation | Undeclared. Exempts a node with another cluster's disk | Accepted: opt-in, and it panics if that node names a leader | |
+
+The tests' seeds pass with the corrections. These other seeds failed at e1171e8, and none is fixed here:
+
+| Seed | Violation |
+|---|---|
+| 486 | An action expires 488 ms early after a wrong clock. It also fails without the corrections |
+| 1069 | A device's own put is missing after a restore and a repair with an incomplete report |
+| 100708* | The cloud retires a write that the repair did not report. The report begins with the next sequence |
+| 101075* | `incomplete_reports` lists a store whose repairs reported no loss |
+| 101139* | A store with an incomplete report no longer shows a lost write of the gate |
+| 100061*, 100263*, 100273* | An action's write is missing after a repair lost the action. The model that fixed the repairs attributes them to the checker |
+
+\* With `--kinds device-damage restore-cycle`.
 
 ## Tests that depended on scheduling
 

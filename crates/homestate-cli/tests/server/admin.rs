@@ -108,6 +108,18 @@ async fn deletion_removes_every_copy_closes_sessions_and_frees_the_external_id()
     assert_ne!(cluster.admin.create_household(&build_creation("customer-1")).await.unwrap(), household);
 }
 
+#[tokio::test]
+async fn deletion_of_an_unknown_household_stops_its_devices() {
+    let (cluster, household) = (Cluster::start().await, HouseholdId { shard: 0, suffix: 5 });
+    let (exit_code, document) = cluster.run_command(&format!("household delete --household {household} --yes")).await;
+    // A request that a leader change interrupts is repeated, and then finds the tombstone.
+    assert!(exit_code == 0 || document["error"].as_str().unwrap().contains("not found"), "{document}");
+    wait_until("the device learns of the deletion", async || {
+        cluster.connect(2, household, 1).await.wait_for_close().await == Some(CloseReason::HouseholdDeleted)
+    })
+    .await;
+}
+
 fn find_metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     words.filter(|word| word.starts_with("homestate_")).collect()

@@ -73,11 +73,18 @@ pub async fn delete_household(
     let term = node.require_led_term(household.shard)?;
     node.consensus.read_barrier(household.shard, term).await?;
     let is_partial = node.storage.has_partial_restore(household) && node.check_serving(household.shard).is_ok();
+    let mut is_unknown = false;
     if !node.storage.is_deleted(household) || is_partial {
         let record = node.read_household(household, |log| membership::get_household(log)).await;
         // A damaged household can be deleted too. The next creation with its external id releases that.
         let is_damaged = node.storage.list_damaged_households().contains(&household);
-        let record = record.or_else(|error| if is_damaged || is_partial { Ok(None) } else { Err(error) })?;
+        // Version 0.1.0 left no tombstone, and only a tombstone stops the household's devices.
+        is_unknown = !is_damaged
+            && !is_partial
+            && matches!(record, Err(NodeError::Core(Error::NotFound(_))))
+            && !node.storage.is_deleted(household);
+        let record =
+            record.or_else(|error| if is_damaged || is_partial || is_unknown { Ok(None) } else { Err(error) })?;
         // A task of its own closes the sessions even if the client disconnects meanwhile.
         let (entry, node) = (Entry::DeleteHousehold { household }.encode(), node.clone());
         let deletion = tokio::spawn(async move {
@@ -95,10 +102,15 @@ pub async fn delete_household(
         deletion.await.map_err(NodeError::from_unavailable)??;
         tracing::info!(%household, "deleted a household");
     }
-    timeout(DELETION_ARCHIVE_TIMEOUT, node.wait_until_archived(household, 0)).await.map(|()| Json(Done {})).map_err(|_| {
+    timeout(DELETION_ARCHIVE_TIMEOUT, node.wait_until_archived(household, 0)).await.map_err(|_| {
         NodeError::Unavailable(format!(
             "household {household} is deleted, but the archive lacks that, so a restore would bring it back; repeat the \
              request when the archive's store is reachable"
         ))
-    })
+    })?;
+    if is_unknown {
+        let detail = format!("household {household}; its id is recorded as deleted, which stops any device of it");
+        return Err(Error::NotFound(detail).into());
+    }
+    Ok(Json(Done {}))
 }

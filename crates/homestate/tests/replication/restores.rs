@@ -55,7 +55,7 @@ fn count_upload_items(log: &mut MemoryLog) -> usize {
 }
 
 /// Makes the cloud purge its tombstones, and `index` drop them.
-fn purge_tombstones(network: &mut Network, index: usize) {
+pub fn purge_tombstones(network: &mut Network, index: usize) {
     network.log.retained_tombstone_count = Some(0);
     (0..2).for_each(|_| network.sync_cloud(index));
     network.log.retained_tombstone_count = None;

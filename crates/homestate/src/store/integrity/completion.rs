@@ -95,7 +95,8 @@ impl StoreTransaction<'_> {
             }
         }
         salvage.is_incomplete |= salvage.head.is_none() || log.has_uncertain_item || !log.lost_writes.is_empty();
-        let replay = self.plan_replay(&salvage, &arrivals)?;
+        let mut replay = self.plan_replay(&salvage, &arrivals)?;
+        replay.fork = fork;
         if !replay.awaited_devices.is_empty() {
             self.replay_independent_writes(&replay)?;
             return self.await_devices(&replay.awaited_devices, arrivals);

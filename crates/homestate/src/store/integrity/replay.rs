@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use homestate_core::{
-    DeviceId, Version,
+    DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     damage::Losses,
     item::{Basis, PreparedWrite},
@@ -44,6 +44,8 @@ pub(super) struct Replay {
     pub awaited_devices: BTreeSet<DeviceId>,
     /// The pending writes that are neither put back nor held.
     pub losses: Losses,
+    /// The end of what the store's log shares with the former log, if a restore has lost a part of that.
+    pub fork: Option<Position>,
 }
 
 impl Replay {
@@ -110,7 +112,7 @@ impl Replay {
             Ok(())
         })?;
         pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
-        Ok(Self { dispositions, awaited_devices, losses })
+        Ok(Self { dispositions, awaited_devices, losses, fork: None })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -133,7 +135,7 @@ impl StoreTransaction<'_> {
     /// Puts back the writes that wait for nothing, and keeps every salvaged row.
     pub(super) fn replay_independent_writes(&mut self, replay: &Replay) -> Result<()> {
         scan_transactions(self.connection, |rows, _| match replay.dispositions.get(&rows[0].id) {
-            Some(Disposition::Independent) => self.add_salvaged_writes(rows),
+            Some(Disposition::Independent) => self.add_salvaged_writes(rows, replay.fork),
             _ => Ok(()),
         })
     }
@@ -143,8 +145,12 @@ impl StoreTransaction<'_> {
         let (connection, mut new_versions) = (self.connection, BTreeMap::new());
         scan_transactions(connection, |rows, _| {
             match replay.dispositions.get(&rows[0].id) {
-                Some(Disposition::Independent | Disposition::KeepsVersions) => self.add_salvaged_writes(rows)?,
-                Some(Disposition::TakesNewVersions) => self.rewrite_salvaged_writes(rows, &mut new_versions)?,
+                Some(Disposition::Independent | Disposition::KeepsVersions) => {
+                    self.add_salvaged_writes(rows, replay.fork)?
+                }
+                Some(Disposition::TakesNewVersions) => {
+                    self.rewrite_salvaged_writes(rows, replay.fork, &mut new_versions)?
+                }
                 Some(Disposition::Deferred) => return Ok(()),
                 None => {}
             }
@@ -157,11 +163,21 @@ impl StoreTransaction<'_> {
         Ok(version.sequence <= self.get_highest_sequence(version.actor)?)
     }
 
-    fn add_salvaged_writes(&mut self, rows: &[PendingRow<'_>]) -> Result<()> {
+    /// A `read_position` after `fork` belongs to the lost log. A put gets `fork` in its place if the restored log has
+    /// purged a delete since, so that the authority flags it as it would in a reupload.
+    fn decode_salvaged_header<'r>(&self, row: &'r PendingRow<'_>, fork: Option<Position>) -> Result<WriteHeader<'r>> {
+        let mut header = row.decode_header()?;
+        if let Some(fork) = fork.filter(|fork| header.operation == Operation::Put && *fork < self.state.purge_horizon) {
+            header.read_position = header.read_position.min(fork);
+        }
+        Ok(header)
+    }
+
+    fn add_salvaged_writes(&mut self, rows: &[PendingRow<'_>], fork: Option<Position>) -> Result<()> {
         let mut last_id = None;
         for row in rows {
             if !self.has_write(row.version)? {
-                last_id = Some(self.add_pending_write(&row.decode_header()?, &row.value)?);
+                last_id = Some(self.add_pending_write(&self.decode_salvaged_header(row, fork)?, &row.value)?);
             }
         }
         last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
@@ -171,10 +187,11 @@ impl StoreTransaction<'_> {
     fn rewrite_salvaged_writes(
         &mut self,
         rows: &[PendingRow<'_>],
+        fork: Option<Position>,
         new_versions: &mut BTreeMap<Version, Version>,
     ) -> Result<()> {
         for row in rows {
-            let header = row.decode_header()?;
+            let header = self.decode_salvaged_header(row, fork)?;
             if header.operation == Operation::Retire || self.has_write(row.version)? {
                 continue;
             }

@@ -1,6 +1,7 @@
 //! A repair gives a restored cloud the intact writes that it has lost.
 
 use super::*;
+use crate::{restores::purge_tombstones, scenarios::assert_values_everywhere};
 
 /// One session ends to start the reupload, and one after a reupload that passed a damaged write.
 pub fn repair_laptop(network: &mut Network) {
@@ -108,4 +109,37 @@ fn a_reupload_keeps_its_damaged_write_if_another_store_delivers_it_meanwhile() {
     repair_laptop(&mut network);
     network.sync_all();
     assert!(network.stores.iter().all(|store| read_items(store).unwrap() == expected));
+}
+
+#[test]
+fn a_salvaged_put_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_log_purged() {
+    // After a lost write, the puts take new versions.
+    for has_lost_write in [false, true] {
+        let mut network = Network::new(2);
+        network.stores[LAPTOP].save_transaction(&[Write::put("grant", "old"), Write::put("limit", "old")]).unwrap();
+        network.sync_all();
+        let backup = network.log.clone();
+        // The read position of the puts exceeds the position that the delete gets in the restored log.
+        (0..50).for_each(|index| _ = network.stores[LAPTOP].put(&format!("filler/{index}"), "1").unwrap());
+        network.sync_cloud(LAPTOP);
+        for (key, value) in [("first", "damaged value"), ("grant", "edited"), ("limit", "edited")] {
+            network.stores[LAPTOP].put(key, value).unwrap();
+        }
+        network.restart_cloud(Some(backup));
+        network.stores[PHONE].delete("grant").unwrap();
+        network.sync_cloud(PHONE);
+        purge_tombstones(&mut network, PHONE);
+        let damage = |bytes: &mut Vec<u8>| {
+            while has_lost_write && let Some(offset) = bytes.windows(13).position(|text| text == b"damaged value") {
+                bytes[offset] ^= 0xff;
+            }
+        };
+        let options = network.build_options();
+        network.replace_store(LAPTOP, network.stores[LAPTOP].salvage_to_memory(&options, damage).unwrap());
+        repair_laptop(&mut network);
+        network.sync_all();
+        assert_eq!(network.stores[LAPTOP].get_losses().unwrap().write_count > 0, has_lost_write);
+        assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
+        assert_values_everywhere(&network, "limit", &["edited"]);
+    }
 }

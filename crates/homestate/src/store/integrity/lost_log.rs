@@ -29,6 +29,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     former_log::{self, FormerLog},
+    replay::scan_transactions,
     salvage::Salvage,
 };
 use crate::{
@@ -72,6 +73,7 @@ struct Liveness<'a> {
     positions: FxHashMap<Version, Position>,
     /// The intact puts and deletes that the store lacks, with their keys.
     missing_writes: Vec<(Position, Version, String)>,
+    /// Of the intact transactions. An intact write of a damaged transaction is lost.
     pending_versions: FxHashSet<Version>,
     /// By an intact write, with that write's operation.
     superseded_versions: FxHashMap<Version, Operation>,
@@ -104,9 +106,11 @@ impl<'a> Liveness<'a> {
             }
             Ok(())
         })?;
-        pending::scan_salvaged(connection, |row| {
-            liveness.pending_versions.insert(row.version);
-            liveness.shadowed_versions.extend(row.decode_header()?.supersedes);
+        scan_transactions(connection, |rows, is_intact| {
+            for row in rows {
+                liveness.pending_versions.extend(is_intact.then_some(row.version));
+                liveness.shadowed_versions.extend(row.decode_header()?.supersedes);
+            }
             Ok(())
         })?;
         Ok(liveness)

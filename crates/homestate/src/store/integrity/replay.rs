@@ -208,7 +208,7 @@ impl StoreTransaction<'_> {
 }
 
 /// Calls `visit` in arrival order with the salvaged rows of each transaction, and whether those are all its rows.
-fn scan_transactions(
+pub(super) fn scan_transactions(
     connection: &Connection,
     mut visit: impl FnMut(&[PendingRow<'_>], bool) -> Result<()>,
 ) -> Result<()> {

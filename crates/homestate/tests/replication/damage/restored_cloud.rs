@@ -3,6 +3,15 @@
 use super::*;
 use crate::{restores::purge_tombstones, scenarios::assert_values_everywhere};
 
+const DAMAGED_VALUE: &str = "damaged value";
+
+/// Changes the first byte of each `DAMAGED_VALUE` in `bytes`.
+fn damage_values(bytes: &mut [u8]) {
+    while let Some(offset) = bytes.windows(DAMAGED_VALUE.len()).position(|text| text == DAMAGED_VALUE.as_bytes()) {
+        bytes[offset] ^= 0xff;
+    }
+}
+
 /// One session ends to start the reupload, and one after a reupload that passed a damaged write.
 pub fn repair_laptop(network: &mut Network) {
     assert!(matches!(network.try_sync(LAPTOP, None), Ok(()) | Err(Error::Damaged(_))));
@@ -122,7 +131,7 @@ fn a_salvaged_put_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_lo
         // The read position of the puts exceeds the position that the delete gets in the restored log.
         (0..50).for_each(|index| _ = network.stores[LAPTOP].put(&format!("filler/{index}"), "1").unwrap());
         network.sync_cloud(LAPTOP);
-        for (key, value) in [("first", "damaged value"), ("grant", "edited"), ("limit", "edited")] {
+        for (key, value) in [("first", DAMAGED_VALUE), ("grant", "edited"), ("limit", "edited")] {
             network.stores[LAPTOP].put(key, value).unwrap();
         }
         network.restart_cloud(Some(backup));
@@ -130,8 +139,8 @@ fn a_salvaged_put_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_lo
         network.sync_cloud(PHONE);
         purge_tombstones(&mut network, PHONE);
         let damage = |bytes: &mut Vec<u8>| {
-            while has_lost_write && let Some(offset) = bytes.windows(13).position(|text| text == b"damaged value") {
-                bytes[offset] ^= 0xff;
+            if has_lost_write {
+                damage_values(bytes);
             }
         };
         let options = network.build_options();
@@ -142,4 +151,31 @@ fn a_salvaged_put_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_lo
         assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
         assert_values_everywhere(&network, "limit", &["edited"]);
     }
+}
+
+#[test]
+fn a_reupload_keeps_a_value_whose_last_overwrite_is_lost_with_its_transaction() {
+    let mut network = Network::new(1);
+    network.sync_all();
+    let backup = network.log.clone();
+    network.stores[LAPTOP].put("limit", "confirmed").unwrap();
+    network.sync_cloud(LAPTOP);
+    network.restart_cloud(Some(backup));
+    let connection = network.connect(LAPTOP, None);
+    while network.coverage.rewind_count == 0 {
+        run_exchange(&mut network, connection);
+    }
+    network.disconnect(connection);
+    let store = &network.stores[LAPTOP];
+    store.put("limit", DAMAGED_VALUE).unwrap();
+    store.save_transaction(&[Write::put("limit", "intact"), Write::put("other", DAMAGED_VALUE)]).unwrap();
+    store.compact().unwrap();
+    let options = network.build_options();
+    network.replace_store(
+        LAPTOP,
+        network.stores[LAPTOP].salvage_to_memory(&options, |bytes| damage_values(bytes)).unwrap(),
+    );
+    repair_laptop(&mut network);
+    assert_eq!(network.stores[LAPTOP].get_losses().unwrap().write_count, 3);
+    assert_values_everywhere(&network, "limit", &["confirmed"]);
 }

@@ -104,6 +104,8 @@ impl StoreTransaction<'_> {
         (self.state.is_repairing, self.may_change_revocations) = (false, true);
         let mut losses = self.restore_writes(replay, salvage, &arrivals)?;
         log.lost_writes.iter().for_each(|(version, key)| losses.add_write(*version, Some(key)));
+        // The index omits a rewound write that an unsent one supersedes, so nothing lists it if both are lost.
+        losses.is_incomplete |= losses.write_count > 0 && log.was_reuploading && !log.has_all_records;
         if losses.write_count > 0 || losses.is_incomplete {
             self.write_sync_time()?;
         }

@@ -153,12 +153,12 @@ fn a_salvaged_put_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_lo
     }
 }
 
-#[test]
-fn a_reupload_keeps_a_value_whose_last_overwrite_is_lost_with_its_transaction() {
+/// Repairs a rewound store whose two unsent overwrites of `confirmed_value` are lost.
+fn repair_lost_overwrites(confirmed_value: &str) -> Network {
     let mut network = Network::new(1);
     network.sync_all();
     let backup = network.log.clone();
-    network.stores[LAPTOP].put("limit", "confirmed").unwrap();
+    network.stores[LAPTOP].put("limit", confirmed_value).unwrap();
     network.sync_cloud(LAPTOP);
     network.restart_cloud(Some(backup));
     let connection = network.connect(LAPTOP, None);
@@ -176,6 +176,19 @@ fn a_reupload_keeps_a_value_whose_last_overwrite_is_lost_with_its_transaction() 
         network.stores[LAPTOP].salvage_to_memory(&options, |bytes| damage_values(bytes)).unwrap(),
     );
     repair_laptop(&mut network);
+    network
+}
+
+#[test]
+fn a_reupload_keeps_a_value_whose_last_overwrite_is_lost_with_its_transaction() {
+    let network = repair_lost_overwrites("confirmed");
     assert_eq!(network.stores[LAPTOP].get_losses().unwrap().write_count, 3);
     assert_values_everywhere(&network, "limit", &["confirmed"]);
+}
+
+#[test]
+fn a_report_is_incomplete_if_a_confirmed_value_is_lost_with_its_overwrites() {
+    let network = repair_lost_overwrites(DAMAGED_VALUE);
+    assert_values_everywhere(&network, "limit", &[]);
+    assert!(network.stores[LAPTOP].get_losses().unwrap().is_incomplete);
 }

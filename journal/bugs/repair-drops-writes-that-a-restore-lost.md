@@ -46,9 +46,22 @@ guess was a local cancellation. It was wrong, but that bug existed too: a store 
 the gate (`store_that_lost_a_commit_leaves_its_cancellation_to_the_gate`).
 
 With only `device-damage,restore-cycle`, 8 of the 4,000 seeds from 100000 failed at 4bb61e1: 100061, 100263, 100273, 101000, 101210,
-101587, 102027 and 103622. Seven miss a write in the final state, each after a repair that reported losses, and in one a token
-names a write that its store lacks. They were not traced to the end, so each may be a gap of the checker or an unlisted loss.
-With all kinds, none of the 4,000 seeds from 300000 failed.
+101587, 102027 and 103622. With all kinds, none of the 4,000 seeds from 300000 failed there, and 301120 failed later.
+They were traced at 48084af, except 101000 and 301120, which pass there and were traced on the same change before its rebase.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 102027 | [A put hid a purged delete](repair-hides-purged-delete.md) | Fixed |
+| 101000 | [A report omitted a damaged value](repair-omits-value-under-lost-overwrites.md) | Fixed |
+| 101210 | A repair lost two writes and reported "at least 0". The workload then used a token that names them, and took the documented refusal for a failure. It must drop its tokens after an incomplete report too | An error of the simulator |
+| 100061, 101587, 301120 | A restore and a repair lost an action's commit, with a report. The workload resubmitted the action, and the second commit's write superseded later writes, as the log shows. The checker has one transaction for each action, so it misses those | Open in the checker |
+| 100263, 100273, 103622 | A device had the reply that its action committed, but not the action's write, when a restore lost the commit. Damage then destroyed the action's local record, the write's last copy. The report names that record (100263) or is incomplete, but it names no key, so the checker still expects the write | Open |
+
+In the last row the write cannot be recovered, but the action's status misleads. In 100263 it stays committed, with the version
+of a write that no replica has. In the other two the resubmission is refused, although the caller had been told of a commit.
+
+Seed 101139 fails with these fixes and the stricter checks of e1171e8. A read lacks a gate's write that a restore and both stores
+had lost, and that the history lists for both repairs. Why the checker still expects it was not traced.
 
 **Cost.** A repair needs disk space for a second copy of the store. After a restore it holds the former index in memory, takes
 one more session, or two and a second download, and may wait for other devices.

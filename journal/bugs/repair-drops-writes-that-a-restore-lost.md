@@ -60,6 +60,9 @@ They were traced at 48084af, except 101000 and 301120, which pass there and were
 In the last row the write cannot be recovered, but the action's status misleads. In 100263 it stays committed, with the version
 of a write that no replica has. In the other two the resubmission is refused, although the caller had been told of a commit.
 
+Seeds 1069 and 920004740, with the default kinds, have the cause of 100061: the log has the missed write under a new version, and
+a resubmitted action's second commit supersedes it.
+
 Seed 101139 fails with these fixes and the stricter checks of e1171e8. A read lacks a gate's write that a restore and both stores
 had lost, and that the history lists for both repairs. Why the checker still expects it was not traced.
 

@@ -66,5 +66,9 @@ a resubmitted action's second commit supersedes it.
 Seed 101139 fails with these fixes and the stricter checks of e1171e8. A read lacks a gate's write that a restore and both stores
 had lost, and that the history lists for both repairs. Why the checker still expects it was not traced.
 
+In seed 101075, on e1171e8's change before its rebase, a store is repaired twice without a loss, and the hold still lists its report
+as incomplete. This is open. The likely cause, from reading the code: the first repair resets the holder's sequence, so the second
+finds the guard ahead and takes the store for restored.
+
 **Cost.** A repair needs disk space for a second copy of the store. After a restore it holds the former index in memory, takes
 one more session, or two and a second download, and may wait for other devices.

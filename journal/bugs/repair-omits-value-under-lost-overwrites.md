@@ -17,3 +17,6 @@ The second row was the first guess at the seed's cause. Its test failed, but its
 **Tests.** `a_report_is_incomplete_if_a_confirmed_value_is_lost_with_its_overwrites` and
 `a_reupload_keeps_a_value_whose_last_overwrite_is_lost_with_its_transaction`. Each fails without its fix. The seed passes because
 its report says "at least". The damaged value has no other copy, and stays lost.
+
+In seed 100708, on e1171e8's change before its rebase, a reupload made the cloud retire its own intact copy of such a value. With
+these fixes applied there, the seed passes and the value stays.

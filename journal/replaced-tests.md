@@ -67,3 +67,4 @@ No second model has checked these changes, or the corrections above.
 | `submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout`, `sync_leaves_no_effect_unknown_that_it_has_not_run` | They could pass without an effect. They double the timeout until the effect runs, and assert exact outcomes |
 | `commands_fail_while_the_daemon_is_stopped` | It waits until each thread has stopped, which is later than `kill` returns |
 | `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test |
+| `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty |

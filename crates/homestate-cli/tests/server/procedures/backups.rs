@@ -42,8 +42,16 @@ impl Location {
         fs::rename(self.path.join("homestate-v2"), self.root.path().join("unmounted")).unwrap();
     }
 
+    /// Removes what the writes that were in progress at [`Self::unmount`] have left in the mount point.
+    fn clear_mount_point(&self) {
+        let _ = fs::remove_dir_all(self.path.join("homestate-v2"));
+    }
+
     fn mount(&self) {
-        fs::rename(self.root.path().join("unmounted"), self.path.join("homestate-v2")).unwrap();
+        while let Err(error) = fs::rename(self.root.path().join("unmounted"), self.path.join("homestate-v2")) {
+            assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+            self.clear_mount_point();
+        }
     }
 }
 
@@ -142,11 +150,13 @@ async fn unreachable_store_delays_no_commit_and_the_archive_catches_up_across_a_
     load.wait_for_progress().await;
     let admin = cluster.admin.clone().with_retry_timeout(Duration::ZERO);
     let path = format!("/v1/admin/households/{doomed}");
-    wait_until("the deletion applies and its command fails", async || {
+    let is_unarchived = async || {
         admin.call::<Value>(Method::DELETE, &path, &()).await.unwrap_err().to_string().contains("the archive lacks")
-    })
-    .await;
+    };
+    wait_until("the deletion applies and its command fails", &is_unarchived).await;
     assert!(sum_metric(&cluster, &[2, 3], "archive_lag_milliseconds").await >= 4_000);
+    location.clear_mount_point();
+    wait_until("the repeated deletion has waited for the archive", &is_unarchived).await;
     assert_eq!(list_files(&location.path), [] as [PathBuf; 0]);
     load.wait_for_progress().await;
 

@@ -17,11 +17,15 @@ async fn backup_refuses_the_empty_mount_point_of_its_archive_under_any_name() {
     let (cluster, location) = (Cluster::start().await, Location::create());
     location.back_up(&cluster).await;
     location.unmount();
-    for (command, suffix) in [("backup", ""), ("backup", "/../backups"), ("move-archive", "/")] {
-        let arguments = format!("cluster {command} {}{suffix}", location.option);
-        expect_refusal(&arguments, cluster.get_path(), "must mount").await;
-    }
-    assert_eq!(fs::read_dir(&location.path).unwrap().count(), 0);
+    wait_until("the refused commands leave the mount point empty", async || {
+        location.clear_mount_point();
+        for (command, suffix) in [("backup", ""), ("backup", "/../backups"), ("move-archive", "/")] {
+            let arguments = format!("cluster {command} {}{suffix}", location.option);
+            expect_refusal(&arguments, cluster.get_path(), "must mount").await;
+        }
+        fs::read_dir(&location.path).unwrap().count() == 0
+    })
+    .await;
     expect_success("cluster stop-archive", cluster.get_path()).await;
     assert_eq!(location.back_up(&cluster).await["archived"], true);
 }

@@ -68,3 +68,4 @@ No second model has checked these changes, or the corrections above.
 | `commands_fail_while_the_daemon_is_stopped` | It waits until each thread has stopped, which is later than `kill` returns |
 | `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test |
 | `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty |
+| `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports |

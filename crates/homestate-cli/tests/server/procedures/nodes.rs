@@ -17,7 +17,8 @@ async fn add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dea
 
     let overlapping = format!("cluster add-node --node zone-1={}", cluster.get_node(1).peer_address);
     expect_refusal(&overlapping, copy.path(), "both have").await;
-    let live_id = homestate_server::launcher::choose_loopback_addresses(1, &[]).unwrap();
+    let members = cluster.admin.get_configuration().await.unwrap().nodes;
+    let live_id = homestate_server::launcher::choose_loopback_addresses(1, &members).unwrap();
     let result = cluster.admin.call::<Done>(Method::POST, "/v1/admin/cluster/nodes", &live_id).await;
     assert!(matches!(result, Err(AdminError::Refused { status: 409, .. })), "{result:?}");
 

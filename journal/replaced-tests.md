@@ -42,13 +42,13 @@ the author had not listed the change.
 | `record_repair_loss` | Undeclared. A repair that reports a loss waives its store's report | Accepted: that fault combination is new | |
 | `has_foreign_disk` in the consensus simulation | Undeclared. Exempts a node with another cluster's disk | Accepted: opt-in, and it panics if that node names a leader | |
 
-The tests' seeds pass with the corrections. These other seeds failed at e1171e8, and none is fixed here:
+The tests' seeds pass with the corrections. These other seeds failed with the change of e1171e8, before its rebase:
 
 | Seed | Violation |
 |---|---|
 | 486 | An action expires 488 ms early after a wrong clock. It also fails without the corrections |
 | 1069 | A device's own put is missing after a restore and a repair with an incomplete report |
-| 100708* | The cloud retires a write that the repair did not report. The report begins with the next sequence |
+| 100708* | The cloud retires a write that the repair did not report. It is [fixed](bugs/repair-omits-value-under-lost-overwrites.md) |
 | 101075* | `incomplete_reports` lists a store whose repairs reported no loss |
 | 101139* | A store with an incomplete report no longer shows a lost write of the gate |
 | 100061*, 100263*, 100273* | An action's write is missing after a repair lost the action. The model that fixed the repairs attributes them to the checker |
@@ -69,3 +69,7 @@ No second model has checked these changes, or the corrections above.
 | `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test |
 | `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty |
 | `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports |
+
+Open: `terminated_leader_records_the_outcome_of_its_running_webhook` failed in 1 of 19 runs, with six test binaries
+running at once. The terminated node did not wait for the webhook. A leader change after the webhook's start would explain
+that, but the cause is not confirmed.

@@ -85,22 +85,29 @@ impl Files {
     /// A read error causes a rebuild only if an earlier process has found damage too, and the error persists.
     fn open_store(&self) -> Result<Connection> {
         let was_damaged = self.monitor.is_damaged();
-        let (cause, has_failed_read) = match self.open_intact_store() {
-            Err(Error::Damaged(cause)) => (cause, self.monitor.has_failed_read()),
-            Err(Error::Io(error)) if integrity::is_read_error(&error) => (error.to_string(), true),
-            Err(error) => return Err(error),
-            Ok(Some(connection)) => return Ok(connection),
-            Ok(None) => {
-                self.migrate_database(&self.directory.join(DATABASE_FILE))?;
-                return self.open_database_checked();
+        let mut is_damage_confirmed = false;
+        loop {
+            let (cause, has_failed_read) = match self.open_intact_store() {
+                Err(Error::Damaged(cause)) => (cause, self.monitor.has_failed_read()),
+                Err(Error::Io(error)) if integrity::is_read_error(&error) => (error.to_string(), true),
+                Err(error) => return Err(error),
+                Ok(Some(connection)) => return Ok(connection),
+                Ok(None) => {
+                    self.migrate_database(&self.directory.join(DATABASE_FILE))?;
+                    return self.open_database_checked();
+                }
+            };
+            if !has_failed_read || is_damage_confirmed {
+                tracing::warn!(cause, "rebuilding the damaged store");
+                return self.rebuild_database();
             }
-        };
-        if has_failed_read && !(was_damaged && integrity::has_damaged_page(self)?) {
-            self.monitor.set_damaged(true);
-            return Err(io::Error::other("a read of the store's files failed with an I/O error; try again").into());
+            if !(was_damaged && integrity::has_damaged_page(self)?) {
+                self.monitor.set_damaged(true);
+                return Err(io::Error::other("a read of the store's files failed with an I/O error; try again").into());
+            }
+            // The open is repeated once, because it may not need the damaged page.
+            is_damage_confirmed = true;
         }
-        tracing::warn!(cause, "rebuilding the damaged store");
-        self.rebuild_database()
     }
 
     /// Returns `None` for a store of format version 1.

@@ -38,6 +38,8 @@ pub(super) struct Image<'a> {
     pub wal: Wal,
     /// The number of frames that are part of the image.
     pub selected_count: usize,
+    /// The number of frames that may belong to a confirmed commit.
+    pub max_confirmed_count: usize,
     /// A confirmed frame is damaged or missing, or the WAL extends another database. A page may then be outdated.
     pub is_wal_damaged: bool,
     /// The newest valid selected frame of each page that has one.
@@ -73,6 +75,7 @@ impl<'a> Image<'a> {
             failed_reads: FailedReads::default(),
             wal,
             selected_count: 0,
+            max_confirmed_count: 0,
             is_wal_damaged: false,
             frame_indexes,
             page_count: 0,
@@ -111,8 +114,9 @@ impl<'a> Image<'a> {
         self.selected_count = frame_count;
     }
 
+    /// Ignores the WAL past its confirmed frames.
     pub fn has_failed_read(&self) -> bool {
-        !self.failed_reads.is_empty() || !self.wal.failed_reads.is_empty()
+        !self.failed_reads.is_empty() || self.wal.has_failed_read(self.max_confirmed_count)
     }
 
     /// Fails if a read that has failed so far may succeed later.

@@ -1,5 +1,8 @@
 //! Tells a range that the disk has lost from a disk that fails for a while. Only the first is damage.
 
+#[cfg(test)]
+mod tests;
+
 use std::{cell::RefCell, collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, time::Duration};
 
 use rustix::io::Errno;
@@ -18,6 +21,10 @@ pub fn is_read_error(error: &io::Error) -> bool {
 pub(super) fn read_bytes_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
     for _ in 0..READ_ATTEMPT_COUNT {
         bytes.fill(0);
+        #[cfg(test)]
+        if tests::consume_fault(file, offset, bytes.len()) {
+            continue;
+        }
         match file.read_exact_at(bytes, offset) {
             Err(error) if is_read_error(&error) => {}
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
@@ -45,6 +52,10 @@ impl FailedReads {
 
     pub fn is_empty(&self) -> bool {
         self.0.borrow().is_empty()
+    }
+
+    pub fn has_offset_below(&self, end_offset: u64) -> bool {
+        self.0.borrow().range(..end_offset).next().is_some()
     }
 
     /// Fails unless each recorded range of `file` still fails while another part of it can be read.

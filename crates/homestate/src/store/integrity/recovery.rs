@@ -30,7 +30,14 @@ impl Image<'_> {
     pub(super) fn select_confirmed_frames(&mut self, record: &CommitRecord) -> Result<bool> {
         let (expected_count, file_count) = (record.witness.commit_count, self.read_commit_count(0)?);
         let recoverable_end = find_recoverable_end(&self.wal.frames);
-        let (mut end, mut is_damaged) = match record.wal.filter(|_| file_count <= Some(expected_count)) {
+        let status = record.wal.filter(|_| file_count <= Some(expected_count));
+        self.max_confirmed_count = match status {
+            Some(WalStatus::Obsolete) => 0,
+            Some(WalStatus::Required(end)) => end.frame_count,
+            // Only the salt of the next frame shows that the current ones end here.
+            None => self.wal.frames.len() + 1,
+        };
+        let (mut end, mut is_damaged) = match status {
             Some(WalStatus::Obsolete) => (0, false),
             Some(WalStatus::Required(WalEnd { salt, .. })) if self.wal.salt != Some(salt) => (0, true),
             Some(WalStatus::Required(WalEnd { frame_count, .. })) => {
@@ -120,7 +127,8 @@ pub fn prepare_wal(directory: &Path, monitor: &Monitor) -> Result<Option<WalEnd>
         return Err(Error::from_corruption(format!("{WAL_FILE} is damaged, missing or not that of {DATABASE_FILE}")));
     }
     let frame_count = image.selected_count;
-    if find_recoverable_end(&image.wal.frames) > frame_count {
+    // SQLite's recovery reads past the last commit, and fails at a frame that cannot be read.
+    if find_recoverable_end(&image.wal.frames) > frame_count || !image.wal.failed_reads.is_empty() {
         image.wal.truncate_frames(frame_count)?;
     }
     Ok(image.wal.salt.filter(|_| frame_count > 0).map(|salt| WalEnd { salt, frame_count }))

@@ -42,11 +42,13 @@ fn scan_image(image: &Image<'_>) -> Result<Scan> {
     Ok(scan)
 }
 
-/// Reports whether a page of the closed store is damaged or cannot be read.
+/// Reports whether a page of the closed store is damaged or cannot be read. Fails if a read error is transient.
 pub(in crate::store) fn has_damaged_page(files: &Files) -> Result<bool> {
     let database = files.open_database()?;
     let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
-    Ok(scan_image(&image)?.damaged_count > 0 || image.has_failed_read())
+    let is_damaged = scan_image(&image)?.damaged_count > 0 || image.has_failed_read();
+    image.confirm_damage()?;
+    Ok(is_damaged)
 }
 
 /// Moves the WAL's pages to the database file, which checks them. Returns whether one is damaged.

@@ -56,9 +56,18 @@ pub(super) struct Wal {
 
 impl Wal {
     pub fn truncate_frames(&self, frame_count: usize) -> io::Result<()> {
-        let length = if frame_count == 0 { 0 } else { HEADER_BYTES + frame_count * FRAME_BYTES };
-        self.file.as_ref().map_or(Ok(()), |file| file.set_len(length as u64))
+        self.file.as_ref().map_or(Ok(()), |file| file.set_len(compute_length(frame_count)))
     }
+
+    /// Reports whether a read that the first `frame_count` frames need has failed.
+    pub fn has_failed_read(&self, frame_count: usize) -> bool {
+        self.failed_reads.has_offset_below(compute_length(frame_count))
+    }
+}
+
+/// Returns the size in bytes of a WAL that has `frame_count` frames.
+fn compute_length(frame_count: usize) -> u64 {
+    if frame_count == 0 { 0 } else { (HEADER_BYTES + frame_count * FRAME_BYTES) as u64 }
 }
 
 /// Returns the index of the frame whose header is the `length` bytes at `offset`.

@@ -1,6 +1,12 @@
 //! Device effects and webhooks through the device library, on a real cluster.
 
-use std::{collections::BTreeMap, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Json, Router, http::HeaderMap, routing::post};
 use base64::{Engine, engine::general_purpose::STANDARD};
@@ -10,6 +16,7 @@ use homestate::{
 };
 use homestate_net::CertificateAuthority;
 use homestate_server::{
+    NodeId,
     admin::AdminClient,
     config::{Config, WebhookConfig},
 };
@@ -217,8 +224,38 @@ async fn webhook_is_sent_at_most_once_across_a_leader_crash_and_a_pause() {
     assert!(requests.is_empty());
 }
 
+/// Returns the node that has an established TCP connection to `port`.
+async fn find_connected_node(cluster: &Cluster, port: u16) -> NodeId {
+    let mut connected_node = None;
+    wait_until("a node is connected to the receiver", async || {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        // Columns 2, 3 and 9 are the remote address, the state and the inode. State 01 is `TCP_ESTABLISHED`.
+        let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        let connections = rows.filter(|row| row[2].ends_with(&format!(":{port:04X}")) && row[3] == "01");
+        let sockets: Vec<_> = connections.map(|row| PathBuf::from(format!("socket:[{}]", row[9]))).collect();
+        connected_node = (1..=3).find(|&node| {
+            let descriptors = std::fs::read_dir(format!("/proc/{}/fd", cluster.get_pid(node))).unwrap();
+            descriptors.flatten().any(|entry| entry.path().read_link().is_ok_and(|target| sockets.contains(&target)))
+        });
+        connected_node.is_some()
+    })
+    .await;
+    connected_node.unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn terminated_leader_records_the_outcome_of_its_running_webhook() {
+    // Under load, the leadership can move between the start of the webhook and the signal.
+    for _ in 0..10 {
+        if check_drain_of_webhook_sender().await {
+            return;
+        }
+    }
+    panic!("the node that sent the webhook was not the leader in any of 10 clusters");
+}
+
+/// Terminates a node while its webhook runs, and asserts that it records the outcome. Returns whether it was the leader.
+async fn check_drain_of_webhook_sender() -> bool {
     let (mut cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
     let (sender, mut requests) = mpsc::unbounded_channel();
     let handle_request = async move || {
@@ -227,7 +264,8 @@ async fn terminated_leader_records_the_outcome_of_its_running_webhook() {
         response.await.unwrap();
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let address = listener.local_addr().unwrap();
+    let url = format!("http://{address}/");
     tokio::spawn(axum::serve(listener, Router::new().route("/", post(handle_request))).into_future());
     configure_webhooks(&mut cluster, &[("*", &url, None)]).await;
     let household = cluster.create_household().await;
@@ -236,9 +274,10 @@ async fn terminated_leader_records_the_outcome_of_its_running_webhook() {
     device.submit_action(Action { executor: Executor::Cloud, ..Action::new("trip", "book") }).unwrap();
     let responder = requests.recv().await.unwrap();
 
+    let sending_node = find_connected_node(&cluster, address.port()).await;
     let (leader, _) = cluster.find_leader_and_follower(household).await;
-    cluster.processes.signal_node(leader, libc::SIGTERM).unwrap();
-    let log_path = cluster.processes.get_directory().get_node_directory(leader).join("node.log");
+    cluster.processes.signal_node(sending_node, libc::SIGTERM).unwrap();
+    let log_path = cluster.processes.get_directory().get_node_directory(sending_node).join("node.log");
     let has_logged = |text: &str| std::fs::read_to_string(&log_path).unwrap().contains(text);
     wait_until("the drain", async || has_logged("running webhooks")).await;
     device.sync().await.unwrap();
@@ -248,6 +287,7 @@ async fn terminated_leader_records_the_outcome_of_its_running_webhook() {
     wait_until("the outcome", async || device.get_action_status("trip").unwrap().outcome == Some(Outcome::Succeeded))
         .await;
     assert!(requests.is_empty());
+    sending_node == leader
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -42,6 +42,18 @@ the author had not listed the change.
 | `record_repair_loss` | Undeclared. A repair that reports a loss waives its store's report | Accepted: that fault combination is new | |
 | `has_foreign_disk` in the consensus simulation | Undeclared. Exempts a node with another cluster's disk | Accepted: opt-in, and it panics if that node names a leader | |
 
+A model that did not write the corrections read them:
+
+| Correction | Verdict |
+|---|---|
+| Override of a hold | Accepted: stricter. Any recorded loss of the device justifies its entry, whatever its time |
+| Detail of a `policy` refusal | Accepted: only an absent detail is tolerated, and a test of the checker shows that a changed one fails |
+| `is_lost_by_gate` | Accepted: stricter. A write without a version is not waived |
+| Unlisted losses | Accepted: stricter, with a test of both cases. A store that is repaired at any time does not count as intact |
+| `Damaged` in a session | Accepted: it limits the cause and the count |
+| `Unavailable` for the operator or the service | Accepted: it needs a hold at the request or at the response. Within a hold, any cause is retried |
+| Tokens after a repair | Not as strict: it narrows the workload, which uses no earlier token after such a report and so does not check its refusal |
+
 The tests' seeds pass with the corrections. These other seeds failed with the change of e1171e8, before its rebase:
 
 | Seed | Violation |
@@ -57,19 +69,16 @@ The tests' seeds pass with the corrections. These other seeds failed with the ch
 
 ## Tests that depended on scheduling
 
-No second model has checked these changes, or the corrections above.
+| Test | Change and reason | Verdict |
+|---|---|---|
+| `household_that_fills_the_disks_affects_only_itself_and_can_be_deleted` | A subprocess writes its script. Another thread's fork could inherit the open file, and `exec` failed once with `ETXTBSY` | Accepted: same script and assertions |
+| `item_with_many_versions_is_read_whole_and_within_the_memory_budget` | The reads may raise the peak by the budget of 256 MiB, and one must succeed. The limit of 640 MiB included the setup. Three runs rose by 75 to 77 MiB, from about 100 | Stricter on the reads, with a limit of about 356 MiB. Not as strict on the puts, whose peak has no limit |
+| `a_silent_store_is_another_location` | It counts connections in place of a limit of 55 s | Accepted: it failed in a run with a timeout of 900 s in place of 100 ms. A timeout below one attempt of the client passes |
+| `submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout`, `sync_leaves_no_effect_unknown_that_it_has_not_run` | They could pass without an effect. They double the timeout until the effect runs, and assert exact outcomes | Accepted: stricter. A failed assertion is not retried, and they fail if no attempt reaches the case |
+| `commands_fail_while_the_daemon_is_stopped` | It waits until each thread has stopped, which is later than `kill` returns | Accepted: same assertions |
+| `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test | Accepted: stricter |
+| `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty | Not as strict: an entry that only the first attempt or the leader change creates is cleared unseen. The refusals are still asserted, and an entry from every attempt fails. The old assertion was wrong: `check_mounted` allows for that race |
+| `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports | Accepted: same assertion, and only the id can cause the refusal |
+| `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | No second model has checked it |
 
-| Test | Change and reason |
-|---|---|
-| `household_that_fills_the_disks_affects_only_itself_and_can_be_deleted` | A subprocess writes its script. Another thread's fork could inherit the open file, and `exec` failed once with `ETXTBSY` |
-| `item_with_many_versions_is_read_whole_and_within_the_memory_budget` | The reads may raise the peak by the budget of 256 MiB, and one must succeed. The limit of 640 MiB included the setup. Three runs rose by 75 to 77 MiB, from about 100 |
-| `a_silent_store_is_another_location` | It counts connections in place of a limit of 55 s |
-| `submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout`, `sync_leaves_no_effect_unknown_that_it_has_not_run` | They could pass without an effect. They double the timeout until the effect runs, and assert exact outcomes |
-| `commands_fail_while_the_daemon_is_stopped` | It waits until each thread has stopped, which is later than `kill` returns |
-| `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test |
-| `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty |
-| `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports |
-
-Open: `terminated_leader_records_the_outcome_of_its_running_webhook` failed in 1 of 19 runs, with six test binaries
-running at once. The terminated node did not wait for the webhook. A leader change after the webhook's start would explain
-that, but the cause is not confirmed.
+The other changes to tests between e1171e8 and 4034252 add tests or their support, and remove no assertion.

@@ -6,7 +6,8 @@
 
 **Cause:** A write-off was reduced only by the holder's debt.
 
-**Fix:** When the holder settles, the rest of this period's write-off becomes its share again.
+**Fix:** When the holder settles, the rest of this period's write-off becomes its share again, within the escrow cap
+(see [the regression](reverted-write-off-exceeds-escrow.md)).
 
 **Test:** `returning_holder_is_charged_only_its_spends_in_the_period_of_its_write_off` in
 `crates/homestate/tests/actions`. It failed before the fix. `written_off_holder_that_returns_is_not_charged_twice`

@@ -145,9 +145,11 @@ pub(crate) fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Opti
 }
 
 /// Gives a holder that has reported the part of this period's write-off that its counters do not explain.
+/// What exceeds the escrow cap stays charged: a holder settles before it downloads the write-off, and may spend until then.
 fn revert_write_off(ledger: &mut Ledger, holder: HolderId) {
+    let unallocated_escrow = ledger.definition.escrow.saturating_sub(ledger.get_outstanding());
     let Some(account) = ledger.accounts.iter_mut().find(|account| account.holder == holder) else { return };
-    let amount = account.written_off.saturating_sub(account.written_off_before_period);
+    let amount = account.written_off.saturating_sub(account.written_off_before_period).min(unallocated_escrow);
     account.written_off -= amount;
     account.share = account.share.saturating_add(amount);
     ledger.charged = ledger.charged.saturating_sub(amount);

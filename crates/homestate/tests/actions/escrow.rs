@@ -309,3 +309,26 @@ fn returning_holder_is_charged_only_its_spends_in_the_period_of_its_write_off() 
     let budget = world.get_budget();
     assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (100, 500, 500));
 }
+
+#[test]
+fn write_off_is_reverted_only_within_the_escrow_cap() {
+    for phone_share in [600, 450] {
+        let mut world = World::create_with_shares([0, 0, 600]);
+        world.set_budget(10_000, 600);
+        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        world.split_budget([0, phone_share, 0]);
+        world.sync(PHONE);
+        assert_eq!(world.get_share(PHONE), phone_share);
+
+        world.split_budget([0, 0, 600]);
+        (0..2).for_each(|_| world.sync(WATCH));
+        let budget = world.get_budget();
+        assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (phone_share, 600, 600 - phone_share));
+
+        // The phone's release lets the rest of the write-off be reverted.
+        [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+        let budget = world.get_budget();
+        assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (0, 600, 600));
+    }
+}

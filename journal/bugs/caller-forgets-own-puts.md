@@ -11,4 +11,4 @@ each of 16,384 buckets.
 
 **Test.** `a_named_caller_supersedes_all_puts_of_its_predecessor` failed before the fix.
 
-**Cost.** About 20 bytes for each key that a named caller has put. They stay if another device deletes the key.
+**Cost.** See `caller-authorship-grows.md`, which this fix caused.

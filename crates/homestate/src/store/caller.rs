@@ -222,7 +222,7 @@ impl StoreTransaction<'_> {
         for write in &action.writes {
             let basis = self.prepare_write(&Write::delete(&write.key))?.basis;
             self.record_basis(&write.key, &basis);
-            self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() }, &[])?;
+            self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() })?;
         }
         let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return Ok(()) };
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
@@ -233,13 +233,13 @@ impl StoreTransaction<'_> {
     }
 
     /// Records a write of this transaction's caller to a user's key.
-    pub(super) fn record_item_write(&self, write: &PreparedWrite, version: Version) -> Result<()> {
+    pub(super) fn record_item_write(&mut self, write: &PreparedWrite, version: Version) -> Result<()> {
         if is_system_key(&write.key) {
             return Ok(());
         }
         self.record_basis(&write.key, &write.basis);
         let origin = if write.value.is_some() { Origin::Put(version) } else { Origin::Delete(version) };
-        self.record_origin(&write.key, origin, &write.basis.supersedes)
+        self.record_origin(&write.key, origin)
     }
 
     /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That

@@ -160,7 +160,7 @@ impl StoreTransaction<'_> {
 
     /// Returns an item from which to compute a write's basis. Unless it is in conflict, only the versions'
     /// ids, positions and kinds matter, and the index alone has them.
-    fn get_item_versions(&mut self, key: &str) -> Result<Item> {
+    pub(super) fn get_item_versions(&mut self, key: &str) -> Result<Item> {
         let row = self.read_index_row(key)?;
         if row.is_conflict(&self.state) {
             return Ok(self.get_item(key)?);

@@ -163,3 +163,18 @@ fn a_named_caller_supersedes_all_puts_of_its_predecessor() {
     }
     assert_eq!(store.get_status().unwrap().conflict_count, 0);
 }
+
+#[test]
+fn authorship_does_not_grow_with_the_puts_that_another_writer_supersedes() {
+    let network = create_network();
+    let store = &network.stores[LAPTOP];
+    for index in 0..20 {
+        let caller = Arc::new(Caller::with_name(&[index % 2], 16));
+        caller.record_read(&store.get("seat/a").unwrap().token);
+        store.import_as(Some(caller), &br#"{"key": "seat/a", "value": "caller"}"#[..]).unwrap();
+        store.put("seat/a", "handle").unwrap();
+    }
+    // A bucket's encoding starts with its length.
+    let buckets = store.read(|transaction| transaction.list_documents::<usize>("authorship/")).unwrap();
+    assert_eq!(buckets.iter().map(|(_, length)| length).sum::<usize>(), 1);
+}

@@ -4,7 +4,7 @@
 
 use homestate_core::Version;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::StoreTransaction;
 use crate::Result;
@@ -21,38 +21,51 @@ pub(super) enum Origin {
     Action { request_id: String },
 }
 
-/// Each origin with the hash of its key and its caller's name, oldest first.
-type Bucket = Vec<(u64, Origin)>;
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Entry {
+    key_hash: u64,
+    name_hash: u64,
+    origin: Origin,
+}
+
+fn build_bucket_name(key_hash: u64) -> String {
+    format!("authorship/{}", key_hash % BUCKET_COUNT)
+}
 
 impl StoreTransaction<'_> {
-    /// Returns the hash of this transaction's caller and `key`, and their bucket with its name, if the caller is named.
-    fn read_bucket(&self, key: &str) -> Result<Option<(u64, String, Bucket)>> {
-        let Some(name_hash) = self.get_caller().name_hash else { return Ok(None) };
-        let hash = xxh3_64_with_seed(key.as_bytes(), name_hash);
-        let bucket_name = format!("authorship/{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT);
-        let bucket = self.read_document(&bucket_name)?.unwrap_or_default();
-        Ok(Some((hash, bucket_name, bucket)))
+    /// Returns the entries oldest first.
+    fn read_bucket(&self, key_hash: u64) -> Result<Vec<Entry>> {
+        Ok(self.read_document(&build_bucket_name(key_hash))?.unwrap_or_default())
     }
 
-    /// Attributes `origin` to this transaction's caller, and forgets the `superseded` versions of `key`.
-    pub(super) fn record_origin(&self, key: &str, origin: Origin, superseded: &[Version]) -> Result<()> {
-        let Some((hash, bucket_name, mut bucket)) = self.read_bucket(key)? else { return Ok(()) };
-        let entry = (hash, origin);
+    /// Attributes `origin` to this transaction's caller if it is named, and forgets the superseded versions of `key`.
+    pub(super) fn record_origin(&mut self, key: &str, origin: Origin) -> Result<()> {
+        let Some(name_hash) = self.get_caller().name_hash else { return Ok(()) };
+        let key_hash = xxh3_64(key.as_bytes());
+        let (mut bucket, entry) = (self.read_bucket(key_hash)?, Entry { key_hash, name_hash, origin });
         if bucket.contains(&entry) {
             return Ok(());
         }
-        bucket.retain(|(_, earlier)| !matches!(earlier, Origin::Put(version) | Origin::Delete(version) if superseded.contains(version)));
+        let live_versions = self.get_item_versions(key)?.get_version_ids();
+        bucket.retain(|earlier| match &earlier.origin {
+            Origin::Put(version) | Origin::Delete(version) if earlier.key_hash == key_hash => {
+                live_versions.contains(version)
+            }
+            _ => true,
+        });
         bucket.push(entry);
-        let is_evictable = |(_, origin): &(u64, Origin)| !matches!(origin, Origin::Put(_));
+        let is_evictable = |entry: &Entry| !matches!(entry.origin, Origin::Put(_));
         if bucket.iter().filter(|entry| is_evictable(entry)).count() > MAX_EVICTABLE_COUNT {
             bucket.extract_if(.., |entry| is_evictable(entry)).next();
         }
-        self.write_document(&bucket_name, &bucket)
+        self.write_document(&build_bucket_name(key_hash), &bucket)
     }
 
     /// Returns the stored origins of the writes of this transaction's caller to `key`.
     pub(super) fn list_origins(&self, key: &str) -> Result<Vec<Origin>> {
-        let Some((hash, _, bucket)) = self.read_bucket(key)? else { return Ok(Vec::new()) };
-        Ok(bucket.into_iter().filter(|entry| entry.0 == hash).map(|(_, origin)| origin).collect())
+        let Some(name_hash) = self.get_caller().name_hash else { return Ok(Vec::new()) };
+        let key_hash = xxh3_64(key.as_bytes());
+        let is_match = |entry: &Entry| entry.key_hash == key_hash && entry.name_hash == name_hash;
+        Ok(self.read_bucket(key_hash)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
     }
 }

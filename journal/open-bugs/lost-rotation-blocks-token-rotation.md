@@ -1,4 +1,4 @@
-# If the copy of the cluster directory that started a token rotation is lost, `rotate-token` can never revoke either token
+# If the copy of the cluster directory that started a token rotation is lost, `rotate-token` revokes neither token without `--force`
 
 Found by a model tester, and open. Its script is `tests/known_bugs/scripts/operator/lost-rotation-blocks-token-rotation.py`.
 

@@ -49,3 +49,12 @@ by another reupload. With a limit of 20 both seeds pass, after 5 and 8 restarts 
 **A deleted value returns (930036490).** A replaced cluster committed an action's delete and replied. The store was then damaged,
 and its repair reported an incomplete loss and uploaded the older put. After an override no log has the delete. This resembles
 100263, in which the delete's last copy would be destroyed, but that was not confirmed.
+
+## Later seeds, through 930084846
+
+| Seeds | Cause |
+|---|---|
+| 930056318, 930084083 | A lost action commits again over newer values |
+| 930060570, 930080759 | The replaced cluster is still running. They pass with the experiment |
+| 930084846 | It resembles 100263: only the replaced cluster's log has the action's write, and the report is incomplete |
+| 930054897, 930061734, 930071163 | Not traced. The first expires early, and the others list a store as incomplete |

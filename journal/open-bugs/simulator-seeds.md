@@ -5,9 +5,7 @@ needs both a cloud restore and a damaged store. The comparisons with fd4c218 com
 
 ## Errors of the product
 
-**A repair waits for a device that does not exist (930033174). New since fd4c218.** It needs no restore. The salvage takes the
-author of a lost pending write from the damaged row, if nothing else names one. With a corrupt device id there, the store's
-later writes wait for that id. It never syncs, and its removal is `NotFound`, so the store answers `Damaged` forever.
+Seed 930033174 is [fixed](../bugs/repair-waits-for-corrupt-device-id.md).
 
 **Two repairs remove an overwrite and the value that it replaced (930027959). New since fd4c218,** whose repair uploaded and
 retired nothing, so that the older value stayed. A restore lost the overwrite. The first store's reupload passed its sequence

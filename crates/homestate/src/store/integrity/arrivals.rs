@@ -34,6 +34,8 @@ pub(super) struct Arrivals {
     pub shared_position: Position,
     /// The repair has saved its own [sync time](membership::sync_time).
     pub has_sync_time: bool,
+    /// The devices that only damaged rows name. Their ids may be corrupt.
+    pub unchecked_authors: BTreeSet<DeviceId>,
 }
 
 /// A lost write.
@@ -103,6 +105,12 @@ impl StoreTransaction<'_> {
     pub(super) fn list_drained_devices(&mut self, arrivals: &Arrivals) -> Result<BTreeSet<DeviceId>> {
         let mut devices = BTreeSet::from([self.store.get_principal().device, DeviceId::CLOUD]);
         devices.extend(membership::list_removed_devices(self)?);
+        for &author in &arrivals.unchecked_authors {
+            // A corrupt id never syncs, and cannot be removed.
+            if membership::get_device(self, author)?.is_none() {
+                devices.insert(author);
+            }
+        }
         for entry in self.state.actors.read_entries(self.connection, arrivals.shared_position)? {
             // The gate writes for an action's submitter also while that is offline.
             let cloud_actor = entry.actor.get_cloud_actor(entry.device);

@@ -209,12 +209,16 @@ impl Collector<'_> {
             // The entries of the index of `salvaged` look like those of `pending`.
             arrivals.row_ids.retain(|_, _| earlier_versions.is_empty());
             arrivals.devices.extend(earlier.devices);
+            arrivals.unchecked_authors = earlier.unchecked_authors;
             for (peer, copies) in earlier.peer_copies {
                 arrivals.peer_copies.entry(peer).or_default().extend(copies.iter());
             }
         }
         let relayed: BTreeMap<_, _> = documents::read_document(target, RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
-        arrivals.devices = [unchecked_devices, relayed, log.devices, arrivals.devices].into_iter().flatten().collect();
+        let known_devices = BTreeMap::from_iter([relayed, log.devices, arrivals.devices].into_iter().flatten());
+        let known_ids = BTreeSet::from_iter(known_devices.values().chain(arrivals.peer_copies.keys()));
+        arrivals.unchecked_authors.extend(unchecked_devices.values().filter(|author| !known_ids.contains(author)));
+        arrivals.devices = unchecked_devices.into_iter().chain(known_devices).collect();
         arrivals.known = salvage.pending.iter().chain(log.positioned.iter()).collect();
         documents::write_document(target, arrivals::DOCUMENT_NAME, &arrivals)?;
         documents::write_document(target, DOCUMENT_NAME, &salvage)?;

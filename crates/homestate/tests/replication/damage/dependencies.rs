@@ -102,3 +102,33 @@ fn a_store_without_revocations_accepts_only_a_peer_that_has_its_whole_log() {
     network.try_sync(PHONE, Some(HUB)).unwrap();
     assert_eq!(read_values(&network.stores[PHONE], "rule"), ["never"]);
 }
+
+#[test]
+fn a_repair_does_not_wait_for_a_corrupt_device_id() {
+    for rebuilds_twice in [false, true] {
+        let mut network = Network::new(4);
+        network.sync_all();
+        network.stores[PHONE].put("document", "max=1000").unwrap();
+        // A new process has a new actor, so no intact row names the author of the first write.
+        let options = network.build_options();
+        network.replace_store(PHONE, network.stores[PHONE].copy_to_memory(&options).unwrap());
+        network.stores[PHONE].put("reference", "intact").unwrap();
+        // In a pending write's header, the device id follows the key.
+        let header = [b"\x08document".as_slice(), &[build_principal(PHONE).device.0 as u8]].concat();
+        let corrupt_device_id = |bytes: &mut Vec<u8>| {
+            let value_offset = bytes.windows(8).rposition(|window| window == b"max=1000").unwrap();
+            let offset = bytes[..value_offset].windows(header.len()).rposition(|window| window == header).unwrap();
+            bytes[offset + header.len() - 1] = 0x7f;
+        };
+        let options = network.build_options();
+        network.replace_store(PHONE, network.stores[PHONE].salvage_to_memory(&options, corrupt_device_id).unwrap());
+        if rebuilds_twice {
+            let options = network.build_options();
+            network.replace_store(PHONE, network.stores[PHONE].salvage_to_memory(&options, |_| {}).unwrap());
+        }
+        let keys = sync_and_list_keys(&mut network, [PHONE, PHONE]);
+        assert_eq!(read_values(&network.stores[PHONE], "reference"), ["intact"]);
+        assert_eq!(keys, ["reference"]);
+        assert_eq!(network.stores[PHONE].get_losses().unwrap().write_count, 1);
+    }
+}

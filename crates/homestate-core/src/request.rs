@@ -66,6 +66,8 @@ pub struct Context<'a> {
     pub connected_devices: &'a [DeviceId],
     /// Until then, the devices that were connected to the previous leader may still be reconnecting.
     pub reconnect_deadline_ms: i64,
+    /// `now_ms` may lack the duration of a stop of all nodes.
+    pub may_time_be_behind: bool,
     /// Every restore brings back the log through this position. [`Position::MAX`] if the cluster has no archive.
     pub archived_position: Position,
 }

@@ -1,14 +1,20 @@
-//! Postpones every decision that depends on an expiry while the time may lack the duration of a stop of all nodes.
+//! Postpones every decision that depends on the time while it may lack the duration of a stop of all nodes.
 
 use super::{Authority, round::Evaluator};
-use crate::{Error, Result, contract, membership, request::Request};
+use crate::{
+    Error, Result, contract, membership,
+    request::{Request, Response},
+};
 
 /// The interval at which held actions check whether the time has caught up.
 pub(super) const TIME_POLL_INTERVAL_MS: i64 = 1000;
 
 impl Authority {
-    /// While `may_be_behind` is set, no action commits, no effect starts and no invite is redeemed.
+    /// While `may_be_behind` is set, no action commits, no effect starts, no share is granted and no invite is
+    /// created or redeemed.
     pub fn set_time_may_be_behind(&mut self, may_be_behind: bool) {
+        // The ledgers absorb the counters that arrived meanwhile.
+        self.is_evaluation_requested |= self.may_time_be_behind && !may_be_behind;
         self.may_time_be_behind = may_be_behind;
     }
 }
@@ -16,11 +22,13 @@ impl Authority {
 impl Evaluator<'_> {
     /// Fails with an error that every client repeats if `request` depends on a time that may be behind.
     pub fn check_time_dependency(&self, request: &Request) -> Result<()> {
-        use contract::Request::{CheckEffect, StartAttempt, Submit, SubmitAction};
+        use contract::Request::{CancelSubmission, CheckEffect, FindSubmission, StartAttempt, Submit, SubmitAction};
         let depends_on_time = matches!(
             request,
             Request::Contract(Submit { .. } | SubmitAction(_) | CheckEffect { .. } | StartAttempt { .. })
-                | Request::Membership(membership::Request::Enroll { .. })
+                // A device takes the answers to these for clock readings.
+                | Request::Contract(CancelSubmission { .. } | FindSubmission { .. })
+                | Request::Membership(membership::Request::Enroll { .. } | membership::Request::CreateInvite { .. })
         );
         if depends_on_time && self.household.may_time_be_behind {
             return Err(Error::LeaderChanged(
@@ -28,5 +36,11 @@ impl Evaluator<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Omits a time that may be behind from the `response` to a settlement. A device would take it for proof that its
+    /// spends fell in an earlier period.
+    pub fn omit_lagging_time(&self, response: Response) -> Response {
+        if self.household.may_time_be_behind { Response::Done } else { response }
     }
 }

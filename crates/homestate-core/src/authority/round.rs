@@ -324,6 +324,10 @@ impl<'a> Evaluator<'a> {
             Request::Contract(request) if request.is_owner_change() => {
                 return self.evaluate_change(session, id, None, request);
             }
+            Request::Contract(request @ contract::Request::Settle { .. }) => {
+                let response = self.evaluate_contract_request(session, id, request)?;
+                return Ok(response.map(|response| self.omit_lagging_time(response)));
+            }
             Request::Contract(request) => return self.evaluate_contract_request(session, id, request),
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
@@ -376,6 +380,7 @@ impl<'a> Evaluator<'a> {
                 now_ms,
                 connected_devices,
                 reconnect_deadline_ms,
+                may_time_be_behind: self.household.may_time_be_behind,
                 archived_position,
             })?;
             growth.check_request(transaction, start_position, restriction).map(|()| output)

@@ -71,7 +71,10 @@ fn update_ledger<T>(
     ledger.roll_over(context.now_ms)?;
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
     reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
-    ledger.absorb_counters(&holders);
+    // While the time may be behind, the period may have ended: it is neither charged for spends nor granted from.
+    if !context.may_time_be_behind || stored.is_forked {
+        ledger.absorb_counters(&holders);
+    }
     ledger.absorb_demand(&holders, context.now_ms);
     if stored.is_forked {
         for pending in ledger.accounts.iter_mut().map(|account| &mut account.pending_grant) {
@@ -85,7 +88,7 @@ fn update_ledger<T>(
     ledger.revoked.retain(|device| enrolled.contains(device));
     let inputs = SplitInputs {
         enrolled_devices: &enrolled,
-        connected_devices: context.connected_devices,
+        connected_devices: if context.may_time_be_behind { &[] } else { context.connected_devices },
         is_revoked_fleet_wide: get_directive(context.transaction)?.is_escrow_revoked,
         holders: &holders,
     };

@@ -191,3 +191,45 @@ async fn nothing_that_expired_during_a_downtime_runs_while_cluster_time_is_behin
     assert_eq!(commands::send_until_available(connect, &format_submission("new", &[])).await.0, 200);
     assert_eq!(tokio::time::timeout(TIME_LIMIT, webhooks.recv()).await.unwrap().unwrap(), "new");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn escrow_spends_and_new_invites_do_not_use_a_cluster_time_that_is_behind() {
+    use homestate::action::{BudgetDefinition, PeriodLength};
+    let (mut cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let policy = Some(serde_json::json!({ "kinds": { "buy": { "consistency": "escrow" } } }).into());
+    let creation = homestate_server::admin::CreateHousehold { name: "home".to_owned(), policy, ..Default::default() };
+    let household = cluster.admin.create_household(&creation).await.unwrap();
+    let device = crate::effects::join_device(&cluster.admin, household, root.path()).await;
+    let definition = BudgetDefinition { limit: 100, currency: "EUR".into(), period: PeriodLength::Day, escrow: 50 };
+    device.set_budget("daily", definition).await.unwrap();
+    let get_budget = || device.get_budget("daily").unwrap();
+    wait_until("the share is granted", async || device.sync().await.is_ok() && get_budget().local_share == 50).await;
+
+    // The clock of node 3 stands still during the downtime.
+    let controls = TestControls { clock_offset_ms: 34 * 86_400_000, ..Default::default() };
+    let restart_ms = get_now_ms() + controls.clock_offset_ms;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=2).for_each(|node| cluster.processes.get_directory().write_test_controls(node, &controls).unwrap());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    wait_until("the device synchronizes", async || device.sync().await.is_ok()).await;
+    let action =
+        serde_json::json!({ "request_id": "early", "kind": "buy", "spend": { "budget": "daily", "amount": 50 } });
+    device.submit_action(serde_json::from_value(action).unwrap()).unwrap();
+    wait_until("the spend is uploaded", async || device.sync().await.is_ok()).await;
+    assert_eq!(get_budget().local_share, 0);
+    let request = commands::format_request(
+        &format!("POST /v1/admin/households/{household}/invites"),
+        &commands::read_token(cluster.get_path(), "admin"),
+        r#"{"member":"gisela","role":"owner"}"#,
+    );
+    assert_eq!(commands::send_request(commands::connect_http(&cluster, 1).await, &request).await.0, 503);
+
+    set_clock_offset(&cluster, &[3], controls.clock_offset_ms).await;
+    wait_until("the period of the restart begins", async || {
+        device.sync().await.is_ok() && get_budget().period_end_ms > restart_ms
+    })
+    .await;
+    assert_eq!(get_budget().spent, 50);
+    wait_until("the share is refilled", async || device.sync().await.is_ok() && get_budget().local_share > 0).await;
+}

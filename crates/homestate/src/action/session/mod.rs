@@ -50,6 +50,7 @@ struct SentRequest {
     is_cancellation: bool,
     /// It is a [`contract::Request::FindSubmission`].
     is_lookup: bool,
+    is_settlement: bool,
     is_live: bool,
     /// The process could not run the effect, so the request asks for no permit.
     lacks_handler: bool,
@@ -70,6 +71,7 @@ impl SentRequest {
             request_id: None,
             is_cancellation: false,
             is_lookup: false,
+            is_settlement: false,
             is_live: true,
             lacks_handler: false,
             clock_reader: None,
@@ -323,6 +325,12 @@ impl ActionSession {
             match result {
                 Ok(request::Response::Contract(Response::Done { position, .. })) => {
                     self.answered_waits.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
+                }
+                // The authority does not know the time, so no reading proves the period of a spend.
+                Ok(request::Response::Done) if request.is_settlement => {
+                    if step.holder.document.clock_reading.take().is_some() {
+                        step.holder.save(step.transaction)?;
+                    }
                 }
                 Ok(request::Response::Done) => {}
                 other => tracing::warn!(?other, "the authority did not accept a report or settle the shares"),

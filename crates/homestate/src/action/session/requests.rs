@@ -78,7 +78,7 @@ impl ActionSession {
         let (settlement_index, mut has_released) = (requests.len(), false);
         if budget_count > self.settled_budget_count || !wait_ids.is_empty() || needs_reading {
             self.settled_budget_count = budget_count;
-            let sent = SentRequest::for_store(sent_at);
+            let sent = SentRequest { is_settlement: true, ..SentRequest::for_store(sent_at) };
             requests
                 .push((request::Request::Contract(Request::Settle { holder: step.process.holder, wait_ids }), sent));
         }
@@ -128,6 +128,7 @@ impl ActionSession {
                     request_id,
                     is_cancellation,
                     is_lookup,
+                    is_settlement: false,
                     is_live,
                     lacks_handler,
                     clock_reader: (!lacks_handler && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))

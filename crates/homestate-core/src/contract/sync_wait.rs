@@ -9,8 +9,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, ContentHash, Policy, Reason, checks::build_expiry_cause, get_policy,
-    get_record_or_hold, hold::HoldIndex, resume::refuse_action,
+    ActionId, ActionRecord, Cause, ContentHash, Policy, Reason,
+    checks::build_expiry_cause,
+    get_policy, get_record_or_hold,
+    hold::{Condition, HoldIndex},
+    resume::refuse_action,
 };
 use crate::{
     DeviceId, Result,
@@ -114,6 +117,7 @@ impl SyncWaits {
         devices: &[DeviceId],
         members: &[String],
     ) -> Result<Option<Cause>> {
+        let mut enrolled = list_devices(context.transaction)?;
         for wait in &self.open {
             if let Some(known) = wait.get_action().filter(|known| known.id == action.id) {
                 action.id.check_content(&known.content_hash, &action.content_hash)?;
@@ -121,10 +125,13 @@ impl SyncWaits {
                     let detail = format!("fresh_from device {device} was removed before it synchronized");
                     return Ok(Some(Cause::new(Reason::Policy, detail)));
                 }
+                // `enrolled` includes removed devices, which may have synchronized before their removal.
+                if let Some(cause) = find_member_without_device(members, &enrolled) {
+                    return Ok(Some(cause));
+                }
                 return Ok((!wait.devices.is_empty()).then(|| describe_wait(Reason::FreshFrom, &wait.devices)));
             }
         }
-        let mut enrolled = list_devices(context.transaction)?;
         enrolled.retain(|record| !record.is_removed());
         if let Some(unknown) = devices.iter().find(|device| !enrolled.iter().any(|record| record.device == **device)) {
             return Ok(Some(Cause::new(
@@ -132,8 +139,8 @@ impl SyncWaits {
                 format!("fresh_from device {unknown} is not in the household"),
             )));
         }
-        if let Some(unknown) = members.iter().find(|member| !enrolled.iter().any(|record| record.member == **member)) {
-            return Ok(Some(Cause::new(Reason::Policy, format!("fresh_from member {unknown:?} has no device"))));
+        if let Some(cause) = find_member_without_device(members, &enrolled) {
+            return Ok(Some(cause));
         }
         let awaited = select_devices(&enrolled, |record| {
             record.device != action.id.device && (devices.contains(&record.device) || members.contains(&record.member))
@@ -228,28 +235,46 @@ pub(super) fn update_sync_waits(
 }
 
 /// Makes each waiting action also await the `fresh_from` members that `next_policy` adds to its kind, and stop
-/// awaiting the devices of those that it drops, unless the action names them itself.
+/// awaiting the devices of those that it drops, unless the action names them itself. The gate refuses the action if an
+/// added member has no device.
 pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> Result<()> {
     let (policy, enrolled) = (get_policy(context.transaction)?, list_devices(context.transaction)?);
     update_sync_waits(context, |context, waits| {
         for wait in &mut waits.open {
             let Subject::Action(action) = &wait.subject else { continue };
             let content = super::hold::get_content(context.transaction, &action.id)?;
-            for record in enrolled.iter().filter(|record| !record.is_removed() && record.device != action.id.device) {
+            for record in enrolled.iter().filter(|record| record.device != action.id.device) {
                 let is_named = |policy: &Policy| {
                     policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))
                 };
                 let is_explicit =
                     content.as_ref().is_none_or(|content| content.submission.fresh_from.contains(&record.device));
+                let has_device = enrolled.iter().any(|other| other.member == record.member && !other.is_removed());
                 match (is_named(&policy), is_named(next_policy)) {
-                    (false, true) => _ = wait.devices.insert(record.device),
-                    (true, false) if !is_explicit => _ = wait.devices.remove(&record.device),
+                    // A removed device in the wait makes the gate refuse the action.
+                    (false, true) if !record.is_removed() || !has_device => _ = wait.devices.insert(record.device),
+                    (true, false) if !record.is_removed() && !is_explicit => _ = wait.devices.remove(&record.device),
                     _ => {}
                 }
+            }
+            if let Some(terms) = next_policy.get_kind(&action.kind)
+                && find_member_without_device(&terms.fresh_from, &enrolled).is_some()
+                && let Some(mut entry) = HoldIndex::load(context.transaction)?.get_entry(&action.id)
+                && let Condition::Devices { awaited_count } = &mut entry.condition
+            {
+                // An `awaited_count` that differs from the wait's makes the action due for evaluation.
+                *awaited_count = wait.devices.len() + 1;
+                super::hold::set_index_entry(context, &action.id, Some(entry))?;
             }
         }
         Ok(())
     })
+}
+
+/// Returns the policy violation for the first of `members` that has no device in `records`.
+fn find_member_without_device(members: &[String], records: &[DeviceRecord]) -> Option<Cause> {
+    let member = members.iter().find(|member| !records.iter().any(|record| record.member == **member))?;
+    Some(Cause::new(Reason::Policy, format!("fresh_from member {member:?} has no device")))
 }
 
 /// Refuses an action that version 1 left with only its wait. The hold index ends every other.

@@ -269,3 +269,31 @@ fn held_action_stops_waiting_for_a_member_that_the_policy_drops_unless_it_names_
     assert_committed(&world.get_status(PHONE, "policy"));
     assert_held(&world.get_status(PHONE, "named"), Reason::FreshFrom);
 }
+
+#[test]
+fn held_action_is_refused_when_the_policy_gains_a_member_without_a_device() {
+    for members in [vec!["lee"], vec!["kim", "lee"]] {
+        let mut world = World::create();
+        world.set_policy(r#"{"kinds": {"book": {"fresh_from": ["kim"]}}}"#);
+        assert_held(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::FreshFrom);
+        let policy = serde_json::from_value(serde_json::json!({"kinds": {"book": {"fresh_from": members}}})).unwrap();
+        world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+        world.sync(LAPTOP);
+        assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Policy);
+    }
+}
+
+#[test]
+fn held_action_is_refused_when_the_policy_gains_a_member_with_only_removed_devices() {
+    let mut world = World::create();
+    world.change_membership(homestate::core::membership::Request::RemoveDevice { device: get_device_id(WATCH) });
+    for member in ["gisela", "kim"] {
+        let policy = serde_json::from_value(serde_json::json!({"kinds": {"book": {"fresh_from": [member]}}})).unwrap();
+        world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+        world.sync(LAPTOP);
+        if member == "gisela" {
+            assert_held(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::FreshFrom);
+        }
+    }
+    assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Policy);
+}

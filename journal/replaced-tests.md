@@ -82,3 +82,7 @@ The tests' seeds pass with the corrections. These other seeds failed with the ch
 | `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | No second model has checked it |
 
 The other changes to tests between e1171e8 and 4034252 add tests or their support, and remove no assertion.
+
+The script of `staged-restart-expires-new-invite` needs an invite to be created while cluster time lags, which the fix refuses.
+`escrow_spends_and_new_invites_do_not_use_a_cluster_time_that_is_behind` replaces it. A second model accepted that: an invite that
+is never issued cannot expire early. The test lags by one slow clock of three, where the script started three nodes of six.

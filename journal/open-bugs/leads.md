@@ -44,3 +44,4 @@ known issues, and `../bugs/` the limits of each fix.
 - No fixture has the Raft, proxy or enrollment frames of version 2.
 - Not tried on the real programs: power loss, tombstone purges, S3 under faults, Kotlin and Swift under faults.
 - `../replaced-tests.md` lists the checks that are not yet as strict as they should be.
+- The scripts of the device's read errors covered SQLite's own reads, which the Rust tests do not reach. CI keeps one of them.

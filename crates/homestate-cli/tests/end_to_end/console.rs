@@ -10,6 +10,7 @@ use std::{
 };
 
 use base64::{Engine, engine::general_purpose::STANDARD};
+use homestate_server::launcher::ClusterOptions;
 use serde_json::{Value, json};
 
 use crate::{http::HttpClient, support::*};
@@ -21,10 +22,13 @@ struct Browser {
 
 impl Browser {
     fn start() -> Self {
-        let mut driver = Process(Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn().unwrap());
+        // With `--port=0`, chromedriver can choose a port that it then fails to bind. A node's ports are reserved.
+        let address = ClusterOptions::for_loopback(1, None).unwrap().nodes.remove(0).device_address;
+        let port = address.rsplit(':').next().unwrap();
+        let mut driver =
+            Process(Command::new("chromedriver").arg(format!("--port={port}")).stdout(Stdio::piped()).spawn().unwrap());
         let mut lines = BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let line = lines.find(|line| line.contains("started successfully")).unwrap();
-        let port = line.trim_end_matches('.').rsplit(' ').next().unwrap();
+        lines.find(|line| line.contains("started successfully")).unwrap();
         let mut arguments = vec!["--headless", "--disable-background-networking", "--disable-component-update"];
         // SAFETY: `geteuid` has no preconditions.
         arguments.extend((unsafe { libc::geteuid() } == 0).then_some("--no-sandbox"));

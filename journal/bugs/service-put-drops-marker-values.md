@@ -1,6 +1,6 @@
 # A write of the cloud service without a token superseded markers
 
-**Found by** two model testers, independently: once with `writers`, and once with a removed device (`cloud-put-drops-kept-value`).
+**Found by** two model testers, independently: once with `writers`, and once with a removed device (`cloud-put-drops-kept-value`, the same bug).
 
 **How it showed.** The cloud kept owners' values beside an unauthorized write. The service put the key without `replaces`.
 The owners' values were gone, and the unauthorized one stayed.
